@@ -1,0 +1,54 @@
+package org.keelfs.core.config;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.keelfs.core.net.NodeAddress;
+
+/** The settings that define a cluster, which must be equal on all of its nodes. */
+public final class ClusterSettings {
+    public static final ConfigKey<String> CLUSTER_ID = new ConfigKey<>(
+            "cluster.id",
+            null,
+            "The cluster's name, as in hdfs://NAME/. Nodes and data directories of another cluster are refused.",
+            "1 to 63 letters, digits and hyphens, starting with a letter",
+            ClusterSettings::parseClusterId);
+
+    public static final ConfigKey<Path> SECRET_FILE = new ConfigKey<>(
+            "cluster.secret-file",
+            null,
+            "A file with the secret that nodes prove to each other, of at least 16 characters.",
+            "a file path",
+            Path::of);
+
+    public static final ConfigKey<List<NodeAddress>> METADATA_SERVERS = createAddressListKey(
+            "cluster.metadata-servers",
+            "The metadata servers: metadata-0, metadata-1 and so on. Each uses 6 consecutive ports.");
+
+    public static final ConfigKey<List<NodeAddress>> JOURNAL_NODES = createAddressListKey(
+            "cluster.journal-nodes",
+            "The journal nodes, normally 3 or 5: journal-0, journal-1 and so on. Each uses 3 consecutive ports.");
+
+    public static final List<ConfigKey<?>> KEYS = List.of(CLUSTER_ID, SECRET_FILE, METADATA_SERVERS, JOURNAL_NODES);
+
+    private ClusterSettings() {}
+
+    private static String parseClusterId(String text) {
+        if (!text.matches("[A-Za-z]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?")) {
+            throw new IllegalArgumentException("invalid cluster id '" + text + "'");
+        }
+        return text;
+    }
+
+    private static ConfigKey<List<NodeAddress>> createAddressListKey(String name, String description) {
+        ConfigKey<List<NodeAddress>> listKey =
+                ConfigKey.ofList(name, null, description, "one or more distinct host:port", NodeAddress::parse);
+        return new ConfigKey<>(name, null, description, listKey.allowedValues(), text -> {
+            List<NodeAddress> addresses = listKey.parser().apply(text);
+            if (addresses.isEmpty() || Set.copyOf(addresses).size() != addresses.size()) {
+                throw new IllegalArgumentException("addresses are missing or repeated in '" + text + "'");
+            }
+            return addresses;
+        });
+    }
+}

@@ -1,0 +1,16 @@
+package org.keelfs.core.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * One thread that runs tasks in submission order. Every method is thread-safe. Tasks must not block, and a task that
+ * throws halts the node.
+ */
+public interface EventLoop extends Executor {
+    /** Runs {@code task} once, no earlier than {@code delay} from now. */
+    Cancellable schedule(Duration delay, Runnable task);
+
+    /** Runs {@code task} repeatedly, with {@code interval} before the first run and between runs. */
+    Cancellable scheduleRepeating(Duration interval, Runnable task);
+}

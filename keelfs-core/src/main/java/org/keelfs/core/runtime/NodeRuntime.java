@@ -1,0 +1,53 @@
+package org.keelfs.core.runtime;
+
+import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.net.Network;
+
+/**
+ * The environment of one node. Every method is thread-safe.
+ *
+ * <p>Event loops and worker pools are identified by name and live as long as the runtime. Components that are
+ * rebuilt, and nodes that share a runtime, therefore share their threads.
+ */
+public interface NodeRuntime {
+    Clock getClock();
+
+    /** Returns a new generator, which is not thread-safe. */
+    RandomGenerator createRandom();
+
+    Disk getDisk();
+
+    Network getNetwork();
+
+    /** Returns the event loop called {@code name}, creating it on first use. */
+    EventLoop getEventLoop(String name);
+
+    /**
+     * Returns the pool called {@code name} for blocking or long tasks, creating it on first use. Threads start on
+     * demand. A pool with {@code threadCount} 1 runs tasks in submission order. A task that throws halts the node.
+     */
+    Executor getWorkerPool(String name, int threadCount);
+
+    /** Returns the number of processors to divide parallel work among. */
+    int getProcessorCount();
+
+    /**
+     * Runs {@code task} for each index in {@code [0, taskCount)} on all processors, and returns when all have finished.
+     * If a task throws, one such exception is rethrown after the others have finished. Call it from a worker pool.
+     */
+    void runParallel(int taskCount, IntConsumer task);
+
+    /**
+     * Stops the node at once, because an invariant is violated or it cannot continue safely. It does not return
+     * normally; the return type lets callers write {@code throw runtime.halt(...)}.
+     */
+    Error halt(String reason, Throwable cause);
+
+    /** Halts with no underlying exception. */
+    default Error halt(String reason) {
+        return halt(reason, new IllegalStateException(reason));
+    }
+}

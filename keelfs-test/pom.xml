@@ -1,0 +1,43 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>org.keelfs</groupId>
+    <artifactId>keelfs-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>keelfs-test</artifactId>
+  <description>Tests of the whole system.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.keelfs</groupId>
+      <artifactId>keelfs-cli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.keelfs</groupId>
+      <artifactId>keelfs-sim</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
+</project>
