@@ -1,0 +1,20 @@
+package org.keelfs.metadata.api;
+
+/**
+ * Who sent a call, and the identity by which a retry of it is recognized.
+ *
+ * @param user the user name that the client stated
+ * @param clientIdHigh the first 8 bytes of the client's 16-byte id; both halves are 0 if it sent none
+ * @param clientIdLow the last 8 bytes of the client's id
+ * @param callId the client's call number, which a retry repeats
+ * @param retryCount the number of earlier attempts, or a negative value if the client does not say
+ * @param clientHost the client's IP address, used for replica placement and ordering
+ */
+public record CallContext(
+        String user, long clientIdHigh, long clientIdLow, int callId, int retryCount, String clientHost) {
+
+    /** Returns whether a retry of this call can be told from a new call. */
+    public boolean hasCallIdentity() {
+        return callId >= 0 && (clientIdHigh != 0 || clientIdLow != 0);
+    }
+}

@@ -1,0 +1,137 @@
+package org.keelfs.metadata.api;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client call with a result of type {@code R}. Paths are absolute and unvalidated. {@code
+ * clientName} names a lease holder, and nodes are given by {@link NodeLocation#name()}. A {@code
+ * fileId} of 0 means that the client sent none, and the path identifies the file.
+ */
+public sealed interface ClientRequest<R> {
+    /** A call that changes no durable state. Safe mode allows it. */
+    sealed interface Query<R> extends ClientRequest<R> {}
+
+    /** A call that may change durable state. Safe mode refuses it. */
+    sealed interface Change<R> extends ClientRequest<R> {}
+
+    /** Returns empty if the path does not exist. Also serves {@code getLocatedFileInfo}. */
+    record GetFileInfo(String path, boolean needLocations, boolean needTokens) implements Query<Optional<FileStatus>> {}
+
+    /** Returns the entries whose names sort after {@code startAfter}, or empty if the path does not exist. */
+    record GetListing(String path, ByteString startAfter, boolean needLocations)
+            implements Query<Optional<DirectoryListing>> {}
+
+    record GetBlockLocations(String path, long offset, long length) implements Query<LocatedBlocks> {}
+
+    /** Also serves {@code getQuotaUsage}: there are no quotas. */
+    record GetContentSummary(String path) implements Query<ContentSummary> {}
+
+    record GetPreferredBlockSize(String path) implements Query<Long> {}
+
+    record IsFileClosed(String path) implements Query<Boolean> {}
+
+    /** {@code access} is a combination of 4 (read), 2 (write) and 1 (execute). */
+    record CheckAccess(String path, int access) implements Query<Done> {}
+
+    /** Returns the attributes in {@code names}, or all if it is empty. Also serves {@code listXAttrs}. */
+    record GetXAttrs(String path, List<ExtendedAttribute> names) implements Query<List<ExtendedAttribute>> {}
+
+    record ListOpenFiles(long previousFileId, String pathPrefix) implements Query<OpenFileListing> {}
+
+    record RenewLease(String clientName) implements Query<Done> {}
+
+    /** Reports replicas that failed a checksum. Only the ids, generations and node names are used. */
+    record ReportBadBlocks(List<BadBlock> blocks) implements Query<Done> {
+        /** A block and the nodes whose replicas of it are suspect. */
+        public record BadBlock(BlockVersion block, List<String> nodes) {}
+    }
+
+    /** {@code create} and {@code overwrite} are the flags that allow a missing and an existing file. */
+    record Create(
+            String path,
+            int permission,
+            String clientName,
+            boolean create,
+            boolean overwrite,
+            boolean createParent,
+            int replication,
+            long blockSize)
+            implements Change<FileStatus> {}
+
+    record Append(String path, String clientName, boolean newBlock) implements Change<AppendResult> {}
+
+    record AddBlock(
+            String path,
+            long fileId,
+            String clientName,
+            @Nullable BlockVersion previous,
+            List<String> excludedNodes) implements Change<LocatedBlock> {}
+
+    record AbandonBlock(String path, long fileId, String clientName, BlockVersion block) implements Change<Done> {}
+
+    /** Returns {@code existingNodes} followed by up to {@code additionalCount} new nodes. */
+    record GetAdditionalNodes(
+            String path,
+            long fileId,
+            String clientName,
+            BlockVersion block,
+            List<String> existingNodes,
+            List<String> excludedNodes,
+            int additionalCount)
+            implements Change<LocatedBlock> {}
+
+    /** Issues a new generation stamp and a write token for it. */
+    record UpdateBlockForPipeline(String clientName, BlockVersion block) implements Change<LocatedBlock> {}
+
+    record UpdatePipeline(String clientName, BlockVersion oldBlock, BlockVersion newBlock, List<String> newNodes)
+            implements Change<Done> {}
+
+    /** {@code lastBlockLength} is negative if the client does not ask to update the length. */
+    record Fsync(String path, long fileId, String clientName, long lastBlockLength) implements Change<Done> {}
+
+    /** Returns false if the replica receipts did not arrive in time; the client then repeats the call. */
+    record Complete(
+            String path,
+            long fileId,
+            String clientName,
+            @Nullable BlockVersion last) implements Change<Boolean> {}
+
+    /** Returns whether the file is closed. */
+    record RecoverLease(String path, String clientName) implements Change<Boolean> {}
+
+    /** Returns true: the file is closed and has its new length when the call returns. */
+    record Truncate(String path, long newLength, String clientName) implements Change<Boolean> {}
+
+    record Concat(String targetPath, List<String> sourcePaths) implements Change<Done> {}
+
+    record Mkdirs(String path, int permission, boolean createParent) implements Change<Boolean> {}
+
+    /** The rename of {@code FileSystem}: moves into an existing directory, and returns false on most errors. */
+    record Rename(String sourcePath, String targetPath) implements Change<Boolean> {}
+
+    /** The rename of {@code FileContext}. {@code toTrash} asks for the permission checks of a delete. */
+    record Rename2(String sourcePath, String targetPath, boolean overwrite, boolean toTrash) implements Change<Done> {}
+
+    record Delete(String path, boolean recursive) implements Change<Boolean> {}
+
+    record SetPermission(String path, int permission) implements Change<Done> {}
+
+    /** A null {@code owner} or {@code group} stays unchanged. */
+    record SetOwner(
+            String path, @Nullable String owner, @Nullable String group) implements Change<Done> {}
+
+    /** A negative time stays unchanged. */
+    record SetTimes(String path, long modificationTime, long accessTime) implements Change<Done> {}
+
+    /** Returns false if the path is not a file. */
+    record SetReplication(String path, int replication) implements Change<Boolean> {}
+
+    /** {@code create} and {@code replace} are the flags that allow a missing and an existing attribute. */
+    record SetXAttr(String path, ExtendedAttribute attribute, boolean create, boolean replace)
+            implements Change<Done> {}
+
+    record RemoveXAttr(String path, ExtendedAttribute attribute) implements Change<Done> {}
+}

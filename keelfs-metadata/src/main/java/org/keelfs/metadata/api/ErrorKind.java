@@ -1,0 +1,39 @@
+package org.keelfs.metadata.api;
+
+/** Why a call failed. Each constant names the exception class that an HDFS client expects for it. */
+public enum ErrorKind {
+    /** {@code java.io.IOException}. */
+    IO,
+    /** {@code java.io.FileNotFoundException}. */
+    FILE_NOT_FOUND,
+    /** {@code fs.FileAlreadyExistsException}. */
+    FILE_ALREADY_EXISTS,
+    /** {@code fs.ParentNotDirectoryException}. */
+    PARENT_NOT_DIRECTORY,
+    /** {@code fs.PathIsNotEmptyDirectoryException}. */
+    DIRECTORY_NOT_EMPTY,
+    /** {@code fs.InvalidPathException}. */
+    INVALID_PATH,
+    /** {@code HadoopIllegalArgumentException}. */
+    INVALID_ARGUMENT,
+    /** {@code java.lang.IllegalArgumentException}. */
+    ILLEGAL_ARGUMENT,
+    /** {@code security.AccessControlException}. */
+    ACCESS_DENIED,
+    /** {@code hdfs.protocol.FSLimitException$PathComponentTooLongException}. */
+    NAME_TOO_LONG,
+    /** {@code hdfs.protocol.XAttrNotFoundException}. */
+    XATTR_NOT_FOUND,
+    /** {@code hdfs.protocol.AlreadyBeingCreatedException}. */
+    ALREADY_BEING_CREATED,
+    /** {@code hdfs.protocol.RecoveryInProgressException}. */
+    RECOVERY_IN_PROGRESS,
+    /** {@code hdfs.server.namenode.LeaseExpiredException}. */
+    LEASE_EXPIRED,
+    /** {@code java.lang.UnsupportedOperationException}. */
+    UNSUPPORTED,
+    /** {@code ipc.RetriableException}: nothing changed, and the same server may succeed later. */
+    RETRIABLE,
+    /** {@code ipc.StandbyException}: this server is not the active one. */
+    STANDBY
+}

@@ -1,0 +1,26 @@
+package org.keelfs.metadata.api;
+
+import com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attributes of a file or directory. Times are milliseconds since the Unix epoch.
+ *
+ * @param name the UTF-8 name of an entry in a directory listing; otherwise empty
+ * @param permission the POSIX mode bits, including the sticky bit
+ * @param locations present for a file if the call asked for locations
+ */
+public record FileStatus(
+        long fileId,
+        ByteString name,
+        boolean directory,
+        long length,
+        int replication,
+        long blockSize,
+        long modificationTime,
+        long accessTime,
+        int permission,
+        String owner,
+        String group,
+        int childCount,
+        @Nullable LocatedBlocks locations) {}

@@ -1,0 +1,11 @@
+package org.keelfs.metadata.api;
+
+/**
+ * How a client reaches a storage node. The server reuses one instance while the node's address
+ * stays the same, so a front end can cache its encoding.
+ *
+ * @param name the node's name, by which clients refer to it in later calls (HDFS's datanode UUID)
+ * @param transferPort the port of the data transfer protocol
+ * @param rpcPort the port of the storage node's Hadoop RPC server
+ */
+public record NodeLocation(String name, String host, int transferPort, int rpcPort, String rack) {}
