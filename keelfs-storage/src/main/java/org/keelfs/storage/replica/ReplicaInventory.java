@@ -1,0 +1,20 @@
+package org.keelfs.storage.replica;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The in-memory list of a node's volumes and replicas. Thread-safe; no method touches a disk. */
+public interface ReplicaInventory {
+    /** Returns every configured volume, in index order. */
+    List<VolumeStatus> getVolumes();
+
+    /** Returns the block's replica on a serving volume, or null. */
+    @Nullable
+    Replica findReplica(long blockId);
+
+    /** Takes a copy-on-write snapshot of a volume. It is empty unless the volume is serving. */
+    InventorySnapshot takeSnapshot(int volumeIndex);
+
+    /** Registers a listener for all later events. */
+    void addListener(InventoryListener listener);
+}

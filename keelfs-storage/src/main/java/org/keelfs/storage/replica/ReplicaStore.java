@@ -1,0 +1,79 @@
+package org.keelfs.storage.replica;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * All replicas of one storage node. Thread-safe. The methods declared here block on a disk, so they run
+ * on worker threads. A refusal is a {@link ReplicaException}; any other {@link IOException} is a disk
+ * error. An operation on an absent replica fails with NOT_FOUND, NOT_READY or VOLUME_UNAVAILABLE, and
+ * only the first proves that the node does not have it.
+ */
+public interface ReplicaStore extends ReplicaInventory {
+    /** Creates an empty open replica for a client's pipeline, on a volume of the store's choice. */
+    ReplicaWriter createReplica(long blockId, long generationStamp, ChecksumFormat format) throws IOException;
+
+    /**
+     * Reopens a replica for an append or for pipeline recovery in any stage: fences its previous writer,
+     * and syncs it under {@code newStamp}. Its stamp must be from {@code minStamp} to {@code newStamp}, and
+     * its length from {@code minLength}, the bytes acknowledged to the client, to {@code maxLength}.
+     */
+    ReplicaWriter resumeReplica(long blockId, long minStamp, long newStamp, long minLength, long maxLength)
+            throws IOException;
+
+    /**
+     * Starts a copy from another node. It is invisible until it is synced or finalized, and then replaces,
+     * on the same volume, any replica of the block, which goes to the trash. That step fails with EXISTS if
+     * the existing replica has a higher stamp, or has the same stamp and is either being written or longer
+     * and not corrupt.
+     */
+    ReplicaWriter createCopy(long blockId, long generationStamp, ChecksumFormat format) throws IOException;
+
+    /** Opens a replica that is not corrupt and whose generation stamp is at least {@code minStamp}. */
+    ReplicaReader openReader(long blockId, long minStamp) throws IOException;
+
+    /**
+     * Returns the length that the pipeline has acknowledged, for a replica that {@link #openReader} would
+     * open; or nothing if it is {@linkplain FencedReplica#restarted restarted}, so that this is unknown.
+     */
+    OptionalLong getVisibleLength(long blockId, long minStamp) throws IOException;
+
+    /**
+     * The first step of block recovery: stops the writer, and refuses every writer whose stamp is not above
+     * {@code recoveryStamp}, also when the replica is absent. Repeatable. Fails with FENCED if a fence or
+     * the replica has a higher stamp. A restart drops the fence, and the second step then fails.
+     */
+    FencedReplica fenceReplica(long blockId, long recoveryStamp) throws IOException;
+
+    /**
+     * The second step of block recovery: syncs and finalizes a replica fenced with {@code recoveryStamp},
+     * under that stamp and at {@code length}, which is at most its own. Repeatable.
+     */
+    Replica finalizeRecovery(long blockId, long recoveryStamp, long length) throws IOException;
+
+    /**
+     * Copies the verified first {@code length} bytes of the replica with exactly {@code sourceStamp} to a
+     * synced, finalized replica of another block. Repeatable.
+     */
+    Replica copyPrefix(long sourceBlockId, long sourceStamp, long length, long targetBlockId, long targetStamp)
+            throws IOException;
+
+    /**
+     * Moves the replica with exactly {@code generationStamp} to its volume's trash, stopping its writer if
+     * it has one. The move is not synced: after a power loss the replica may be reported again.
+     */
+    void deleteReplica(long blockId, long generationStamp) throws IOException;
+
+    /** Lists the replicas in the trash of every serving volume. */
+    List<TrashedReplica> listTrash() throws IOException;
+
+    /** Moves the block's trashed replica with the highest stamp back. Fails with EXISTS if the node has one. */
+    Replica restoreReplica(long blockId) throws IOException;
+
+    /** Returns the bytes last passed to {@link #saveNodeState}, also before a restart; initially empty. Never blocks. */
+    byte[] getNodeState();
+
+    /** Durably and atomically replaces a small record, on every formatted volume that works. */
+    void saveNodeState(byte[] state) throws IOException;
+}
