@@ -1,0 +1,31 @@
+package org.keelfs.core.report;
+
+import org.keelfs.core.net.Port;
+import org.keelfs.core.net.Protocol;
+import org.keelfs.core.report.proto.Heartbeat;
+import org.keelfs.core.report.proto.HeartbeatReply;
+import org.keelfs.core.report.proto.NodeReportMessage;
+import org.keelfs.core.report.proto.ServerReportMessage;
+
+/** The two protocols in which a storage node dials every metadata server, and their limits. */
+public final class ReportProtocols {
+    public static final Protocol<Heartbeat, HeartbeatReply> HEARTBEAT =
+            new Protocol<>("heartbeat", 1, Port.HEARTBEAT, Heartbeat.parser(), HeartbeatReply.parser(), 64 * 1024);
+
+    public static final Protocol<NodeReportMessage, ServerReportMessage> REPORT = new Protocol<>(
+            "report", 1, Port.REPORT, NodeReportMessage.parser(), ServerReportMessage.parser(), 1024 * 1024);
+
+    /** The most volumes that one node can have. */
+    public static final int MAX_VOLUME_COUNT = 256;
+
+    /** The most changes in one message. */
+    public static final int MAX_MESSAGE_CHANGE_COUNT = 4096;
+
+    /** The most changes that a node may have sent and not seen acknowledged. */
+    public static final int MAX_UNACKNOWLEDGED_CHANGE_COUNT = 8192;
+
+    /** A server acknowledges at the latest when it has applied this many further changes. */
+    public static final int ACKNOWLEDGEMENT_CHANGE_COUNT = 64;
+
+    private ReportProtocols() {}
+}

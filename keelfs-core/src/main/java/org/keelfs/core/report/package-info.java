@@ -1,0 +1,5 @@
+/** The heartbeat and block report protocols, with the snapshot encoding and the digest that both ends compute. */
+@NullMarked
+package org.keelfs.core.report;
+
+import org.jspecify.annotations.NullMarked;
