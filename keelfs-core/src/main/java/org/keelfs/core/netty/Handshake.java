@@ -1,0 +1,101 @@
+package org.keelfs.core.netty;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import javax.crypto.Mac;
+import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.net.Protocol;
+import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.netty.proto.HandshakeChallenge;
+import org.keelfs.core.netty.proto.HandshakeRequest;
+import org.keelfs.core.netty.proto.HandshakeResponse;
+
+/** Mutual challenge and response. The connecting side proves the secret first, so a stranger learns nothing. */
+final class Handshake {
+    static final int MAX_MESSAGE_BYTES = 1024;
+
+    private static final int TRANSPORT_VERSION = 1;
+    private static final int NONCE_BYTES = 16;
+
+    private final String clusterId;
+    private final ClusterSecret secret;
+    private final SecureRandom random = new SecureRandom();
+
+    Handshake(String clusterId, ClusterSecret secret) {
+        this.clusterId = clusterId;
+        this.secret = secret;
+    }
+
+    long createRandomSeed() {
+        return random.nextLong();
+    }
+
+    HandshakeChallenge createChallenge() {
+        return HandshakeChallenge.newBuilder()
+                .setTransportVersion(TRANSPORT_VERSION)
+                .setNonce(createNonce())
+                .build();
+    }
+
+    HandshakeRequest createRequest(Protocol<?, ?> protocol, HandshakeChallenge challenge) {
+        if (challenge.getTransportVersion() != TRANSPORT_VERSION) {
+            throw new ProtocolViolationException("peer has transport version " + challenge.getTransportVersion()
+                    + ", expected " + TRANSPORT_VERSION);
+        }
+        HandshakeRequest request = HandshakeRequest.newBuilder()
+                .setClusterId(clusterId)
+                .setProtocolName(protocol.name())
+                .setProtocolVersion(protocol.version())
+                .setNonce(createNonce())
+                .build();
+        return request.toBuilder()
+                .setProof(computeProof("client", challenge, request))
+                .build();
+    }
+
+    HandshakeResponse createResponse(Protocol<?, ?> protocol, HandshakeChallenge challenge, HandshakeRequest request) {
+        HandshakeResponse.Builder response = HandshakeResponse.newBuilder();
+        if (!request.getClusterId().equals(clusterId)) {
+            response.setRefusal("the connecting node is not in cluster '" + clusterId + "'");
+        } else if (!isEqual(request.getProof(), computeProof("client", challenge, request))) {
+            response.setRefusal("the cluster secrets differ");
+        } else if (!request.getProtocolName().equals(protocol.name())
+                || request.getProtocolVersion() != protocol.version()) {
+            response.setRefusal("the port serves " + protocol.name() + " version " + protocol.version() + ", not "
+                    + request.getProtocolName() + " version " + request.getProtocolVersion());
+        } else {
+            response.setProof(computeProof("server", challenge, request));
+        }
+        return response.build();
+    }
+
+    void verifyResponse(HandshakeChallenge challenge, HandshakeRequest request, HandshakeResponse response) {
+        if (response.hasRefusal()) {
+            throw new ProtocolViolationException(
+                    "peer refused the connection: " + response.getRefusal().replaceAll("\\p{Cntrl}", "?"));
+        }
+        if (!isEqual(response.getProof(), computeProof("server", challenge, request))) {
+            throw new ProtocolViolationException("the cluster secrets differ");
+        }
+    }
+
+    private ByteString computeProof(String role, HandshakeChallenge challenge, HandshakeRequest request) {
+        Mac mac = secret.createMac("handshake " + role);
+        mac.update(request.getProtocolName().getBytes(UTF_8));
+        mac.update(challenge.getNonce().toByteArray());
+        return ByteString.copyFrom(mac.doFinal(request.getNonce().toByteArray()));
+    }
+
+    private ByteString createNonce() {
+        byte[] nonce = new byte[NONCE_BYTES];
+        random.nextBytes(nonce);
+        return ByteString.copyFrom(nonce);
+    }
+
+    private static boolean isEqual(ByteString first, ByteString second) {
+        return MessageDigest.isEqual(first.toByteArray(), second.toByteArray());
+    }
+}

@@ -1,0 +1,199 @@
+package org.keelfs.core.netty;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.Protocol;
+import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.runtime.Cancellable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Frames and parses the messages of one connection. All fields belong to its event loop. */
+final class NettyConnection<I extends MessageLite, O extends MessageLite> extends ByteToMessageDecoder
+        implements Connection<O> {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
+    private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
+
+    private interface FrameHandler {
+        void handleFrame(ByteBuffer frame) throws InvalidProtocolBufferException;
+    }
+
+    private final ProcessRuntime runtime;
+    private final NettyEventLoop eventLoop;
+    private final Protocol<?, ?> protocol;
+    private final String peerDescription;
+    private final List<O> queuedMessages = new ArrayList<>();
+    private @Nullable Channel channel;
+    private @Nullable ConnectionHandler<I> handler;
+    private @Nullable Cancellable handshakeTimer;
+    private FrameHandler frameHandler = _ -> {};
+    private boolean established;
+    private boolean closed;
+
+    NettyConnection(
+            ProcessRuntime runtime,
+            NettyEventLoop eventLoop,
+            Protocol<?, ?> protocol,
+            String peerDescription,
+            @Nullable ConnectionHandler<I> handler) {
+        this.runtime = runtime;
+        this.eventLoop = eventLoop;
+        this.protocol = protocol;
+        this.peerDescription = peerDescription;
+        this.handler = handler;
+    }
+
+    /** Takes over a channel that is registered with this connection's event loop, and starts the handshake timer. */
+    void attachChannel(Channel registeredChannel) {
+        if (closed) {
+            registeredChannel.close();
+            return;
+        }
+        channel = registeredChannel;
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(256, 2048, 1 << 20));
+        channel.pipeline().addLast(new FlushConsolidationHandler(256, true), this);
+        handshakeTimer = eventLoop.schedule(HANDSHAKE_TIMEOUT, () -> fail("no handshake in " + HANDSHAKE_TIMEOUT));
+    }
+
+    /** Passes the following frames, parsed with {@code parser}, to {@code consumer}. */
+    <M> void expectMessage(Parser<M> parser, Consumer<M> consumer) {
+        frameHandler = frame -> consumer.accept(parser.parseFrom(frame));
+    }
+
+    /** Ends the handshake: sends what was queued, and passes all further messages to {@code messageHandler}. */
+    void establish(Parser<I> parser, ConnectionHandler<I> messageHandler) {
+        established = true;
+        handler = messageHandler;
+        cancelHandshakeTimer();
+        expectMessage(parser, messageHandler::onMessage);
+        queuedMessages.forEach(this::writeFrame);
+        queuedMessages.clear();
+    }
+
+    @Override
+    public void send(O message) {
+        if (!eventLoop.delegate().inEventLoop()) {
+            eventLoop.execute(() -> send(message));
+        } else if (established) {
+            writeFrame(message);
+        } else if (!closed) {
+            queuedMessages.add(message);
+        }
+    }
+
+    void writeFrame(MessageLite message) {
+        if (closed || channel == null) {
+            return;
+        }
+        int messageBytes = message.getSerializedSize();
+        ByteBuf frame = channel.alloc().ioBuffer(Integer.BYTES + messageBytes).writeInt(messageBytes);
+        try {
+            message.writeTo(CodedOutputStream.newInstance(frame.nioBuffer(Integer.BYTES, messageBytes)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        channel.writeAndFlush(frame.writerIndex(Integer.BYTES + messageBytes), channel.voidPromise());
+    }
+
+    @Override
+    public void close() {
+        if (!eventLoop.delegate().inEventLoop()) {
+            eventLoop.execute(this::close);
+            return;
+        }
+        closed = true;
+        handler = null;
+        queuedMessages.clear();
+        cancelHandshakeTimer();
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    /** Closes the connection and tells the handler, in a task of its own because a write can fail synchronously. */
+    void fail(String reason) {
+        if (closed) {
+            return;
+        }
+        ConnectionHandler<I> currentHandler = handler;
+        close();
+        handler = currentHandler;
+        eventLoop.execute(() -> {
+            if (handler != null) {
+                handler.onClosed(reason);
+            }
+        });
+    }
+
+    @Override
+    public String getPeerDescription() {
+        return peerDescription;
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+        try {
+            while (!closed && input.readableBytes() >= Integer.BYTES) {
+                long messageBytes = input.getUnsignedInt(input.readerIndex());
+                int maxBytes = established ? protocol.maxMessageBytes() : Handshake.MAX_MESSAGE_BYTES;
+                if (messageBytes > maxBytes) {
+                    throw new ProtocolViolationException("frame has " + messageBytes + " bytes, limit is " + maxBytes);
+                }
+                if (input.readableBytes() < Integer.BYTES + messageBytes) {
+                    return;
+                }
+                frameHandler.handleFrame(input.skipBytes(Integer.BYTES)
+                        .readSlice((int) messageBytes)
+                        .nioBuffer());
+            }
+        } catch (ProtocolViolationException | InvalidProtocolBufferException e) {
+            LOG.warn("Closing the {} connection with {}: {}", protocol.name(), peerDescription, e.getMessage());
+            fail(String.valueOf(e.getMessage()));
+        } catch (RuntimeException | Error e) {
+            runtime.handleUnexpectedFailure(e);
+        }
+        if (closed) {
+            input.skipBytes(input.readableBytes());
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+        super.channelInactive(context);
+        fail("closed by the peer");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOG.warn("Closing the {} connection with {}", protocol.name(), peerDescription, cause);
+        }
+        fail(cause.toString());
+    }
+
+    private void cancelHandshakeTimer() {
+        if (handshakeTimer != null) {
+            handshakeTimer.cancel();
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package org.keelfs.core.netty;
+
+import com.google.protobuf.MessageLite;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.Listener;
+import org.keelfs.core.net.Network;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.net.Protocol;
+import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.netty.proto.HandshakeChallenge;
+import org.keelfs.core.netty.proto.HandshakeRequest;
+import org.keelfs.core.netty.proto.HandshakeResponse;
+import org.keelfs.core.runtime.EventLoop;
+
+/** Opens TCP connections and runs the handshake on them. */
+final class NettyNetwork implements Network {
+    private final ProcessRuntime runtime;
+    private final Handshake handshake;
+
+    NettyNetwork(ProcessRuntime runtime, Handshake handshake) {
+        this.runtime = runtime;
+        this.handshake = handshake;
+    }
+
+    @Override
+    public <C extends MessageLite, S extends MessageLite> Listener listen(
+            NodeAddress address,
+            Protocol<C, S> protocol,
+            List<EventLoop> eventLoops,
+            Function<Connection<S>, ConnectionHandler<C>> acceptor)
+            throws IOException {
+        NettyEventLoop acceptLoop = (NettyEventLoop) runtime.getEventLoop("accept-" + protocol.name());
+        ChannelGroup channels = new DefaultChannelGroup(acceptLoop.delegate(), true);
+        AtomicInteger acceptedCount = new AtomicInteger();
+        ChannelFuture binding = new Bootstrap()
+                .group(acceptLoop.delegate())
+                .channel(NettyTransport.SERVER_CHANNEL)
+                .option(ChannelOption.SO_BACKLOG, NettyTransport.ACCEPT_BACKLOG)
+                .handler(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object accepted) {
+                        Channel channel = (Channel) accepted;
+                        NettyEventLoop eventLoop = (NettyEventLoop)
+                                eventLoops.get(Math.floorMod(acceptedCount.getAndIncrement(), eventLoops.size()));
+                        registerChannel(channel, eventLoop, _ -> {
+                            channels.add(channel);
+                            acceptConnection(channel, eventLoop, protocol, acceptor);
+                        });
+                    }
+                })
+                .bind(address.resolve(protocol.port()))
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on " + address.host() + ":" + address.getPort(protocol.port()) + " for "
+                            + protocol.name() + ": " + binding.cause(),
+                    binding.cause());
+        }
+        return () -> {
+            binding.channel().close().awaitUninterruptibly();
+            channels.close();
+        };
+    }
+
+    @Override
+    public <C extends MessageLite, S extends MessageLite> Connection<C> connect(
+            NodeAddress address, Protocol<C, S> protocol, EventLoop eventLoop, ConnectionHandler<S> handler) {
+        NettyEventLoop nettyLoop = (NettyEventLoop) eventLoop;
+        NettyConnection<S, C> connection = new NettyConnection<>(
+                runtime, nettyLoop, protocol, address.host() + ":" + address.getPort(protocol.port()), handler);
+        connection.expectMessage(HandshakeChallenge.parser(), challenge -> {
+            HandshakeRequest request = handshake.createRequest(protocol, challenge);
+            connection.writeFrame(request);
+            connection.expectMessage(HandshakeResponse.parser(), response -> {
+                handshake.verifyResponse(challenge, request, response);
+                connection.establish(protocol.serverMessageParser(), handler);
+                handler.onConnected();
+            });
+        });
+        Runnable dial = () -> {
+            InetSocketAddress socketAddress = address.resolve(protocol.port());
+            eventLoop.execute(() -> openChannel(socketAddress, nettyLoop, connection));
+        };
+        // A name lookup can block, so it must not run on an event loop.
+        if (NetUtil.isValidIpV4Address(address.host())) {
+            dial.run();
+        } else {
+            runtime.getWorkerPool("resolver-" + protocol.name(), 4).execute(dial);
+        }
+        return connection;
+    }
+
+    private static void openChannel(
+            InetSocketAddress socketAddress, NettyEventLoop eventLoop, NettyConnection<?, ?> connection) {
+        if (socketAddress.isUnresolved()) {
+            connection.fail("cannot resolve the host name '" + socketAddress.getHostString() + "'");
+            return;
+        }
+        registerChannel(new EpollSocketChannel(), eventLoop, channel -> {
+            connection.attachChannel(channel);
+            channel.connect(socketAddress).addListener(attempt -> {
+                if (!attempt.isSuccess()) {
+                    connection.fail(String.valueOf(attempt.cause().getMessage()));
+                }
+            });
+        });
+    }
+
+    private <C extends MessageLite, S extends MessageLite> void acceptConnection(
+            Channel channel,
+            NettyEventLoop eventLoop,
+            Protocol<C, S> protocol,
+            Function<Connection<S>, ConnectionHandler<C>> acceptor) {
+        NettyConnection<C, S> connection =
+                new NettyConnection<>(runtime, eventLoop, protocol, String.valueOf(channel.remoteAddress()), null);
+        connection.attachChannel(channel);
+        HandshakeChallenge challenge = handshake.createChallenge();
+        connection.writeFrame(challenge);
+        connection.expectMessage(HandshakeRequest.parser(), request -> {
+            HandshakeResponse response = handshake.createResponse(protocol, challenge, request);
+            connection.writeFrame(response);
+            if (response.hasRefusal()) {
+                throw new ProtocolViolationException(response.getRefusal());
+            }
+            connection.establish(protocol.clientMessageParser(), acceptor.apply(connection));
+        });
+    }
+
+    /** Registers {@code channel} and calls {@code action} on {@code eventLoop}, before any of the channel's events. */
+    private static void registerChannel(Channel channel, NettyEventLoop eventLoop, Consumer<Channel> action) {
+        eventLoop.execute(() -> {
+            eventLoop.delegate().register(channel);
+            action.accept(channel);
+        });
+    }
+}

@@ -1,0 +1,149 @@
+package org.keelfs.core.netty;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.StringValue;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.Listener;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.net.Port;
+import org.keelfs.core.net.Protocol;
+import org.keelfs.core.net.ProtocolViolationException;
+
+class NettyNetworkTest {
+    private static final int MAX_MESSAGE_BYTES = 4 << 20;
+
+    private final ProcessRuntime runtime = new ProcessRuntime("test", new ClusterSecret("right"));
+    private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    private NodeAddress address;
+    private Listener listener;
+
+    @BeforeEach
+    void startEchoServer() throws IOException {
+        try (ServerSocket socket = new ServerSocket(0)) {
+            address = new NodeAddress("localhost", socket.getLocalPort());
+        }
+        listener = listen();
+    }
+
+    @AfterEach
+    void closeRuntime() {
+        runtime.close();
+    }
+
+    @Test
+    void deliversMessagesQueuedBeforeTheHandshakeInOrder() throws Exception {
+        Connection<StringValue> connection = connect(runtime, 1);
+        List<String> texts = List.of("", "first", "x".repeat(3 << 20), "last");
+        texts.forEach(text -> connection.send(StringValue.of(text)));
+        assertThat(takeEvent()).isEqualTo("connected");
+        for (String text : texts) {
+            assertThat(takeEvent()).isEqualTo(text);
+        }
+    }
+
+    @Test
+    void refusesAnotherSecretClusterOrVersion() throws Exception {
+        try (ProcessRuntime wrongSecret = new ProcessRuntime("test", new ClusterSecret("wrong"));
+                ProcessRuntime wrongCluster = new ProcessRuntime("other", new ClusterSecret("right"))) {
+            connect(wrongSecret, 1);
+            assertThat(takeEvent()).startsWith("closed").contains("secrets differ");
+            connect(wrongCluster, 1);
+            assertThat(takeEvent()).startsWith("closed").contains("not in cluster 'test'");
+        }
+        connect(runtime, 2);
+        assertThat(takeEvent()).startsWith("closed").contains("echo version 1, not echo version 2");
+    }
+
+    @Test
+    void closesOnlyTheConnectionThatSentBadInput() throws Exception {
+        Connection<StringValue> healthy = connect(runtime, 1);
+        assertThat(takeEvent()).isEqualTo("connected");
+        for (String badText : List.of("invalid", "x".repeat(MAX_MESSAGE_BYTES))) {
+            connect(runtime, 1).send(StringValue.of(badText));
+            assertThat(takeEvent()).isEqualTo("connected");
+            assertThat(takeEvent()).startsWith("closed");
+        }
+        try (Socket socket = new Socket(address.host(), address.port())) {
+            new DataOutputStream(socket.getOutputStream()).writeLong(-1);
+            assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(100);
+        }
+        healthy.send(StringValue.of("still open"));
+        assertThat(takeEvent()).isEqualTo("still open");
+    }
+
+    @Test
+    void closingAListenerClosesItsConnectionsAndReleasesThePort() throws Exception {
+        connect(runtime, 1);
+        assertThat(takeEvent()).isEqualTo("connected");
+        listener.close();
+        assertThat(takeEvent()).startsWith("closed");
+        connect(runtime, 1);
+        assertThat(takeEvent()).startsWith("closed").contains("refused");
+        listen();
+        connect(runtime, 1);
+        assertThat(takeEvent()).isEqualTo("connected");
+    }
+
+    private Listener listen() throws IOException {
+        return runtime.getNetwork()
+                .listen(
+                        address,
+                        createProtocol(1),
+                        List.of(runtime.getEventLoop("server")),
+                        connection -> new ConnectionHandler<>() {
+                            @Override
+                            public void onMessage(StringValue message) {
+                                if (message.getValue().equals("invalid")) {
+                                    throw new ProtocolViolationException("invalid message");
+                                }
+                                connection.send(message);
+                            }
+
+                            @Override
+                            public void onClosed(String reason) {}
+                        });
+    }
+
+    private Connection<StringValue> connect(ProcessRuntime client, int version) {
+        return client.getNetwork()
+                .connect(address, createProtocol(version), client.getEventLoop("client"), new ConnectionHandler<>() {
+                    @Override
+                    public void onConnected() {
+                        events.add("connected");
+                    }
+
+                    @Override
+                    public void onMessage(StringValue message) {
+                        events.add(message.getValue());
+                    }
+
+                    @Override
+                    public void onClosed(String reason) {
+                        events.add("closed: " + reason);
+                    }
+                });
+    }
+
+    private String takeEvent() throws InterruptedException {
+        return events.poll(60, SECONDS);
+    }
+
+    private static Protocol<StringValue, StringValue> createProtocol(int version) {
+        return new Protocol<>(
+                "echo", version, Port.MAIN, StringValue.parser(), StringValue.parser(), MAX_MESSAGE_BYTES);
+    }
+}

@@ -1,0 +1,29 @@
+package org.keelfs.metadata.checkpoint;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import org.keelfs.metadata.table.RowTable;
+
+/**
+ * State that edit records change and checkpoints store. A new instance is the state of an empty file system. Its
+ * tables and its section must be a function of the applied records alone.
+ */
+public interface DurableState {
+    /** Returns the name of this component's section in a checkpoint. */
+    String getName();
+
+    /** Returns the same tables on every call. Table names are unique across components. */
+    default List<RowTable> getTables() {
+        return List.of();
+    }
+
+    /** Serializes whatever is not in a table. Runs on the apply thread, so it must take a few milliseconds at most. */
+    ByteString saveSection();
+
+    /**
+     * Restores a new instance, after the tables of all components have been overwritten with the checkpoint's. Runs on
+     * the apply thread, before any record is applied, in the order in which the components depend on each other.
+     */
+    void loadSection(ByteString section) throws InvalidProtocolBufferException;
+}

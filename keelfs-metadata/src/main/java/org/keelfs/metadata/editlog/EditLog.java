@@ -1,0 +1,28 @@
+package org.keelfs.metadata.editlog;
+
+import org.keelfs.metadata.proto.EditRecord;
+
+/** The active server's log for one epoch. Every method is called on the apply thread. */
+public interface EditLog {
+    /**
+     * Sets the record's time, applies it through the same code as replay, and queues it for the journal. The record
+     * must have been validated whole: a failure to apply it halts the server. It must not be called from code that
+     * runs while a record is being applied.
+     *
+     * @return the record's transaction id
+     */
+    long append(EditRecord.Builder record);
+
+    /**
+     * Runs {@code action} on the apply thread once a journal round that began after this call, and that covers every
+     * record applied so far, has a majority. Actions run in the order of these calls, and never if the server is
+     * deposed first. Every order, and anything else that exposes state, passes through here.
+     */
+    void runWhenCommitted(Runnable action);
+
+    long getEpoch();
+
+    long getLastAppliedTransactionId();
+
+    long getCommittedTransactionId();
+}

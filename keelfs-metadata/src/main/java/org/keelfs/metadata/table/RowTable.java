@@ -1,0 +1,169 @@
+package org.keelfs.metadata.table;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A flat array of fixed-width rows with little-endian fields, all initially zero. It never moves and needs no resizing;
+ * its owner keeps the count of used rows. A byte range may span rows.
+ *
+ * <p>One thread writes. Other threads may read with their own fences; a naturally aligned field is never torn. Every
+ * chunk up to the last one written is part of a checkpoint, so allocate rows from the start of the table.
+ */
+public final class RowTable {
+    static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
+    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
+    private static final ValueLayout.OfShort SHORT = ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(LITTLE_ENDIAN);
+
+    private final String name;
+    private final int rowBytes;
+    private final int chunkShift;
+    private final long rowCapacity;
+    private final MemorySegment segment;
+    private final MemorySegment readOnlySegment;
+
+    /** For each chunk, whether it was written since the last snapshot was opened. */
+    private final boolean[] dirtyChunks;
+
+    private int chunkCount;
+    private @Nullable TableSnapshot snapshot;
+
+    /**
+     * Creates an empty table.
+     *
+     * @param name identifies the table in checkpoints
+     * @param maxRowCount the design limit, which costs address space only
+     */
+    public RowTable(TableMemory memory, String name, int rowBytes, long maxRowCount) {
+        this.name = name;
+        this.rowBytes = rowBytes;
+        int chunkBytes = memory.getChunkBytes();
+        chunkShift = Integer.numberOfTrailingZeros(chunkBytes);
+        segment = memory.reserve(Math.ceilDiv(maxRowCount * rowBytes, chunkBytes) * chunkBytes);
+        readOnlySegment = segment.asReadOnly();
+        rowCapacity = Math.min(maxRowCount, segment.byteSize() / rowBytes);
+        dirtyChunks = new boolean[Math.toIntExact(Math.ceilDiv(segment.byteSize(), chunkBytes))];
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public int getRowBytes() {
+        return rowBytes;
+    }
+
+    /** Returns the number of addressable rows. The owner refuses requests that would need more. */
+    public long getRowCapacity() {
+        return rowCapacity;
+    }
+
+    /** Returns the whole table, read-only, for comparisons, scans and ordered reads. */
+    public MemorySegment getReadOnlySegment() {
+        return readOnlySegment;
+    }
+
+    public long getLong(long row, int offset) {
+        return segment.get(LONG, row * rowBytes + offset);
+    }
+
+    public int getInt(long row, int offset) {
+        return segment.get(INT, row * rowBytes + offset);
+    }
+
+    public short getShort(long row, int offset) {
+        return segment.get(SHORT, row * rowBytes + offset);
+    }
+
+    public byte getByte(long row, int offset) {
+        return segment.get(ValueLayout.JAVA_BYTE, row * rowBytes + offset);
+    }
+
+    public void getBytes(long row, int offset, byte[] target, int targetOffset, int byteCount) {
+        MemorySegment.copy(segment, ValueLayout.JAVA_BYTE, row * rowBytes + offset, target, targetOffset, byteCount);
+    }
+
+    public void putLong(long row, int offset, long value) {
+        segment.set(LONG, prepareWrite(row, offset, Long.BYTES), value);
+    }
+
+    public void putInt(long row, int offset, int value) {
+        segment.set(INT, prepareWrite(row, offset, Integer.BYTES), value);
+    }
+
+    public void putShort(long row, int offset, short value) {
+        segment.set(SHORT, prepareWrite(row, offset, Short.BYTES), value);
+    }
+
+    public void putByte(long row, int offset, byte value) {
+        segment.set(ValueLayout.JAVA_BYTE, prepareWrite(row, offset, 1), value);
+    }
+
+    public void putBytes(long row, int offset, byte[] source, int sourceOffset, int byteCount) {
+        long position = prepareWrite(row, offset, byteCount);
+        MemorySegment.copy(source, sourceOffset, segment, ValueLayout.JAVA_BYTE, position, byteCount);
+    }
+
+    /** Copies bytes within the table. The ranges may overlap. */
+    public void copyBytes(long sourceRow, int sourceOffset, long targetRow, int targetOffset, long byteCount) {
+        long position = prepareWrite(targetRow, targetOffset, byteCount);
+        MemorySegment.copy(segment, sourceRow * rowBytes + sourceOffset, segment, position, byteCount);
+    }
+
+    public void clearRows(long firstRow, long rowCount) {
+        long byteCount = rowCount * rowBytes;
+        segment.asSlice(prepareWrite(firstRow, 0, byteCount), byteCount).fill((byte) 0);
+    }
+
+    public int getChunkBytes() {
+        return 1 << chunkShift;
+    }
+
+    /** Returns the number of chunks up to the last one that was written or loaded. */
+    public int getChunkCount() {
+        return chunkCount;
+    }
+
+    /** Returns the first {@code loadedChunkCount} chunks, writable, for a checkpoint to be loaded into. */
+    public MemorySegment prepareLoad(int loadedChunkCount) {
+        chunkCount = loadedChunkCount;
+        return segment.asSlice(0, (long) loadedChunkCount << chunkShift);
+    }
+
+    /** Freezes a view of the current contents. Called on the writer's thread; at most one snapshot is open. */
+    public TableSnapshot openSnapshot() {
+        if (snapshot != null) {
+            throw new IllegalStateException("table " + name + " already has an open snapshot");
+        }
+        BitSet changedChunks = new BitSet(chunkCount);
+        for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
+            changedChunks.set(chunkIndex, dirtyChunks[chunkIndex]);
+            dirtyChunks[chunkIndex] = false;
+        }
+        snapshot = new TableSnapshot(readOnlySegment, chunkShift, chunkCount, changedChunks);
+        return snapshot;
+    }
+
+    /** Ends the open snapshot, which must not be read any more. Called on the writer's thread. */
+    public void closeSnapshot() {
+        snapshot = null;
+    }
+
+    private long prepareWrite(long row, int offset, long byteCount) {
+        long position = row * rowBytes + offset;
+        int firstChunk = (int) (position >>> chunkShift);
+        int lastChunk = (int) ((position + byteCount - 1) >> chunkShift);
+        for (int chunkIndex = firstChunk; chunkIndex <= lastChunk; chunkIndex++) {
+            dirtyChunks[chunkIndex] = true;
+        }
+        chunkCount = Math.max(chunkCount, lastChunk + 1);
+        if (snapshot != null) {
+            snapshot.preserve(position, byteCount);
+        }
+        return position;
+    }
+}

@@ -1,0 +1,80 @@
+package org.keelfs.metadata.table;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/**
+ * A table's contents at one moment, readable from any thread while the table changes.
+ *
+ * <p>Before the writer changes a word, it appends the old value to that chunk's undo log. A reader copies the live
+ * chunk and then applies the undo log backwards, which also repairs any word that changed during the copy. A change
+ * therefore costs 16 bytes per word, and never the copy of a chunk.
+ */
+public final class TableSnapshot {
+    private final MemorySegment liveSegment;
+    private final int chunkShift;
+    private final BitSet changedChunks;
+
+    /** Pairs of position and old value, guarded by the list's monitor; null once the chunk is released. */
+    private final AtomicReferenceArray<LongArrayList> undoLogs;
+
+    TableSnapshot(MemorySegment liveSegment, int chunkShift, int chunkCount, BitSet changedChunks) {
+        this.liveSegment = liveSegment;
+        this.chunkShift = chunkShift;
+        this.changedChunks = changedChunks;
+        undoLogs = new AtomicReferenceArray<>(chunkCount);
+        for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
+            undoLogs.setPlain(chunkIndex, new LongArrayList());
+        }
+    }
+
+    public int getChunkCount() {
+        return undoLogs.length();
+    }
+
+    /** Returns whether the chunk was written between the previous snapshot (or the load) and this one. */
+    public boolean isChanged(int chunkIndex) {
+        return changedChunks.get(chunkIndex);
+    }
+
+    /** Returns a copy of a chunk that has not been released. */
+    public byte[] readChunk(int chunkIndex) {
+        long chunkPosition = (long) chunkIndex << chunkShift;
+        byte[] contents = new byte[1 << chunkShift];
+        MemorySegment copy = MemorySegment.ofArray(contents);
+        MemorySegment.copy(liveSegment, chunkPosition, copy, 0, contents.length);
+        LongArrayList undoLog = undoLogs.get(chunkIndex);
+        synchronized (undoLog) {
+            for (int index = undoLog.size() - 2; index >= 0; index -= 2) {
+                copy.set(RowTable.LONG, undoLog.getLong(index) - chunkPosition, undoLog.getLong(index + 1));
+            }
+        }
+        return contents;
+    }
+
+    /** Stops preserving a chunk that will not be read again. */
+    public void releaseChunk(int chunkIndex) {
+        undoLogs.set(chunkIndex, null);
+    }
+
+    void preserve(long position, long byteCount) {
+        long endPosition = Math.min(position + byteCount, (long) undoLogs.length() << chunkShift);
+        long wordPosition = position & -Long.BYTES;
+        while (wordPosition < endPosition) {
+            int chunkIndex = (int) (wordPosition >>> chunkShift);
+            long nextChunkPosition = (chunkIndex + 1L) << chunkShift;
+            LongArrayList undoLog = undoLogs.get(chunkIndex);
+            if (undoLog != null) {
+                synchronized (undoLog) {
+                    for (; wordPosition < Math.min(endPosition, nextChunkPosition); wordPosition += Long.BYTES) {
+                        undoLog.add(wordPosition);
+                        undoLog.add(liveSegment.get(RowTable.LONG, wordPosition));
+                    }
+                }
+            }
+            wordPosition = nextChunkPosition;
+        }
+    }
+}
