@@ -25,6 +25,7 @@
     <module>keelfs-storage</module>
     <module>keelfs-hdfs</module>
     <module>keelfs-cli</module>
+    <module>keelfs-reference</module>
     <module>keelfs-bench</module>
     <module>keelfs-test</module>
   </modules>
@@ -77,6 +78,11 @@
       <dependency>
         <groupId>org.keelfs</groupId>
         <artifactId>keelfs-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.keelfs</groupId>
+        <artifactId>keelfs-reference</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

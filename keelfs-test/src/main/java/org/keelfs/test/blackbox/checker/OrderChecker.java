@@ -1,0 +1,146 @@
+package org.keelfs.test.blackbox.checker;
+
+import static java.util.stream.Collectors.groupingBy;
+import static org.keelfs.test.blackbox.checker.ClusterParameters.CLOCK_SKEW_MICROS;
+import static org.keelfs.test.blackbox.checker.ClusterParameters.ORDER_DELAY_MICROS;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.keelfs.test.blackbox.checker.Findings.Promise;
+import org.keelfs.test.blackbox.checker.ReplicaTimeline.Ending;
+import org.keelfs.test.blackbox.checker.ReplicaTimeline.Replica;
+import org.keelfs.test.blackbox.history.Fault;
+
+/** Checks P3: the true state of the disks calls for every copy and every deletion of a current block. */
+final class OrderChecker {
+    /** The time that a restarted process needs to report, or to accept reports. */
+    private static final long REPORT_MICROS = 5_000_000;
+
+    /** An interval in which a metadata server may rightly have considered {@code node} lost. */
+    private record PossibleLoss(String node, long fromMicros, long untilMicros) {}
+
+    private final ClusterParameters parameters;
+    private final ReplicaTimeline timeline;
+    private final Map<Long, List<CurrentBlock>> intervalsByBlockId;
+    private final Map<Long, List<StorageEvent>> ordersByBlockId;
+    private final List<PossibleLoss> possibleLosses = new ArrayList<>();
+
+    OrderChecker(
+            ClusterParameters parameters,
+            List<CurrentBlock> blocks,
+            ReplicaTimeline timeline,
+            List<StorageEvent> events,
+            List<Fault> faults) {
+        this.parameters = parameters;
+        this.timeline = timeline;
+        intervalsByBlockId =
+                blocks.stream().collect(groupingBy(interval -> interval.block().id()));
+        ordersByBlockId = events.stream()
+                .filter(event -> event.type() == StorageEvent.Type.ORDER)
+                .collect(groupingBy(StorageEvent::blockId));
+        List<Fault> sortedFaults = faults.stream()
+                .sorted(Comparator.comparingLong(Fault::startMicros))
+                .toList();
+        for (Fault fault : sortedFaults) {
+            fault.nodes().stream()
+                    .filter(Fault::isStorageNode)
+                    .forEach(node -> addPossibleLoss(node, fault, sortedFaults));
+        }
+    }
+
+    void checkOrders(Findings findings) {
+        ordersByBlockId.values().stream().flatMap(List::stream).forEach(order -> {
+            findings.incrementCount("orders received: " + order.detail());
+            if (order.isOrder("copy")) {
+                findCurrentBlock(order.blockId(), order.timeMicros())
+                        .ifPresent(current -> checkCopy(order, current, findings));
+            }
+        });
+        timeline.streamAllReplicas()
+                .filter(replica -> replica.ending() == Ending.REMOVED || replica.ending() == Ending.VANISHED)
+                .forEach(replica -> checkRemoval(replica, findings));
+    }
+
+    /** An absence lasts until the node has reported, which later faults of it or of the servers delay. */
+    private void addPossibleLoss(String node, Fault absence, List<Fault> sortedFaults) {
+        long returnMicros = absence.endMicros() + REPORT_MICROS;
+        for (Fault fault : sortedFaults) {
+            if (fault.startMicros() <= returnMicros && (fault.nodes().contains(node) || !fault.affectsOnlyStorage())) {
+                returnMicros = Math.max(returnMicros, fault.endMicros() + REPORT_MICROS);
+            }
+        }
+        long lossMicros = absence.startMicros() + parameters.getAbsenceTimeoutMicros() - CLOCK_SKEW_MICROS;
+        if (lossMicros < returnMicros) {
+            possibleLosses.add(new PossibleLoss(node, lossMicros, returnMicros));
+        }
+    }
+
+    private void checkCopy(StorageEvent order, CurrentBlock current, Findings findings) {
+        findings.incrementCount("copies of current blocks checked");
+        long endMicros = order.timeMicros();
+        long startMicros = Math.max(current.fromMicros(), endMicros - ORDER_DELAY_MICROS);
+        List<String> holders = timeline.streamReplicas(current.block())
+                .filter(replica -> replica.fromMicros() <= startMicros + CLOCK_SKEW_MICROS
+                        && replica.untilMicros() > endMicros + CLOCK_SKEW_MICROS)
+                .map(Replica::node)
+                .filter(node -> possibleLosses.stream()
+                        .noneMatch(loss -> loss.node.equals(node)
+                                && loss.fromMicros <= endMicros
+                                && startMicros <= loss.untilMicros))
+                .toList();
+        int target = current.getTargets(startMicros, endMicros).getMax();
+        long rackCount = holders.stream().map(parameters::getRack).distinct().count();
+        if (holders.size() >= target && rackCount >= Math.min(target, parameters.rackCount())) {
+            findings.addViolation(
+                    Promise.COPIES_ARE_JUSTIFIED,
+                    "%s has target %d and is on %s, but: %s".formatted(current, target, holders, order));
+        }
+    }
+
+    private void checkRemoval(Replica removed, Findings findings) {
+        long timeMicros = removed.untilMicros();
+        if (!wasOrdered(removed, "delete") && !wasOrdered(removed, "copy")) {
+            findings.addViolation(Promise.DELETES_ARE_JUSTIFIED, "no order called for the end of " + removed);
+        }
+        findCurrentBlock(removed.blockId(), timeMicros).ifPresent(current -> {
+            boolean isStale = removed.generation() != current.block().generation();
+            findings.incrementCount(
+                    isStale ? "deletes of stale replicas checked" : "deletes of excess replicas checked");
+            List<String> survivors = timeline.streamReplicas(current.block())
+                    .filter(replica -> replica.fromMicros() <= timeMicros + CLOCK_SKEW_MICROS)
+                    // A survivor may be destroyed between its confirmation and the deletion.
+                    .filter(replica -> replica.untilMicros()
+                            > timeMicros - (replica.ending() == Ending.DESTROYED ? ORDER_DELAY_MICROS : 0))
+                    .map(Replica::node)
+                    .distinct()
+                    .toList();
+            int target = current.getTargets(timeMicros - ORDER_DELAY_MICROS, timeMicros)
+                    .getMin();
+            boolean isReplacedByCopy = isStale && wasOrdered(removed, "copy");
+            if (survivors.size() < target && !isReplacedByCopy) {
+                findings.addViolation(
+                        Promise.DELETES_ARE_JUSTIFIED,
+                        "%s has target %d and remains on %s after %s".formatted(current, target, survivors, removed));
+            }
+        });
+    }
+
+    private boolean wasOrdered(Replica replica, String kind) {
+        return ordersByBlockId.getOrDefault(replica.blockId(), List.of()).stream()
+                .anyMatch(order -> order.isOrder(kind)
+                        && order.node().equals(replica.node())
+                        && order.timeMicros() <= replica.untilMicros()
+                        && (kind.equals("copy")
+                                ? order.generation() > replica.generation()
+                                : order.generation() >= replica.generation()));
+    }
+
+    private Optional<CurrentBlock> findCurrentBlock(long blockId, long timeMicros) {
+        return intervalsByBlockId.getOrDefault(blockId, List.of()).stream()
+                .filter(interval -> interval.contains(timeMicros))
+                .findFirst();
+    }
+}

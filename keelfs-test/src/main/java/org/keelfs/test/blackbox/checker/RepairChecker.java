@@ -1,0 +1,89 @@
+package org.keelfs.test.blackbox.checker;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.keelfs.test.blackbox.checker.Findings.Promise;
+import org.keelfs.test.blackbox.checker.ReplicaTimeline.Replica;
+import org.keelfs.test.blackbox.history.Fault;
+
+/**
+ * Checks P5 in every period in which no fault starts or ends and at most one storage node is down:
+ * after the stated time, each block has its target on the nodes that are up.
+ */
+record RepairChecker(
+        ClusterParameters parameters, List<CurrentBlock> blocks, ReplicaTimeline timeline, List<Fault> faults) {
+    private static final long REACTION_MICROS = 10_000_000;
+    private static final double BANDWIDTH_MARGIN = 1.25;
+
+    void checkRepairs(int storageNodeCount, long runEndMicros, Findings findings) {
+        long[] boundaries = LongStream.concat(
+                        faults.stream().flatMapToLong(fault -> LongStream.of(fault.startMicros(), fault.endMicros())),
+                        LongStream.of(runEndMicros))
+                .filter(timeMicros -> timeMicros <= runEndMicros)
+                .sorted()
+                .toArray();
+        for (int index = 1; index < boundaries.length; index++) {
+            long startMicros = boundaries[index - 1];
+            long endMicros = boundaries[index];
+            List<Fault> ongoing = faults.stream()
+                    .filter(fault -> fault.overlaps(startMicros + 1, endMicros - 1))
+                    .toList();
+            Set<String> downNodes =
+                    ongoing.stream().flatMap(fault -> fault.nodes().stream()).collect(Collectors.toSet());
+            if (downNodes.size() <= 1
+                    && ongoing.stream()
+                            .allMatch(fault -> fault.affectsOnlyStorage() && fault.kind() != Fault.Kind.SLOW_DISK)
+                    && endMicros - startMicros > parameters.getAbsenceTimeoutMicros() + REACTION_MICROS) {
+                checkPeriod(startMicros, endMicros, downNodes, storageNodeCount, findings);
+            }
+        }
+    }
+
+    private void checkPeriod(
+            long startMicros, long endMicros, Set<String> downNodes, int storageNodeCount, Findings findings) {
+        long missingBytes = blocks.stream()
+                .filter(current -> current.contains(startMicros))
+                .mapToLong(current ->
+                        current.block().length() * countMissing(current, startMicros, startMicros, downNodes))
+                .sum();
+        double bytesPerSecond = (double) parameters.repairBytesPerSecond() * (storageNodeCount - downNodes.size());
+        long statedMicros = parameters.getAbsenceTimeoutMicros()
+                + REACTION_MICROS
+                + (long) (BANDWIDTH_MARGIN * missingBytes / bytesPerSecond * 1e6);
+        for (CurrentBlock current : blocks) {
+            long sinceMicros = Math.max(startMicros, current.fromMicros());
+            long deadlineMicros = sinceMicros + statedMicros;
+            if (deadlineMicros < endMicros && current.contains(deadlineMicros)) {
+                findings.incrementCount("blocks checked at a repair deadline");
+                if (countMissing(current, sinceMicros, sinceMicros, downNodes) > 0) {
+                    findings.incrementCount("blocks that needed repair before a deadline");
+                }
+                if (countMissing(current, sinceMicros, deadlineMicros, downNodes) > 0) {
+                    findings.addViolation(
+                            Promise.REPAIR_IS_ON_TIME,
+                            "%s is only on %s at its deadline %d"
+                                    .formatted(
+                                            current, listHolders(current, deadlineMicros, downNodes), deadlineMicros));
+                }
+            }
+        }
+    }
+
+    /** Returns how many replicas are missing at {@code timeMicros} from the lowest target since {@code sinceMicros}. */
+    private int countMissing(CurrentBlock current, long sinceMicros, long timeMicros, Set<String> downNodes) {
+        int target = current.getTargets(sinceMicros, timeMicros).getMin();
+        return Math.max(0, target - listHolders(current, timeMicros, downNodes).size());
+    }
+
+    private List<String> listHolders(CurrentBlock current, long timeMicros, Set<String> downNodes) {
+        return timeline.streamReplicas(current.block())
+                .filter(replica -> replica.fromMicros() <= timeMicros + ClusterParameters.CLOCK_SKEW_MICROS
+                        && timeMicros < replica.untilMicros())
+                .map(Replica::node)
+                .filter(node -> !downNodes.contains(node))
+                .distinct()
+                .toList();
+    }
+}

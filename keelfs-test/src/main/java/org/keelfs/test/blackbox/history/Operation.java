@@ -1,0 +1,21 @@
+package org.keelfs.test.blackbox.history;
+
+/** A request and its reply. Times are microseconds since the epoch, from one monotonic clock. */
+public record Operation(String client, long startMicros, long endMicros, Request request, Reply reply) {
+    public Request.Kind kind() {
+        return request.kind();
+    }
+
+    public Reply.Outcome outcome() {
+        return reply.outcome();
+    }
+
+    public boolean succeeded() {
+        return outcome() == Reply.Outcome.OK;
+    }
+
+    /** Returns the time by which the call has had its effect, if it ever has one. */
+    public long effectDeadlineMicros() {
+        return outcome() == Reply.Outcome.UNKNOWN ? Long.MAX_VALUE : endMicros;
+    }
+}
