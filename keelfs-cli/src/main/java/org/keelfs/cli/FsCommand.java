@@ -1,0 +1,57 @@
+package org.keelfs.cli;
+
+import java.util.concurrent.Callable;
+import org.apache.hadoop.fs.FsShell;
+import org.keelfs.cli.config.ClientConfiguration;
+import org.keelfs.cli.config.ClusterOptions;
+import org.keelfs.cli.support.ExitCode;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+
+/** {@code keelfs fs}. */
+@Command(
+        name = "fs",
+        description =
+                "Runs Hadoop's file system shell against the cluster, for example: fs --dir D -put local /remote. '-help' lists its commands.",
+        modelTransformer = FsCommand.PassThrough.class)
+final class FsCommand implements Callable<Integer> {
+    /** Leaves everything from the first shell argument on, such as the -h of "-ls -h", to the shell. */
+    static final class PassThrough implements CommandLine.IModelTransformer {
+        @Override
+        public CommandSpec transform(CommandSpec commandSpec) {
+            commandSpec
+                    .parser()
+                    .unmatchedOptionsArePositionalParams(true)
+                    .stopAtPositional(true)
+                    .posixClusteredShortOptionsAllowed(false);
+            return commandSpec;
+        }
+    }
+
+    /** About 30 s: a person at a terminal should see why a call is refused sooner than a batch job needs to. */
+    private static final int MAX_ATTEMPTS = 600;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Parameters(paramLabel = "ARGUMENT", arity = "1..*", description = "The shell's command and its arguments.")
+    private String[] arguments;
+
+    @Override
+    public Integer call() throws Exception {
+        org.apache.hadoop.conf.Configuration configuration =
+                ClientConfiguration.createHadoopConfiguration(cluster.loadConfiguration());
+        configuration.setInt("dfs.client.failover.max.attempts", MAX_ATTEMPTS);
+        configuration.setInt("dfs.client.retry.max.attempts", MAX_ATTEMPTS);
+        FsShell shell = new FsShell(configuration);
+        try {
+            int exitCode = org.apache.hadoop.util.ToolRunner.run(shell, arguments);
+            return exitCode < 0 ? ExitCode.USAGE : exitCode;
+        } finally {
+            shell.close();
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package org.keelfs.cli.admin;
+
+import picocli.CommandLine.Command;
+
+/** {@code keelfs admin}. */
+@Command(
+        name = "admin",
+        description = "Shows a cluster's state and runs operator actions. It needs the cluster secret.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            StatusCommand.class,
+            SafeModeCommand.class,
+            AuditCommand.class,
+            FailoverCommand.class,
+            CheckpointCommand.class,
+        })
+public final class AdminCommand {}

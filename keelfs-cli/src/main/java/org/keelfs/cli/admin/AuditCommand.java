@@ -1,0 +1,41 @@
+package org.keelfs.cli.admin;
+
+import com.google.protobuf.Empty;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.keelfs.cli.client.AdminClient;
+import org.keelfs.cli.support.ExitCode;
+import org.keelfs.cli.support.Text;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.proto.AuditEntry;
+import org.keelfs.metadata.admin.proto.AuditLog;
+import picocli.CommandLine.Command;
+
+/** {@code keelfs admin audit}. */
+@Command(
+        name = "audit",
+        description = "Lists the most recent operator actions, oldest first. They survive restarts and failovers.")
+final class AuditCommand extends AdminSubcommand {
+    @Override
+    int run(AdminClient client) throws IOException {
+        output.print(client.call(AdminOperation.AUDIT, Empty.getDefaultInstance(), ""), AuditCommand::formatLog);
+        return ExitCode.SUCCESS;
+    }
+
+    private static String formatLog(AuditLog log) {
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("TIME", "USER", "COVERAGE", "ACTION", "REASON"));
+        for (AuditEntry entry : log.getEntriesList()) {
+            rows.add(List.of(
+                    Text.formatTime(entry.getTimeMillis()),
+                    entry.getUser(),
+                    Text.formatPercent(entry.getCoverage()),
+                    entry.getAction(),
+                    entry.getReason()));
+        }
+        long omittedCount = log.getTotalCount() - log.getEntriesCount();
+        return Text.formatTable(rows)
+                + (omittedCount > 0 ? "\n" + omittedCount + " earlier actions are only in the servers' logs." : "");
+    }
+}

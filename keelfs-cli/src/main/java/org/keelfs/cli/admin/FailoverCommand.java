@@ -1,0 +1,87 @@
+package org.keelfs.cli.admin;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.cli.client.AdminClient;
+import org.keelfs.cli.client.AdminException;
+import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.support.ExitCode;
+import org.keelfs.cli.support.Polling;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.proto.FailoverRequest;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code keelfs admin failover}. */
+@Command(
+        name = "failover",
+        description = "Hands over to a standby that is out of safe mode, and returns when it is active.")
+final class FailoverCommand extends AdminSubcommand {
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
+
+    record Handover(String previous, String active, long epoch) {}
+
+    @Option(
+            names = "--to",
+            paramLabel = "NAME",
+            description = "The successor. Default: the first standby that is ready.")
+    private @Nullable String successorName;
+
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Why; it goes into the audit trail.")
+    private String reason = "";
+
+    @Override
+    int run(AdminClient client) throws IOException {
+        ServerStatus previous = client.getActiveStatus();
+        String successor = chooseSuccessor(client, previous);
+        if (!successor.equals(previous.getServer())) {
+            client.call(
+                    AdminOperation.FAILOVER,
+                    FailoverRequest.newBuilder().setSuccessor(successor).build(),
+                    reason);
+            Polling.waitUntil(
+                    HANDOVER_TIMEOUT,
+                    Duration.ofMillis(20),
+                    successor + " to become active",
+                    () -> client.findActiveStatus()
+                            .filter(status -> status.getServer().equals(successor))
+                            .isPresent());
+        }
+        ServerStatus current = client.getActiveStatus();
+        output.print(
+                new Handover(previous.getServer(), current.getServer(), current.getEpoch()),
+                result -> result.active() + " is active in epoch " + result.epoch());
+        return ExitCode.SUCCESS;
+    }
+
+    private String chooseSuccessor(AdminClient client, ServerStatus active) throws IOException {
+        List<Integer> candidates = successorName != null
+                ? List.of(NodeKind.METADATA_SERVER.parseIndex(successorName, client.getServerCount()))
+                : IntStream.range(0, client.getServerCount())
+                        .filter(index ->
+                                !NodeKind.METADATA_SERVER.getNodeName(index).equals(active.getServer()))
+                        .boxed()
+                        .toList();
+        List<String> obstacles = new ArrayList<>();
+        for (int index : candidates) {
+            String name = NodeKind.METADATA_SERVER.getNodeName(index);
+            try {
+                ServerStatus status = client.getServerStatus(index, false);
+                // A manual safe mode is on every server, and is no reason to refuse.
+                if (status.getRole() != ServerStatus.Role.LOADING && (!status.getSafeMode() || active.getSafeMode())) {
+                    return name;
+                }
+                obstacles.add(StatusText.formatProgress(status));
+            } catch (AdminException e) {
+                obstacles.add(name + " does not answer (" + e.getMessage() + ")");
+            }
+        }
+        throw new IOException("no standby is ready, so " + active.getServer() + " stays active: "
+                + (obstacles.isEmpty() ? "it is the only server" : String.join("; ", obstacles)));
+    }
+}

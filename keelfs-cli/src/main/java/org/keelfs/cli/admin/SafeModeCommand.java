@@ -1,0 +1,164 @@
+package org.keelfs.cli.admin;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.keelfs.cli.client.AdminClient;
+import org.keelfs.cli.client.AdminException;
+import org.keelfs.cli.support.ExitCode;
+import org.keelfs.cli.support.Polling;
+import org.keelfs.cli.support.Text;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.proto.ActionResult;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code keelfs admin safemode}. */
+@Command(
+        name = "safemode",
+        description = "Shows, awaits, enters or leaves safe mode, in which every change is refused.",
+        synopsisSubcommandLabel = "COMMAND",
+        subcommands = {
+            SafeModeCommand.Get.class,
+            SafeModeCommand.Wait.class,
+            SafeModeCommand.Enter.class,
+            SafeModeCommand.Leave.class,
+            SafeModeCommand.OverrideRollback.class
+        })
+final class SafeModeCommand {
+    @Command(name = "get", description = "Prints whether safe mode is on, and what it waits for.")
+    static final class Get extends AdminSubcommand {
+        @Override
+        int run(AdminClient client) throws IOException {
+            output.print(client.getStatus(false), SafeModeCommand::formatState);
+            return ExitCode.SUCCESS;
+        }
+    }
+
+    @Command(
+            name = "wait",
+            description = "Returns when a server is active and out of safe mode. Progress goes to standard error.")
+    static final class Wait extends AdminSubcommand {
+        private static final long PROGRESS_INTERVAL_NANOS =
+                Duration.ofSeconds(1).toNanos();
+
+        @Option(
+                names = "--timeout",
+                paramLabel = "DURATION",
+                description = "Give up after this long, such as 10m. Default: never.")
+        private Duration timeout = Polling.NO_TIMEOUT;
+
+        private String lastProgress = "";
+        private long nextProgressNanos = System.nanoTime();
+
+        @Override
+        int run(AdminClient client) throws IOException {
+            Polling.waitUntil(timeout, Duration.ofMillis(100), "safe mode to end", () -> checkStatus(client));
+            return ExitCode.SUCCESS;
+        }
+
+        private boolean checkStatus(AdminClient client) {
+            try {
+                ServerStatus status = client.getStatus(false);
+                if (status.getRole() == ServerStatus.Role.ACTIVE && !status.getSafeMode()) {
+                    output.print(status, SafeModeCommand::formatState);
+                    return true;
+                }
+                printProgress(status.getSafeMode() ? StatusText.formatProgress(status) : "No server is active");
+            } catch (AdminException e) {
+                printProgress(String.valueOf(e.getMessage()));
+            }
+            return false;
+        }
+
+        private void printProgress(String progress) {
+            if (!progress.equals(lastProgress) && System.nanoTime() - nextProgressNanos >= 0) {
+                spec.commandLine().getErr().println(progress);
+                lastProgress = progress;
+                nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL_NANOS;
+            }
+        }
+    }
+
+    @Command(
+            name = "enter",
+            description = "Refuses all changes until 'safemode leave', also across restarts and failovers.")
+    static final class Enter extends AdminSubcommand {
+        @Option(names = "--reason", paramLabel = "TEXT", description = "Why; it goes into the audit trail.")
+        private String reason = "";
+
+        @Override
+        int run(AdminClient client) throws IOException {
+            return printResult(sendAction(client, SafeModeRequest.Action.ENTER, reason));
+        }
+    }
+
+    @Command(name = "leave", description = "Allows changes now. It shows the consequences first.")
+    static final class Leave extends AdminSubcommand {
+        @Mixin
+        private Confirmation confirmation;
+
+        @Override
+        int run(AdminClient client) throws IOException {
+            String reason = confirmation.confirm(describeLeave(client.getActiveStatus()));
+            return printResult(sendAction(client, SafeModeRequest.Action.LEAVE, reason));
+        }
+    }
+
+    @Command(
+            name = "override-rollback",
+            description =
+                    "Accepts metadata that is older than what storage nodes have seen. It shows the consequences first.")
+    static final class OverrideRollback extends AdminSubcommand {
+        @Mixin
+        private Confirmation confirmation;
+
+        @Override
+        int run(AdminClient client) throws IOException {
+            String reason = confirmation.confirm(describeOverride(client.getActiveStatus()));
+            return printResult(sendAction(client, SafeModeRequest.Action.OVERRIDE_ROLLBACK, reason));
+        }
+    }
+
+    private SafeModeCommand() {}
+
+    private static ActionResult sendAction(AdminClient client, SafeModeRequest.Action action, String reason)
+            throws AdminException {
+        return client.call(
+                AdminOperation.SAFE_MODE,
+                SafeModeRequest.newBuilder().setAction(action).build(),
+                reason);
+    }
+
+    private static String formatState(ServerStatus status) {
+        return status.getSafeMode() ? StatusText.formatProgress(status) : "Safe mode is OFF";
+    }
+
+    private static String describeLeave(ServerStatus status) {
+        List<String> lines = new ArrayList<>();
+        lines.add("Leaving safe mode lets clients change the namespace.");
+        lines.add("- Coverage is " + StatusText.formatCoverage(status) + ".");
+        if (status.getAwaitedNodesCount() > 0) {
+            lines.add("- Still awaited: " + StatusText.formatRacks(status) + ".");
+            lines.add(
+                    "- Reads of unreported blocks keep retrying, and nothing is copied or deleted on account of these nodes.");
+        }
+        lines.add("- It applies to the servers that run now; a server that restarts enters safe mode again.");
+        return String.join("\n", lines);
+    }
+
+    private static String describeOverride(ServerStatus status) {
+        return """
+                Storage nodes have seen changes that this metadata lacks: %s replicas (%s) are newer than it.
+                - Files written after transaction %s stay absent from the namespace, permanently.
+                - Their replicas are neither counted nor deleted.
+                - If a newer copy of the journal exists, do not proceed: start the cluster from that copy.""".formatted(
+                        Text.formatCount(status.getFutureReplicas()),
+                        Text.formatBytes(status.getFutureBytes()),
+                        Text.formatCount(status.getAppliedTransactionId()));
+    }
+}

@@ -1,0 +1,139 @@
+package org.keelfs.cli.client;
+
+import com.google.protobuf.Message;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.AdminService;
+import org.keelfs.metadata.admin.CallbackReply;
+import org.keelfs.metadata.admin.ClusterAdminService;
+import org.keelfs.metadata.admin.Operator;
+import org.keelfs.metadata.admin.RemoteAdminService;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.admin.proto.StatusRequest;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
+
+/** Sends operator calls to the metadata servers of one cluster, as the user who runs this process. Thread-safe. */
+public final class AdminClient implements AutoCloseable {
+    private static final Duration DEFAULT_SEARCH_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
+
+    private final List<NodeAddress> servers;
+    private final ProcessRuntime runtime;
+    private final AdminService clusterService;
+
+    public AdminClient(Configuration configuration) {
+        servers = configuration.get(ClusterSettings.METADATA_SERVERS);
+        runtime = new ProcessRuntime(configuration);
+        clusterService = new ClusterAdminService(runtime, servers, DEFAULT_SEARCH_TIMEOUT, CALL_TIMEOUT);
+    }
+
+    /** Runs an operation on the active server, waiting up to 15 s for there to be one. {@code reason} may be empty. */
+    public <Q extends Message, R extends Message> R call(AdminOperation<Q, R> operation, Q request, String reason)
+            throws AdminException {
+        return getResult(submit(clusterService, operation, request, reason));
+    }
+
+    /** Returns the status of the active server, waiting up to 15 s for there to be one. */
+    public ServerStatus getActiveStatus() throws AdminException {
+        return call(AdminOperation.STATUS, StatusRequest.getDefaultInstance(), "");
+    }
+
+    /** Returns the status of {@code metadata-INDEX}, whatever its role. */
+    public ServerStatus getServerStatus(int serverIndex, boolean includeNodes) throws AdminException {
+        return getResult(queryServer(serverIndex, includeNodes));
+    }
+
+    /**
+     * Returns the status of the active server or, if there is none now, of the server that is closest to becoming
+     * active.
+     *
+     * @throws AdminException if no server answers
+     */
+    public ServerStatus getStatus(boolean includeNodes) throws AdminException {
+        List<CompletableFuture<ServerStatus>> queries = IntStream.range(0, servers.size())
+                .mapToObj(index -> queryServer(index, includeNodes))
+                .toList();
+        CompletableFuture<Void> finished = new CompletableFuture<>();
+        queries.forEach(query -> query.thenAccept(status -> {
+            if (status.getRole() == ServerStatus.Role.ACTIVE) {
+                finished.complete(null);
+            }
+        }));
+        CompletableFuture.allOf(queries.toArray(CompletableFuture[]::new))
+                .whenComplete((result, error) -> finished.complete(null));
+        finished.join();
+        return queries.stream()
+                .filter(query -> query.state() == Future.State.SUCCESS)
+                .map(CompletableFuture::resultNow)
+                .max(Comparator.comparingInt(ServerStatus::getRoleValue)
+                        .thenComparingLong(ServerStatus::getAppliedTransactionId))
+                .orElseThrow(() -> new AdminException(new ClientException(
+                        ErrorKind.RETRIABLE,
+                        queries.stream()
+                                .map(query -> query.exceptionNow().getMessage())
+                                .collect(Collectors.joining("; ", "no metadata server answers: ", "")))));
+    }
+
+    /** Returns the active server's status, or empty if none answers as the active now. */
+    public Optional<ServerStatus> findActiveStatus() {
+        try {
+            return Optional.of(getStatus(false)).filter(status -> status.getRole() == ServerStatus.Role.ACTIVE);
+        } catch (AdminException e) {
+            return Optional.empty();
+        }
+    }
+
+    public int getServerCount() {
+        return servers.size();
+    }
+
+    @Override
+    public void close() {
+        runtime.close();
+    }
+
+    private CompletableFuture<ServerStatus> queryServer(int serverIndex, boolean includeNodes) {
+        return submit(
+                new RemoteAdminService(runtime, servers.get(serverIndex), QUERY_TIMEOUT),
+                AdminOperation.STATUS,
+                StatusRequest.newBuilder().setIncludeNodes(includeNodes).build(),
+                "");
+    }
+
+    private static <Q extends Message, R extends Message> CompletableFuture<R> submit(
+            AdminService service, AdminOperation<Q, R> operation, Q request, String reason) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        service.submit(
+                new Operator(System.getProperty("user.name"), reason),
+                operation,
+                request,
+                new CallbackReply<>(
+                        result::complete, error -> result.completeExceptionally(new AdminException(error))));
+        return result;
+    }
+
+    private static <R> R getResult(CompletableFuture<R> result) throws AdminException {
+        try {
+            return result.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof AdminException refusal) {
+                throw refusal;
+            }
+            throw e;
+        }
+    }
+}

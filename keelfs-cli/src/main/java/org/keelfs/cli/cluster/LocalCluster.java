@@ -1,0 +1,339 @@
+package org.keelfs.cli.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.hadoop.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.cli.client.AdminClient;
+import org.keelfs.cli.client.AdminException;
+import org.keelfs.cli.config.AllSettings;
+import org.keelfs.cli.config.ClientConfiguration;
+import org.keelfs.cli.config.ClusterOptions;
+import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.config.RackFile;
+import org.keelfs.cli.node.NodeFormatter;
+import org.keelfs.cli.support.Polling;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
+
+/**
+ * A cluster of processes on loopback, named {@code metadata-0}, {@code journal-0}, {@code storage-0} and so on. Its
+ * state is in its directory, so several JVMs can control it. Methods may be called from several threads, for different
+ * nodes. Clusters in concurrent JVMs get different ports.
+ */
+public final class LocalCluster implements AutoCloseable {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int LOG_TAIL_LINES = 15;
+
+    private final Path directory;
+    private final @Nullable PortRange ports;
+    private final Map<String, NodeProcess> nodesByName = new LinkedHashMap<>();
+    private final Map<NodeKind, List<String>> jvmOptionsByKind = new ConcurrentHashMap<>();
+    private final AdminClient adminClient;
+    /** Present if the processes end with this object or this JVM; otherwise they outlive both. */
+    private final @Nullable Thread shutdownHook;
+
+    private LocalCluster(Path directory, @Nullable PortRange ports, boolean ownsProcesses) {
+        this.directory = directory.toAbsolutePath().normalize();
+        this.ports = ports;
+        Configuration configuration = getConfiguration();
+        addNodes(
+                NodeKind.JOURNAL_NODE,
+                configuration.get(ClusterSettings.JOURNAL_NODES).size());
+        addNodes(
+                NodeKind.METADATA_SERVER,
+                configuration.get(ClusterSettings.METADATA_SERVERS).size());
+        RackFile.read(RackFile.getFile(configuration)).forEach(entry -> addNode(NodeKind.STORAGE_NODE, entry.name()));
+        adminClient = new AdminClient(configuration);
+        shutdownHook = ownsProcesses ? new Thread(this::stopAtExit, "local-cluster-shutdown") : null;
+        if (shutdownHook != null) {
+            Runtime.getRuntime().addShutdownHook(shutdownHook);
+        }
+    }
+
+    /** Formats a new cluster, starts it, and returns when it is writable. {@link #close} kills its processes. */
+    public static LocalCluster start(Path directory, ClusterSpec spec) throws IOException {
+        LocalCluster cluster = create(directory, spec);
+        try {
+            cluster.startAll();
+            return cluster;
+        } catch (IOException | RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** Formats a new cluster and starts nothing. {@link #close} kills the processes that are started later. */
+    public static LocalCluster create(Path directory, ClusterSpec spec) throws IOException {
+        return format(directory, spec, true);
+    }
+
+    /** Controls an existing cluster. Its processes outlive {@link #close} and this JVM. */
+    public static LocalCluster open(Path directory) {
+        return new LocalCluster(directory, null, false);
+    }
+
+    static LocalCluster format(Path directory, ClusterSpec spec, boolean ownsProcesses) throws IOException {
+        PortRange ports = spec.basePort() == 0
+                ? PortRange.reserve(spec.getPortCount())
+                : PortRange.of(spec.basePort(), spec.getPortCount());
+        try {
+            ClusterDirectory.format(directory, spec, ports.getFirstPort());
+            return new LocalCluster(directory, ports, ownsProcesses);
+        } catch (IOException | RuntimeException e) {
+            ports.close();
+            throw e;
+        }
+    }
+
+    public Path getDirectory() {
+        return directory;
+    }
+
+    /** Reads the configuration file. */
+    public Configuration getConfiguration() {
+        return AllSettings.load(ClusterOptions.getConfigurationFile(directory), Map.of());
+    }
+
+    /** Changes the configuration file, which each node reads when it next starts. */
+    public void updateSettings(Map<String, String> settings) throws IOException {
+        ClusterDirectory.updateSettings(directory, settings);
+    }
+
+    /** Adds JVM options, such as {@code -Xmx4g}, for nodes that this object starts from now on. */
+    public void setJvmOptions(NodeKind kind, List<String> options) {
+        jvmOptionsByKind.put(kind, List.copyOf(options));
+    }
+
+    /** Returns a new Hadoop configuration with the entries of {@code client-conf/}. */
+    public org.apache.hadoop.conf.Configuration createClientConfiguration() {
+        return ClientConfiguration.createHadoopConfiguration(getConfiguration());
+    }
+
+    /** Returns a new Hadoop client, which the caller closes. Its user, the one who runs this JVM, is a superuser. */
+    public FileSystem createFileSystem() throws IOException {
+        return FileSystem.newInstance(createClientConfiguration());
+    }
+
+    public AdminClient getAdminClient() {
+        return adminClient;
+    }
+
+    public List<NodeProcess> getNodes() {
+        return List.copyOf(nodesByName.values());
+    }
+
+    public List<String> getNodeNames(NodeKind kind) {
+        return getNodes().stream()
+                .filter(node -> node.getKind() == kind)
+                .map(NodeProcess::getName)
+                .toList();
+    }
+
+    public NodeProcess getNode(String name) {
+        NodeProcess node = nodesByName.get(name.toLowerCase(Locale.ROOT));
+        if (node == null) {
+            throw new ConfigurationException(
+                    directory + " has no node '" + name + "'; expected one of " + nodesByName.keySet());
+        }
+        return node;
+    }
+
+    /** Returns the name of the active metadata server, waiting up to 15 s for there to be one. */
+    public String getActiveServerName() throws IOException {
+        return adminClient.getActiveStatus().getServer();
+    }
+
+    /** Starts every node that is stopped, and waits as {@link #waitUntilWritable} does. A node that exits fails it. */
+    public void startAll() throws IOException {
+        for (NodeProcess node : getNodes()) {
+            if (node.getState() == NodeProcess.State.STOPPED) {
+                startNode(node);
+            }
+        }
+        Polling.waitUntil(START_TIMEOUT, POLL_INTERVAL, "the cluster in " + directory + " to become writable", () -> {
+            requireAllAlive();
+            return isWritable();
+        });
+    }
+
+    /**
+     * Waits until a server is active, and every running metadata server is out of safe mode and has the report of
+     * every running storage node.
+     */
+    public void waitUntilWritable() throws IOException {
+        Polling.waitUntil(
+                START_TIMEOUT, POLL_INTERVAL, "the cluster in " + directory + " to become writable", this::isWritable);
+    }
+
+    /** Sends SIGKILL to all of the nodes, and returns when they have exited. */
+    public void kill(String... names) throws IOException {
+        killNodes(getNodes(names));
+    }
+
+    /** Sends SIGSTOP, and returns when the processes have stopped. */
+    public void pause(String... names) throws IOException {
+        for (NodeProcess node : getNodes(names)) {
+            node.sendSignal("STOP");
+            node.waitForState(NodeProcess.State.PAUSED);
+        }
+    }
+
+    /** Sends SIGCONT. */
+    public void resume(String... names) throws IOException {
+        for (NodeProcess node : getNodes(names)) {
+            node.sendSignal("CONT");
+        }
+    }
+
+    /** Kills those of the nodes that are alive, and starts them all. It does not wait for them to be ready. */
+    public void restart(String... names) throws IOException {
+        List<NodeProcess> nodes = getNodes(names);
+        killNodes(nodes);
+        for (NodeProcess node : nodes) {
+            startNode(node);
+        }
+    }
+
+    /** Kills a node and leaves it as a replacement machine would be set up: without data, and ready to start. */
+    public void replaceDisk(String name) throws IOException {
+        kill(name);
+        NodeProcess node = getNode(name);
+        if (Files.exists(node.getDataDirectory())) {
+            org.apache.commons.io.file.PathUtils.deleteDirectory(node.getDataDirectory());
+        }
+        // A journal node starts unformatted, so that it catches up before it votes.
+        if (node.getKind() == NodeKind.STORAGE_NODE) {
+            Configuration configuration = getConfiguration();
+            try (ProcessRuntime runtime = new ProcessRuntime(configuration)) {
+                NodeFormatter.format(runtime, configuration, node.getName());
+            }
+        }
+    }
+
+    /** Kills every node. KeelFS has no clean shutdown: every acknowledged write is already durable. */
+    public void stop() throws IOException {
+        killNodes(getNodes());
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (adminClient;
+                ports) {
+            if (shutdownHook != null) {
+                stop();
+                Runtime.getRuntime().removeShutdownHook(shutdownHook);
+            }
+        }
+    }
+
+    private void addNodes(NodeKind kind, int count) {
+        IntStream.range(0, count).forEach(index -> addNode(kind, kind.getNodeName(index)));
+    }
+
+    private void addNode(NodeKind kind, String name) {
+        nodesByName.put(name, new NodeProcess(kind, name, directory.resolve(name)));
+    }
+
+    private List<NodeProcess> getNodes(String[] names) {
+        return Arrays.stream(names).map(this::getNode).distinct().toList();
+    }
+
+    private void startNode(NodeProcess node) throws IOException {
+        List<String> command = new ArrayList<>();
+        if (shutdownHook == null) {
+            // In its own session, the node survives the terminal and the signals sent to its process group.
+            command.add("setsid");
+        }
+        command.addAll(JvmCommand.create(
+                node.getKind(),
+                jvmOptionsByKind.getOrDefault(node.getKind(), List.of()),
+                List.of("--dir", directory.toString(), "--name", node.getName())));
+        Files.createDirectories(node.getDirectory());
+        node.start(command);
+    }
+
+    private static void killNodes(List<NodeProcess> nodes) throws IOException {
+        for (NodeProcess node : nodes) {
+            node.sendKill();
+        }
+        for (NodeProcess node : nodes) {
+            node.waitForState(NodeProcess.State.STOPPED);
+        }
+    }
+
+    private void stopAtExit() {
+        try {
+            stop();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void requireAllAlive() throws IOException {
+        for (NodeProcess node : getNodes()) {
+            if (node.getState() == NodeProcess.State.STOPPED) {
+                List<String> lines = Files.readAllLines(node.getLogFile());
+                throw new IOException(node.getName() + " exited; the end of " + node.getLogFile() + ":\n"
+                        + String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size())));
+            }
+        }
+    }
+
+    private boolean isWritable() throws IOException {
+        List<String> runningNames = new ArrayList<>();
+        for (NodeProcess node : getNodes()) {
+            if (node.getState() == NodeProcess.State.RUNNING) {
+                runningNames.add(node.getName());
+            }
+        }
+        List<String> storageNames = getNodeNames(NodeKind.STORAGE_NODE).stream()
+                .filter(runningNames::contains)
+                .toList();
+        boolean activeFound = false;
+        for (int index = 0; index < adminClient.getServerCount(); index++) {
+            if (!runningNames.contains(NodeKind.METADATA_SERVER.getNodeName(index))) {
+                continue;
+            }
+            ServerStatus status;
+            try {
+                status = adminClient.getServerStatus(index, true);
+            } catch (AdminException e) {
+                return false;
+            }
+            if (!isReady(status, storageNames)) {
+                return false;
+            }
+            activeFound |= status.getRole() == ServerStatus.Role.ACTIVE;
+        }
+        return activeFound;
+    }
+
+    private static boolean isReady(ServerStatus status, List<String> storageNames) {
+        Set<String> reportedNames = status.getNodesList().stream()
+                .filter(node -> node.getLive() && node.getState() != StorageNodeStatus.State.REPORTING)
+                .map(StorageNodeStatus::getName)
+                .collect(Collectors.toSet());
+        return status.getRole() != ServerStatus.Role.LOADING
+                && !status.getSafeMode()
+                && reportedNames.containsAll(storageNames);
+    }
+}

@@ -1,0 +1,118 @@
+package org.keelfs.cli.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.support.Polling;
+
+/**
+ * The operating system process of one local node. Its only state is the pid file in the node's directory, so any JVM
+ * can control it.
+ */
+public final class NodeProcess {
+    /** What the process is doing. */
+    public enum State {
+        RUNNING,
+        PAUSED,
+        STOPPED
+    }
+
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
+
+    private final NodeKind kind;
+    private final String name;
+    private final Path directory;
+
+    NodeProcess(NodeKind kind, String name, Path directory) {
+        this.kind = kind;
+        this.name = name;
+        this.directory = directory;
+    }
+
+    public NodeKind getKind() {
+        return kind;
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    /** Returns the directory that holds the node's data, log and pid file. */
+    public Path getDirectory() {
+        return directory;
+    }
+
+    public Path getDataDirectory() {
+        return directory.resolve("data");
+    }
+
+    /** Returns the log, to which every run of the node appends. */
+    public Path getLogFile() {
+        return directory.resolve("node.log");
+    }
+
+    /** Returns the pid of the running or paused process. */
+    public OptionalLong findPid() throws IOException {
+        if (!Files.exists(getPidFile())) {
+            return OptionalLong.empty();
+        }
+        // A pid can be reused, so the file also holds the start time of the process.
+        String[] fields = Files.readString(getPidFile()).strip().split(" ");
+        return ProcessStat.read(Long.parseLong(fields[0]))
+                .filter(stat -> !stat.hasExited() && stat.startTicks() == Long.parseLong(fields[1]))
+                .stream()
+                .mapToLong(ProcessStat::pid)
+                .findFirst();
+    }
+
+    public State getState() throws IOException {
+        OptionalLong pid = findPid();
+        Optional<ProcessStat> stat = pid.isPresent() ? ProcessStat.read(pid.getAsLong()) : Optional.empty();
+        return stat.map(value -> value.isPaused() ? State.PAUSED : State.RUNNING)
+                .orElse(State.STOPPED);
+    }
+
+    void start(List<String> command) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(directory.toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+        builder.environment().put("CLASSPATH", JvmCommand.getClassPath());
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+        long pid = builder.start().pid();
+        long startTicks = ProcessStat.read(pid).map(ProcessStat::startTicks).orElse(0L);
+        Path temporaryFile = Files.writeString(directory.resolve("node.pid.tmp"), pid + " " + startTicks + "\n");
+        Files.move(temporaryFile, getPidFile(), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Sends SIGKILL, if the process exists, and does not wait. */
+    void sendKill() throws IOException {
+        findPid().ifPresent(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
+    }
+
+    /** Sends the signal with this name, such as STOP. */
+    void sendSignal(String signalName) throws IOException {
+        long pid = findPid().orElseThrow(() -> new IOException(name + " is not running"));
+        Process process = new ProcessBuilder("sh", "-c", "kill -s " + signalName + " " + pid).start();
+        if (process.onExit().join().exitValue() != 0) {
+            throw new IOException("cannot send SIG" + signalName + " to " + name + " (pid " + pid + ")");
+        }
+    }
+
+    void waitForState(State expected) throws IOException {
+        Polling.waitUntil(
+                EXIT_TIMEOUT, Duration.ofMillis(2), name + " to be " + expected, () -> getState() == expected);
+    }
+
+    private Path getPidFile() {
+        return directory.resolve("node.pid");
+    }
+}

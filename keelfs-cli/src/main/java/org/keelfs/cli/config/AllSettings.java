@@ -1,0 +1,69 @@
+package org.keelfs.cli.config;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.commons.text.similarity.LevenshteinDistance;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.ConfigKey;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.hdfs.namenode.NameNodeSettings;
+import org.keelfs.hdfs.rpc.RpcSettings;
+
+/** Every key that a configuration file may hold. */
+public final class AllSettings {
+    /** The keys by section of the reference page. A new settings class is added here. */
+    public static final List<Map.Entry<String, List<ConfigKey<?>>>> SECTIONS = List.of(
+            Map.entry("Cluster", ClusterSettings.KEYS),
+            Map.entry("Nodes", NodeSettings.KEYS),
+            Map.entry("Client access", RpcSettings.KEYS),
+            Map.entry("File defaults", NameNodeSettings.KEYS),
+            Map.entry("Generated client configuration", ClientConfiguration.KEYS));
+
+    private AllSettings() {}
+
+    /** Reads {@code file}, applies {@code overrides}, and validates every entry. */
+    public static Configuration load(Path file, Map<String, String> overrides) {
+        if (!Files.isRegularFile(file)) {
+            throw new ConfigurationException("the configuration file " + file + " does not exist");
+        }
+        Configuration configuration = Configuration.load(file).with(overrides);
+        validate(configuration);
+        return resolveSecretFile(configuration);
+    }
+
+    /** Returns a copy in which the secret file's path is absolute. */
+    public static Configuration resolveSecretFile(Configuration configuration) {
+        return configuration
+                .find(ClusterSettings.SECRET_FILE)
+                .map(secretFile -> configuration.with(
+                        ClusterSettings.SECRET_FILE, NodeSettings.resolvePath(configuration, secretFile.toString())))
+                .orElse(configuration);
+    }
+
+    /** Throws {@link ConfigurationException} at the first unknown key or invalid value. */
+    public static void validate(Configuration configuration) {
+        Map<String, ConfigKey<?>> keysByName = new TreeMap<>();
+        SECTIONS.forEach(section -> section.getValue().forEach(key -> keysByName.put(key.name(), key)));
+        for (String name : configuration.getEntries().keySet()) {
+            ConfigKey<?> key = keysByName.get(name);
+            if (key == null) {
+                throw new ConfigurationException(
+                        configuration.getSourceName() + ": unknown key '" + name + "'; the closest is '"
+                                + findClosestName(name, keysByName.keySet()) + "', and 'keelfs settings' lists all");
+            }
+            configuration.get(key);
+        }
+    }
+
+    private static String findClosestName(String name, Set<String> knownNames) {
+        LevenshteinDistance distance = LevenshteinDistance.getDefaultInstance();
+        return Collections.min(knownNames, Comparator.comparing(known -> distance.apply(name, known)));
+    }
+}

@@ -1,0 +1,103 @@
+package org.keelfs.cli.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.ConfigKey;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.hdfs.namenode.NameNodeSettings;
+
+/** The Hadoop configuration with which any client reaches a cluster and follows its failovers. */
+public final class ClientConfiguration {
+    static final ConfigKey<Duration> RPC_TIMEOUT = ConfigKey.ofPositiveDuration(
+            "client.rpc-timeout",
+            "1s",
+            "How long a client waits for a silent metadata server before it tries the next. It bounds the outage when"
+                    + " the active server hangs, and must exceed the slowest call.");
+
+    static final List<ConfigKey<?>> KEYS = List.of(RPC_TIMEOUT);
+
+    /** About ten minutes of retries. */
+    private static final String MAX_ATTEMPTS = "12000";
+
+    private ClientConfiguration() {}
+
+    /** Returns the entries of {@code core-site.xml} and {@code hdfs-site.xml} together. */
+    public static Map<String, String> createProperties(Configuration configuration) {
+        Map<String, String> properties = new TreeMap<>(createCoreProperties(configuration));
+        properties.putAll(createHdfsProperties(configuration));
+        return properties;
+    }
+
+    /** Returns a Hadoop configuration that holds {@link #createProperties}. */
+    public static org.apache.hadoop.conf.Configuration createHadoopConfiguration(Configuration configuration) {
+        org.apache.hadoop.conf.Configuration hadoopConfiguration = new org.apache.hadoop.conf.Configuration();
+        createProperties(configuration).forEach(hadoopConfiguration::set);
+        return hadoopConfiguration;
+    }
+
+    /** Writes {@code core-site.xml} and {@code hdfs-site.xml} into {@code directory}. */
+    public static void writeFiles(Configuration configuration, Path directory) throws IOException {
+        Map<String, String> coreProperties = createCoreProperties(configuration);
+        Map<String, String> hdfsProperties = createHdfsProperties(configuration);
+        Files.createDirectories(directory);
+        writeFile(directory.resolve("core-site.xml"), coreProperties);
+        writeFile(directory.resolve("hdfs-site.xml"), hdfsProperties);
+    }
+
+    private static Map<String, String> createCoreProperties(Configuration configuration) {
+        String timeoutMillis =
+                Long.toString(Math.min(configuration.get(RPC_TIMEOUT).toMillis(), Integer.MAX_VALUE));
+        return Map.of(
+                "fs.defaultFS", "hdfs://" + configuration.get(ClusterSettings.CLUSTER_ID),
+                "ipc.client.rpc-timeout.ms", timeoutMillis,
+                "ipc.client.connect.timeout", timeoutMillis);
+    }
+
+    private static Map<String, String> createHdfsProperties(Configuration configuration) {
+        String clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
+        List<NodeAddress> servers = configuration.get(ClusterSettings.METADATA_SERVERS);
+        Map<String, String> properties = new HashMap<>();
+        List<String> serverNames = new ArrayList<>();
+        for (NodeAddress address : servers) {
+            String name = NodeKind.METADATA_SERVER.getNodeName(serverNames.size());
+            serverNames.add(name);
+            properties.put("dfs.namenode.rpc-address." + clusterId + "." + name, address.toString());
+        }
+        properties.put("dfs.nameservices", clusterId);
+        properties.put("dfs.ha.namenodes." + clusterId, String.join(",", serverNames));
+        // Even a single server needs this provider: only an HA client retries a call that safe mode refused.
+        properties.put(
+                "dfs.client.failover.proxy.provider." + clusterId,
+                "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider");
+        properties.put("dfs.client.failover.sleep.base.millis", "10");
+        properties.put("dfs.client.failover.sleep.max.millis", "50");
+        properties.put("dfs.client.failover.max.attempts", MAX_ATTEMPTS);
+        properties.put("dfs.client.retry.max.attempts", MAX_ATTEMPTS);
+        // Safe here, because the server refuses a pipeline with fewer than the minimum number of replicas.
+        properties.put("dfs.client.block.write.replace-datanode-on-failure.best-effort", "true");
+        properties.put(
+                "dfs.blocksize", configuration.get(NameNodeSettings.BLOCK_SIZE).toString());
+        properties.put(
+                "dfs.replication",
+                configuration.get(NameNodeSettings.REPLICATION).toString());
+        return properties;
+    }
+
+    private static void writeFile(Path file, Map<String, String> properties) throws IOException {
+        StringBuilder text = new StringBuilder("<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<configuration>\n");
+        new TreeMap<>(properties)
+                .forEach((name, value) ->
+                        text.append("  <property>\n    <name>%s</name>\n    <value>%s</value>\n  </property>\n"
+                                .formatted(name, org.apache.commons.text.StringEscapeUtils.escapeXml10(value))));
+        Files.writeString(file, text.append("</configuration>\n"));
+    }
+}

@@ -1,0 +1,54 @@
+package org.keelfs.cli.config;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.keelfs.core.config.ConfigurationException;
+
+/** The three kinds of node process. */
+public enum NodeKind {
+    JOURNAL_NODE("journal", "journal-node"),
+    METADATA_SERVER("metadata", "metadata-server"),
+    STORAGE_NODE("storage", "storage-node");
+
+    private final String namePrefix;
+    private final String commandName;
+
+    NodeKind(String namePrefix, String commandName) {
+        this.namePrefix = namePrefix;
+        this.commandName = commandName;
+    }
+
+    /** Returns a name such as {@code metadata-0}. */
+    public String getNodeName(int index) {
+        return namePrefix + "-" + index;
+    }
+
+    /** Returns the {@code keelfs} command that runs such a node. */
+    public String getCommandName() {
+        return commandName;
+    }
+
+    /** Returns the kind of the node called {@code name}. Storage nodes may have any name that is not reserved. */
+    public static NodeKind ofName(String name) {
+        return Stream.of(JOURNAL_NODE, METADATA_SERVER)
+                .filter(kind -> kind.matchName(name).matches())
+                .findFirst()
+                .orElse(STORAGE_NODE);
+    }
+
+    /** Returns the index in a name such as {@code metadata-0}, which must be less than {@code nodeCount}. */
+    public int parseIndex(String name, int nodeCount) {
+        Matcher matcher = matchName(name);
+        if (!matcher.matches() || Integer.parseInt(matcher.group(1)) >= nodeCount) {
+            throw new ConfigurationException("invalid node name '" + name + "'; expected " + getNodeName(0) + " to "
+                    + getNodeName(nodeCount - 1));
+        }
+        return Integer.parseInt(matcher.group(1));
+    }
+
+    private Matcher matchName(String name) {
+        return Pattern.compile(namePrefix + "-([0-9]{1,9})", Pattern.CASE_INSENSITIVE)
+                .matcher(name);
+    }
+}

@@ -1,0 +1,68 @@
+package org.keelfs.cli.config;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.keelfs.core.config.ConfigKey;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.config.ConfigurationException;
+
+/** The settings that give each node its directories, and each storage node its address. */
+public final class NodeSettings {
+    private static final String NODE_PLACEHOLDER = "{node}";
+
+    public static final ConfigKey<String> DIRECTORY = new ConfigKey<>(
+            "node.directory",
+            "/var/lib/keelfs/{node}",
+            "The data directory of a journal node or metadata server. `{node}` stands for the node's name.",
+            "a directory path",
+            NodeSettings::parsePathText);
+
+    public static final ConfigKey<List<String>> VOLUMES = ConfigKey.ofList(
+            "storage.volumes",
+            "/var/lib/keelfs/{node}/volume-0",
+            "The volumes of a storage node, one for each disk. `{node}` stands for the node's name.",
+            "directory paths",
+            NodeSettings::parsePathText);
+
+    public static final ConfigKey<String> RACK_FILE = new ConfigKey<>(
+            "cluster.rack-file",
+            null,
+            "A file with a line `NAME HOST:PORT RACK` for each storage node, which reads its own line when it starts.",
+            "a file path",
+            NodeSettings::parsePathText);
+
+    static final List<ConfigKey<?>> KEYS = List.of(RACK_FILE, DIRECTORY, VOLUMES);
+
+    private NodeSettings() {}
+
+    public static Path getDirectory(Configuration configuration, String nodeName) {
+        return resolvePath(configuration, configuration.get(DIRECTORY).replace(NODE_PLACEHOLDER, nodeName));
+    }
+
+    public static List<Path> getVolumes(Configuration configuration, String nodeName) {
+        List<Path> volumes = configuration.get(VOLUMES).stream()
+                .map(text -> resolvePath(configuration, text.replace(NODE_PLACEHOLDER, nodeName)))
+                .toList();
+        if (volumes.isEmpty() || Set.copyOf(volumes).size() != volumes.size()) {
+            throw new ConfigurationException(configuration.getSourceName() + ": key '" + VOLUMES.name()
+                    + "' has the invalid value " + volumes + "; expected one or more distinct directories");
+        }
+        return volumes;
+    }
+
+    /** Resolves a relative path against the directory of the configuration file. */
+    static Path resolvePath(Configuration configuration, String text) {
+        return Path.of(configuration.getSourceName())
+                .toAbsolutePath()
+                .resolveSibling(text)
+                .normalize();
+    }
+
+    private static String parsePathText(String text) {
+        if (text.isEmpty()) {
+            throw new IllegalArgumentException("the path is empty");
+        }
+        return Path.of(text).toString();
+    }
+}

@@ -1,0 +1,92 @@
+package org.keelfs.cli.config;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.cli.support.ExitCode;
+import org.keelfs.cli.support.Output;
+import org.keelfs.cli.support.Text;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code keelfs settings}. */
+@Command(
+        name = "settings",
+        description =
+                "Lists every setting with its default. Given a cluster, it checks the configuration and rack files and prints what they set.")
+public final class SettingsCommand implements Callable<Integer> {
+    record KeyDescription(
+            String section, String key, @Nullable String defaultValue, String allowedValues, String description) {}
+
+    record CheckedFiles(Map<String, String> settings, List<RackFile.Entry> storageNodes) {}
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() {
+        if (cluster.isGiven()) {
+            output.print(checkFiles(cluster.loadConfiguration()), SettingsCommand::formatFiles);
+        } else {
+            output.print(describeKeys(), SettingsCommand::formatReference);
+        }
+        return ExitCode.SUCCESS;
+    }
+
+    static List<KeyDescription> describeKeys() {
+        return AllSettings.SECTIONS.stream()
+                .flatMap(section -> section.getValue().stream()
+                        .map(key -> new KeyDescription(
+                                section.getKey(),
+                                key.name(),
+                                key.defaultText(),
+                                key.allowedValues(),
+                                key.description())))
+                .toList();
+    }
+
+    /** Returns the Markdown tables that docs/configuration.md holds. */
+    static String formatReference(List<KeyDescription> keys) {
+        StringBuilder text = new StringBuilder();
+        String section = "";
+        for (KeyDescription key : keys) {
+            if (!key.section().equals(section)) {
+                section = key.section();
+                text.append("\n### ")
+                        .append(section)
+                        .append("\n\n| Key | Default | Meaning | Allowed |\n| --- | --- | --- | --- |\n");
+            }
+            String defaultText =
+                    key.defaultValue() == null || key.defaultValue().isEmpty()
+                            ? "none"
+                            : "`" + key.defaultValue() + "`";
+            text.append("| `%s` | %s | %s | %s |\n"
+                    .formatted(key.key(), defaultText, key.description(), key.allowedValues()));
+        }
+        return text.toString().stripLeading();
+    }
+
+    private static CheckedFiles checkFiles(Configuration configuration) {
+        ClusterSettings.KEYS.forEach(configuration::get);
+        boolean hasRackFile = configuration.find(NodeSettings.RACK_FILE).isPresent();
+        return new CheckedFiles(
+                configuration.getEntries(), hasRackFile ? RackFile.read(RackFile.getFile(configuration)) : List.of());
+    }
+
+    private static String formatFiles(CheckedFiles files) {
+        return Stream.concat(
+                        files.settings().entrySet().stream().map(entry -> entry.getKey() + " = " + entry.getValue()),
+                        files.storageNodes().stream()
+                                .map(node -> "# " + node.name() + " " + node.address() + " " + node.rack()))
+                .map(Text::escape)
+                .collect(Collectors.joining("\n"));
+    }
+}

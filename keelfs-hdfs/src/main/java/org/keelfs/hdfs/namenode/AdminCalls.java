@@ -1,0 +1,258 @@
+package org.keelfs.hdfs.namenode;
+
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.hadoop.ha.proto.HAServiceProtocolProtos.GetServiceStatusResponseProto;
+import org.apache.hadoop.ha.proto.HAServiceProtocolProtos.HAServiceStateProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeReportTypeProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetDatanodeReportRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetDatanodeReportResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFsReplicatedBlockStatsResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFsStatsResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.HAServiceStateResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SaveNamespaceResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetSafeModeRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetSafeModeResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.thirdparty.protobuf.Empty;
+import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+import org.keelfs.core.net.Port;
+import org.keelfs.hdfs.rpc.RpcCall;
+import org.keelfs.hdfs.rpc.RpcProtocol;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.AdminService;
+import org.keelfs.metadata.admin.CallbackReply;
+import org.keelfs.metadata.admin.Operator;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.admin.proto.StatusRequest;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.api.Reply;
+
+/**
+ * The calls of Hadoop's dfsadmin and haadmin. dfsadmin sends an action to every server in turn, while KeelFS's actions
+ * apply to the whole cluster, so each server passes an action on to the active one, where repeating it is harmless.
+ */
+final class AdminCalls {
+    private final AdminService localAdmin;
+    private final AdminService clusterAdmin;
+    private final Predicate<String> superusers;
+
+    AdminCalls(AdminService localAdmin, AdminService clusterAdmin, Predicate<String> superusers) {
+        this.localAdmin = localAdmin;
+        this.clusterAdmin = clusterAdmin;
+        this.superusers = superusers;
+    }
+
+    void addMethods(RpcProtocol protocol) {
+        protocol.addMethod(
+                        "getFsStats",
+                        Empty.parser(),
+                        (call, request) -> queryActive(call, false, AdminCalls::encodeFsStats))
+                .addMethod(
+                        "getFsReplicatedBlockStats",
+                        Empty.parser(),
+                        (call, request) -> queryActive(call, false, AdminCalls::encodeBlockStats))
+                .addMethod("getDatanodeReport", GetDatanodeReportRequestProto.parser(), this::getDatanodeReport)
+                .addMethod("setSafeMode", SetSafeModeRequestProto.parser(), this::setSafeMode)
+                .addMethod("saveNamespace", Empty.parser(), (call, request) -> saveNamespace(call))
+                .addMethod(
+                        "getHAServiceState",
+                        Empty.parser(),
+                        (call, request) -> queryLocal(
+                                call,
+                                status -> HAServiceStateResponseProto.newBuilder()
+                                        .setState(encodeRole(status))
+                                        .build()));
+    }
+
+    RpcProtocol createHighAvailabilityProtocol() {
+        return new RpcProtocol("org.apache.hadoop.ha.HAServiceProtocol")
+                .addMethod(
+                        "monitorHealth",
+                        Empty.parser(),
+                        (call, request) -> queryLocal(call, status -> Empty.getDefaultInstance()))
+                .addMethod(
+                        "getServiceStatus",
+                        Empty.parser(),
+                        (call, request) -> queryLocal(
+                                call,
+                                status -> GetServiceStatusResponseProto.newBuilder()
+                                        .setState(encodeRole(status))
+                                        .setReadyToBecomeActive(!status.getSafeMode())
+                                        .build()));
+    }
+
+    private void getDatanodeReport(RpcCall call, GetDatanodeReportRequestProto request) {
+        if (!checkSuperuser(call)) {
+            return;
+        }
+        queryActive(
+                call,
+                true,
+                status -> GetDatanodeReportResponseProto.newBuilder()
+                        .addAllDi(status.getNodesList().stream()
+                                .filter(node -> matchesReportType(node, request.getType()))
+                                .map(AdminCalls::encodeNode)
+                                .toList())
+                        .build());
+    }
+
+    private void setSafeMode(RpcCall call, SetSafeModeRequestProto request) {
+        switch (request.getAction()) {
+            case SAFEMODE_GET -> {
+                if (request.getChecked()) {
+                    queryActive(call, false, status -> encodeSafeMode(status.getSafeMode()));
+                } else {
+                    queryLocal(call, status -> encodeSafeMode(status.getSafeMode()));
+                }
+            }
+            case SAFEMODE_ENTER -> changeSafeMode(call, SafeModeRequest.Action.ENTER);
+            case SAFEMODE_LEAVE -> changeSafeMode(call, SafeModeRequest.Action.LEAVE);
+            case SAFEMODE_FORCE_EXIT ->
+                throw new IllegalArgumentException(
+                        "KeelFS does not support forceExit; 'keelfs admin safemode override-rollback' shows what is at risk first");
+        }
+    }
+
+    private void changeSafeMode(RpcCall call, SafeModeRequest.Action action) {
+        if (checkSuperuser(call)) {
+            clusterAdmin.submit(
+                    createOperator(call),
+                    AdminOperation.SAFE_MODE,
+                    SafeModeRequest.newBuilder().setAction(action).build(),
+                    new RpcReply<>(call, result -> encodeSafeMode(action == SafeModeRequest.Action.ENTER)));
+        }
+    }
+
+    private void saveNamespace(RpcCall call) {
+        if (checkSuperuser(call)) {
+            clusterAdmin.submit(
+                    createOperator(call),
+                    AdminOperation.CHECKPOINT,
+                    com.google.protobuf.Empty.getDefaultInstance(),
+                    new RpcReply<>(
+                            call,
+                            result -> SaveNamespaceResponseProto.newBuilder()
+                                    .setSaved(true)
+                                    .build()));
+        }
+    }
+
+    /** Returns whether the caller is a superuser, and fails the call if not. */
+    private boolean checkSuperuser(RpcCall call) {
+        boolean allowed = superusers.test(call.getUser());
+        if (!allowed) {
+            call.fail(
+                    ExceptionClassNames.getClassName(ErrorKind.ACCESS_DENIED),
+                    "Access denied for user " + call.getUser() + ": the call needs a superuser");
+        }
+        return allowed;
+    }
+
+    private static Operator createOperator(RpcCall call) {
+        return new Operator(call.getUser(), "Hadoop RPC from " + call.getClientHost());
+    }
+
+    private void queryLocal(RpcCall call, Function<ServerStatus, MessageLite> encoder) {
+        queryStatus(false, new RpcReply<>(call, encoder));
+    }
+
+    private void queryActive(RpcCall call, boolean includeNodes, Function<ServerStatus, MessageLite> encoder) {
+        Reply<ServerStatus> reply = new RpcReply<>(call, encoder);
+        Runnable refusal =
+                () -> reply.fail(new ClientException(ErrorKind.STANDBY, "this server is not the active one"));
+        queryStatus(
+                includeNodes,
+                new CallbackReply<>(
+                        status -> {
+                            if (status.getRole() == ServerStatus.Role.ACTIVE) {
+                                reply.succeed(status);
+                            } else {
+                                refusal.run();
+                            }
+                        },
+                        // A status call fails only when the server is deposed while it waits for its journal round.
+                        error -> refusal.run()));
+    }
+
+    private void queryStatus(boolean includeNodes, Reply<ServerStatus> reply) {
+        localAdmin.submit(
+                Operator.OBSERVER,
+                AdminOperation.STATUS,
+                StatusRequest.newBuilder().setIncludeNodes(includeNodes).build(),
+                reply);
+    }
+
+    private static HAServiceStateProto encodeRole(ServerStatus status) {
+        return switch (status.getRole()) {
+            case ACTIVE -> HAServiceStateProto.ACTIVE;
+            case STANDBY -> HAServiceStateProto.STANDBY;
+            case LOADING, UNRECOGNIZED -> HAServiceStateProto.INITIALIZING;
+        };
+    }
+
+    private static MessageLite encodeSafeMode(boolean safeMode) {
+        return SetSafeModeResponseProto.newBuilder().setResult(safeMode).build();
+    }
+
+    private static MessageLite encodeFsStats(ServerStatus status) {
+        return GetFsStatsResponseProto.newBuilder()
+                .setCapacity(status.getCapacityBytes())
+                .setUsed(status.getUsedBytes())
+                .setRemaining(status.getRemainingBytes())
+                .setUnderReplicated(status.getUnderReplicatedBlocks())
+                .setCorruptBlocks(0)
+                .setMissingBlocks(status.getUnreportedBlocks())
+                .setBlocksInFuture(status.getFutureBytes())
+                .build();
+    }
+
+    private static MessageLite encodeBlockStats(ServerStatus status) {
+        return GetFsReplicatedBlockStatsResponseProto.newBuilder()
+                .setLowRedundancy(status.getUnderReplicatedBlocks())
+                .setCorruptBlocks(0)
+                .setMissingBlocks(status.getUnreportedBlocks())
+                .setMissingReplOneBlocks(0)
+                .setBlocksInFuture(status.getFutureBytes())
+                .setPendingDeletionBlocks(0)
+                .build();
+    }
+
+    private static boolean matchesReportType(StorageNodeStatus node, DatanodeReportTypeProto type) {
+        return switch (type) {
+            case ALL -> true;
+            case LIVE -> node.getLive();
+            case DEAD -> !node.getLive();
+            case DECOMMISSIONING -> node.getState() == StorageNodeStatus.State.DRAINING;
+            case IN_MAINTENANCE -> node.getState() == StorageNodeStatus.State.MAINTENANCE;
+            case ENTERING_MAINTENANCE -> false;
+        };
+    }
+
+    private static DatanodeInfoProto encodeNode(StorageNodeStatus node) {
+        NodeLocation location = new NodeLocation(
+                node.getName(),
+                node.getHost(),
+                node.getPort(),
+                node.getPort() + Port.DATANODE_RPC.getOffset(),
+                node.getRack());
+        return ResultEncoder.encodeNode(location)
+                .setCapacity(node.getCapacityBytes())
+                .setDfsUsed(node.getUsedBytes())
+                .setBlockPoolUsed(node.getUsedBytes())
+                .setRemaining(node.getRemainingBytes())
+                .setNumBlocks(Math.clamp(node.getReplicaCount(), 0, Integer.MAX_VALUE))
+                .setLastUpdate(System.currentTimeMillis() - node.getSilenceMillis())
+                .setAdminState(
+                        switch (node.getState()) {
+                            case DRAINING -> DatanodeInfoProto.AdminState.DECOMMISSION_INPROGRESS;
+                            case MAINTENANCE -> DatanodeInfoProto.AdminState.IN_MAINTENANCE;
+                            default -> DatanodeInfoProto.AdminState.NORMAL;
+                        })
+                .build();
+    }
+}

@@ -1,0 +1,54 @@
+package org.keelfs.hdfs.namenode;
+
+import java.nio.ByteBuffer;
+import java.util.function.Function;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.apache.hadoop.thirdparty.protobuf.Empty;
+import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+import org.apache.hadoop.thirdparty.protobuf.Parser;
+import org.keelfs.hdfs.rpc.RpcCall;
+import org.keelfs.hdfs.rpc.RpcProtocol;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.Done;
+
+/** Adds methods to an RPC protocol that decode a call into a {@link ClientRequest} and encode its result. */
+record CallRouter(RpcProtocol protocol, ClientService service) {
+    <Q extends MessageLite, R> void addMethod(
+            String name,
+            Parser<Q> parser,
+            Function<Q, ClientRequest<R>> decoder,
+            Function<R, ? extends MessageLite> encoder) {
+        protocol.addMethod(
+                name,
+                parser,
+                (call, request) ->
+                        service.submit(createContext(call), decoder.apply(request), new RpcReply<>(call, encoder)));
+    }
+
+    /** Adds a method whose response has no fields. */
+    <Q extends MessageLite> void addVoidMethod(
+            String name, Parser<Q> parser, Function<Q, ClientRequest<Done>> decoder) {
+        addMethod(name, parser, decoder, done -> Empty.getDefaultInstance());
+    }
+
+    /** Adds a method whose response does not depend on the request or on the server's state. */
+    void addConstantMethod(String name, MessageLite response) {
+        protocol.addMethod(name, Empty.parser(), (call, request) -> call.respond(() -> response));
+    }
+
+    private static CallContext createContext(RpcCall call) {
+        RpcRequestHeaderProto header = call.getHeader();
+        ByteString clientId = header.getClientId();
+        ByteBuffer clientIdBuffer = clientId.asReadOnlyByteBuffer();
+        return new CallContext(
+                call.getUser(),
+                clientIdBuffer.getLong(),
+                clientIdBuffer.getLong(),
+                header.getCallId(),
+                header.getRetryCount(),
+                call.getClientHost());
+    }
+}

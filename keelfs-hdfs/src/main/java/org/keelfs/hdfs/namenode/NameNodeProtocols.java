@@ -1,0 +1,83 @@
+package org.keelfs.hdfs.namenode;
+
+import java.util.List;
+import java.util.function.Predicate;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetEnclosingRootResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFsECBlockGroupStatsResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetServerDefaultsResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ChecksumTypeProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.FsServerDefaultsProto;
+import org.apache.hadoop.thirdparty.protobuf.Empty;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.hdfs.rpc.RpcProtocol;
+import org.keelfs.metadata.admin.AdminService;
+import org.keelfs.metadata.api.ClientService;
+
+/** Assembles the Hadoop protocols of a metadata server. */
+public final class NameNodeProtocols {
+    private static final int BYTES_PER_CHECKSUM = 512;
+    private static final int WRITE_PACKET_BYTES = 64 << 10;
+    private static final int FILE_BUFFER_BYTES = 4 << 10;
+
+    private NameNodeProtocols() {}
+
+    /**
+     * Returns ClientProtocol and HAServiceProtocol.
+     *
+     * @param localAdmin this server's admin service
+     * @param clusterAdmin reaches the active server, whichever it is
+     * @param superusers tells whether a user name is a superuser's; called on network threads
+     */
+    public static List<RpcProtocol> createProtocols(
+            Configuration configuration,
+            ClientService clientService,
+            AdminService localAdmin,
+            AdminService clusterAdmin,
+            Predicate<String> superusers) {
+        RpcProtocol clientProtocol = new RpcProtocol("org.apache.hadoop.hdfs.protocol.ClientProtocol");
+        CallRouter router = new CallRouter(clientProtocol, clientService);
+        ResultEncoder encoder = new ResultEncoder(configuration.get(ClusterSettings.CLUSTER_ID));
+        new ReadCalls(router, encoder).addMethods();
+        new WriteCalls(router, encoder).addMethods();
+        new NamespaceCalls(router).addMethods();
+        addConstantMethods(router, configuration);
+        AdminCalls adminCalls = new AdminCalls(localAdmin, clusterAdmin, superusers);
+        adminCalls.addMethods(clientProtocol);
+        return List.of(clientProtocol, adminCalls.createHighAvailabilityProtocol());
+    }
+
+    private static void addConstantMethods(CallRouter router, Configuration configuration) {
+        router.addConstantMethod(
+                "getServerDefaults",
+                GetServerDefaultsResponseProto.newBuilder()
+                        .setServerDefaults(FsServerDefaultsProto.newBuilder()
+                                .setBlockSize(configuration.get(NameNodeSettings.BLOCK_SIZE))
+                                .setReplication(configuration.get(NameNodeSettings.REPLICATION))
+                                .setBytesPerChecksum(BYTES_PER_CHECKSUM)
+                                .setChecksumType(ChecksumTypeProto.CHECKSUM_CRC32C)
+                                .setWritePacketSize(WRITE_PACKET_BYTES)
+                                .setFileBufferSize(FILE_BUFFER_BYTES)
+                                // An empty URI tells the client that there is no key provider.
+                                .setKeyProviderUri(""))
+                        .build());
+        router.addConstantMethod(
+                "getEnclosingRoot",
+                GetEnclosingRootResponseProto.newBuilder()
+                        .setEnclosingRootPath("/")
+                        .build());
+        router.addConstantMethod(
+                "getFsECBlockGroupStats",
+                GetFsECBlockGroupStatsResponseProto.newBuilder()
+                        .setLowRedundancy(0)
+                        .setCorruptBlocks(0)
+                        .setMissingBlocks(0)
+                        .setBlocksInFuture(0)
+                        .setPendingDeletionBlocks(0)
+                        .build());
+        // There are no encryption zones, delegation tokens or slow-node reports, and every read is already current.
+        for (String name : List.of("getEZForPath", "getDelegationToken", "getSlowDatanodeReport", "msync")) {
+            router.addConstantMethod(name, Empty.getDefaultInstance());
+        }
+    }
+}

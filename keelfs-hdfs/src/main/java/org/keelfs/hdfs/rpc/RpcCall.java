@@ -1,0 +1,55 @@
+package org.keelfs.hdfs.rpc;
+
+import java.util.function.Supplier;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto;
+import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+
+/** One call in flight. Thread-safe. Complete it exactly once, with {@code respond} or {@code fail}. */
+public final class RpcCall {
+    private final RpcConnection connection;
+    private final RpcRequestHeaderProto header;
+    private final int requestBytes;
+
+    RpcCall(RpcConnection connection, RpcRequestHeaderProto header, int requestBytes) {
+        this.connection = connection;
+        this.header = header;
+        this.requestBytes = requestBytes;
+    }
+
+    /** Returns the user name that the client stated when it connected. */
+    public String getUser() {
+        return connection.getUser();
+    }
+
+    /** Returns the client's IP address as text. */
+    public String getClientHost() {
+        return connection.getClientHost();
+    }
+
+    /** Returns the request header, with the client id (16 bytes), call id and retry count. */
+    public RpcRequestHeaderProto getHeader() {
+        return header;
+    }
+
+    /**
+     * Completes the call. {@code encoder} runs later on the connection's network thread, so that the
+     * calling thread pays for neither building nor serializing the response.
+     */
+    public void respond(Supplier<? extends MessageLite> encoder) {
+        connection.execute(() -> connection.writeResponse(this, encoder));
+    }
+
+    /** Fails the call. Hadoop clients act on the exact {@code exceptionClassName}. */
+    public void fail(String exceptionClassName, String message) {
+        fail(RpcErrorCodeProto.ERROR_APPLICATION, exceptionClassName, message);
+    }
+
+    void fail(RpcErrorCodeProto errorCode, String exceptionClassName, String message) {
+        connection.execute(() -> connection.writeError(this, errorCode, exceptionClassName, message));
+    }
+
+    int getRequestBytes() {
+        return requestBytes;
+    }
+}

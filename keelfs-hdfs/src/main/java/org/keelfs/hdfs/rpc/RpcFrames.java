@@ -1,0 +1,53 @@
+package org.keelfs.hdfs.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.apache.hadoop.thirdparty.protobuf.CodedOutputStream;
+import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+
+/**
+ * Framing of Hadoop RPC.
+ *
+ * <pre>
+ * preamble: "hrpc" | version (1 byte) | service class (1 byte) | authentication (1 byte)
+ * frame:    length of the rest (4 bytes, big-endian) | varint-delimited protobuf messages
+ * </pre>
+ */
+public final class RpcFrames {
+    /** The ASCII bytes "hrpc". */
+    public static final int MAGIC = 0x68727063;
+
+    public static final int VERSION = 9;
+    public static final int PREAMBLE_BYTES = 7;
+    public static final int SIMPLE_AUTHENTICATION = 0;
+
+    /** Both the authentication byte and the call id of SASL. */
+    public static final int SASL = -33;
+
+    public static final int CONNECTION_CONTEXT_CALL_ID = -3;
+    public static final int PING_CALL_ID = -4;
+
+    private RpcFrames() {}
+
+    /** Returns one frame that holds {@code messages}. The caller owns the buffer. */
+    public static ByteBuf encodeFrame(ByteBufAllocator allocator, MessageLite... messages) {
+        int length = 0;
+        for (MessageLite message : messages) {
+            length += CodedOutputStream.computeMessageSizeNoTag(message);
+        }
+        ByteBuf frame = allocator.ioBuffer(Integer.BYTES + length).writeInt(length);
+        try {
+            CodedOutputStream output = CodedOutputStream.newInstance(frame.internalNioBuffer(Integer.BYTES, length));
+            for (MessageLite message : messages) {
+                output.writeMessageNoTag(message);
+            }
+            output.flush();
+        } catch (IOException e) {
+            frame.release();
+            throw new UncheckedIOException(e);
+        }
+        return frame.writerIndex(Integer.BYTES + length);
+    }
+}

@@ -1,0 +1,14 @@
+package org.keelfs.hdfs.rpc;
+
+import java.time.Duration;
+
+/**
+ * Bounds on what clients can make an {@link RpcServer} hold.
+ *
+ * @param maxFrameBytes a larger request closes its connection; a connection whose unanswered
+ *     requests total this many bytes is not read
+ * @param maxCallsPerConnection a connection with this many unanswered calls is not read
+ * @param maxConnections further connections are closed at once
+ * @param handshakeTimeout a connection that has not sent its context by then is closed
+ */
+record RpcLimits(int maxFrameBytes, int maxCallsPerConnection, int maxConnections, Duration handshakeTimeout) {}

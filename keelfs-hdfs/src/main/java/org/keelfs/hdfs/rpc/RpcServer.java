@@ -1,0 +1,105 @@
+package org.keelfs.hdfs.rpc;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.SocketChannel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.netty.NettyTransport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts Hadoop RPC connections on one address. Thread-safe. It has no threads of its own. */
+public final class RpcServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
+
+    private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
+    private final Map<String, RpcProtocol> protocolsByName;
+    private final TrustedNetworks trustedNetworks;
+    private final RpcLimits limits;
+    private final Channel listener;
+
+    /**
+     * Binds {@code address}. Connections are spread over {@code eventLoops}, which may have a single thread.
+     *
+     * @throws IOException if the port cannot be bound
+     */
+    public RpcServer(
+            EventLoopGroup eventLoops,
+            InetSocketAddress address,
+            Configuration configuration,
+            List<RpcProtocol> protocols)
+            throws IOException {
+        protocolsByName = protocols.stream().collect(Collectors.toMap(RpcProtocol::getName, protocol -> protocol));
+        trustedNetworks = TrustedNetworks.forListener(address, configuration);
+        limits = RpcSettings.getLimits(configuration);
+        ChannelFuture binding = new ServerBootstrap()
+                .group(eventLoops)
+                .channel(NettyTransport.SERVER_CHANNEL)
+                .option(ChannelOption.SO_BACKLOG, NettyTransport.ACCEPT_BACKLOG)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        acceptConnection(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
+        }
+        listener = binding.channel();
+    }
+
+    public InetSocketAddress getAddress() {
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    public int getConnectionCount() {
+        return connections.size();
+    }
+
+    /** Closes every client connection without blocking, which makes HA clients try the next server. */
+    public void closeConnections() {
+        connections.forEach(Channel::close);
+    }
+
+    @Override
+    public void close() {
+        listener.close().awaitUninterruptibly();
+        closeConnections();
+    }
+
+    private void acceptConnection(SocketChannel channel) {
+        InetSocketAddress peer = channel.remoteAddress();
+        if (!trustedNetworks.contains(peer)) {
+            LOG.warn("Refused an RPC connection from {}: not in {}", peer, RpcSettings.TRUSTED_NETWORKS.name());
+            channel.close();
+        } else if (connections.size() >= limits.maxConnections()) {
+            LOG.warn(
+                    "Refused an RPC connection from {}: {} is {}",
+                    peer,
+                    RpcSettings.MAX_CONNECTIONS.name(),
+                    limits.maxConnections());
+            channel.close();
+        } else {
+            connections.add(channel);
+            channel.closeFuture().addListener(future -> connections.remove(channel));
+            channel.pipeline()
+                    .addLast(new RpcConnection(channel, peer.getAddress().getHostAddress(), protocolsByName, limits));
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package org.keelfs.hdfs.rpc;
+
+import io.netty.handler.ipfilter.IpSubnetFilterRule;
+import java.time.Duration;
+import java.util.List;
+import org.keelfs.core.config.ConfigKey;
+import org.keelfs.core.config.Configuration;
+
+/** The settings of the listeners that clients reach without the cluster secret. */
+public final class RpcSettings {
+    public static final ConfigKey<List<IpSubnetFilterRule>> TRUSTED_NETWORKS = ConfigKey.ofList(
+            "access.trusted-networks",
+            "",
+            "The networks from which clients may use Hadoop RPC and HTTP, besides loopback. Hadoop's simple"
+                    + " authentication trusts the user name that a client states, so a node refuses to start on a"
+                    + " non-loopback address while this is empty.",
+            "networks such as 10.1.0.0/16",
+            TrustedNetworks::parseNetwork);
+
+    static final ConfigKey<Long> MAX_REQUEST_SIZE = ConfigKey.ofBytes(
+            "rpc.max-request-size", "2MiB", 1024, "A larger Hadoop RPC request closes its connection.");
+
+    static final ConfigKey<Integer> MAX_CALLS_PER_CONNECTION = ConfigKey.ofInt(
+            "rpc.max-calls-per-connection",
+            64,
+            1,
+            100_000,
+            "A connection with this many unanswered calls is not read, so that one client cannot starve the others.");
+
+    static final ConfigKey<Integer> MAX_CONNECTIONS = ConfigKey.ofInt(
+            "rpc.max-connections", 30_000, 1, 1_000_000, "Further Hadoop RPC connections are closed at once.");
+
+    static final ConfigKey<Duration> HANDSHAKE_TIMEOUT = ConfigKey.ofPositiveDuration(
+            "rpc.handshake-timeout", "30s", "A Hadoop RPC connection that has not named its user by then is closed.");
+
+    public static final List<ConfigKey<?>> KEYS =
+            List.of(TRUSTED_NETWORKS, MAX_REQUEST_SIZE, MAX_CALLS_PER_CONNECTION, MAX_CONNECTIONS, HANDSHAKE_TIMEOUT);
+
+    private RpcSettings() {}
+
+    static RpcLimits getLimits(Configuration configuration) {
+        return new RpcLimits(
+                (int) Math.min(configuration.get(MAX_REQUEST_SIZE), 1 << 30),
+                configuration.get(MAX_CALLS_PER_CONNECTION),
+                configuration.get(MAX_CONNECTIONS),
+                configuration.get(HANDSHAKE_TIMEOUT));
+    }
+}

@@ -1,0 +1,51 @@
+package org.keelfs.hdfs.rpc;
+
+import io.netty.handler.ipfilter.IpFilterRuleType;
+import io.netty.handler.ipfilter.IpSubnetFilterRule;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.config.ConfigurationException;
+
+/** Decides which peers may use a listener that does not authenticate them. */
+public final class TrustedNetworks {
+    private final List<IpSubnetFilterRule> networks;
+
+    private TrustedNetworks(List<IpSubnetFilterRule> networks) {
+        this.networks = networks;
+    }
+
+    /**
+     * Returns the rule for a listener on {@code address}.
+     *
+     * @throws ConfigurationException if the address is not loopback and no network is listed
+     */
+    public static TrustedNetworks forListener(InetSocketAddress address, Configuration configuration) {
+        if (address.isUnresolved()) {
+            throw new ConfigurationException(
+                    configuration.getSourceName() + ": cannot resolve the host '" + address.getHostString() + "'");
+        }
+        List<IpSubnetFilterRule> networks = configuration.get(RpcSettings.TRUSTED_NETWORKS);
+        if (networks.isEmpty() && !address.getAddress().isLoopbackAddress()) {
+            throw new ConfigurationException(configuration.getSourceName()
+                    + ": refusing to listen on the non-loopback address '"
+                    + address.getHostString() + "', because clients are not authenticated; set '"
+                    + RpcSettings.TRUSTED_NETWORKS.name() + "' to " + RpcSettings.TRUSTED_NETWORKS.allowedValues());
+        }
+        return new TrustedNetworks(networks);
+    }
+
+    public boolean contains(InetSocketAddress peer) {
+        return peer.getAddress().isLoopbackAddress() || networks.stream().anyMatch(network -> network.matches(peer));
+    }
+
+    static IpSubnetFilterRule parseNetwork(String text) {
+        String[] parts = text.split("/", -1);
+        if (parts.length != 2) {
+            throw new IllegalArgumentException("expected address/prefix, got '" + text + "'");
+        }
+        return new IpSubnetFilterRule(
+                InetAddress.ofLiteral(parts[0].strip()), Integer.parseInt(parts[1].strip()), IpFilterRuleType.ACCEPT);
+    }
+}

@@ -1,0 +1,108 @@
+package org.keelfs.metadata.admin;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.editlog.EditLog;
+
+/**
+ * Runs this server's operator calls on the apply thread, and releases the active server's replies only after a journal
+ * round (I1). It lives as long as the process. Apart from {@code submit}, call it on the apply thread.
+ */
+public final class AdminDispatcher implements AdminService {
+    private record Tenure(EditLog editLog, AdminHandlers handlers, Set<Reply<ByteString>> pendingReplies) {}
+
+    private final EventLoop applyLoop;
+    private final AdminHandlers anyRoleHandlers;
+    private @Nullable Tenure tenure;
+
+    /** {@code anyRoleHandlers} answer on a loading server and on a standby too. */
+    public AdminDispatcher(EventLoop applyLoop, AdminHandlers anyRoleHandlers) {
+        this.applyLoop = applyLoop;
+        this.anyRoleHandlers = anyRoleHandlers;
+    }
+
+    /** Starts serving {@code activeHandlers}, on promotion. */
+    public void activate(EditLog editLog, AdminHandlers activeHandlers) {
+        tenure = new Tenure(editLog, activeHandlers, new LinkedHashSet<>());
+    }
+
+    /** Fails the calls in progress, on demotion. It does nothing unless the server is active. */
+    public void deactivate() {
+        if (tenure == null) {
+            return;
+        }
+        List<Reply<ByteString>> replies = List.copyOf(tenure.pendingReplies());
+        tenure.pendingReplies().clear();
+        tenure = null;
+        replies.forEach(reply -> reply.fail(new ClientException(
+                ErrorKind.IO,
+                "the server was deposed during the call; 'keelfs admin audit' shows whether an action took effect")));
+    }
+
+    @Override
+    public <Q extends Message, R extends Message> void submit(
+            Operator operator, AdminOperation<Q, R> operation, Q request, Reply<R> reply) {
+        submit(operator, operation.name(), request.toByteString(), AdminHandlers.decodeResult(operation, reply));
+    }
+
+    void submit(Operator operator, String operationName, ByteString request, Reply<ByteString> reply) {
+        applyLoop.execute(() -> {
+            Reply<ByteString> gatedReply = tenure == null ? reply : gateReply(tenure, reply);
+            try {
+                validateOperator(operator);
+                getHandler(operationName).handle(operator, request, gatedReply);
+            } catch (ClientException e) {
+                gatedReply.fail(e);
+            }
+        });
+    }
+
+    private static void validateOperator(Operator operator) throws ClientException {
+        int length = Math.max(operator.user().length(), operator.reason().length());
+        if (length > Operator.MAX_TEXT_LENGTH) {
+            throw new ClientException(
+                    ErrorKind.INVALID_ARGUMENT,
+                    "the user and the reason may have " + Operator.MAX_TEXT_LENGTH + " characters each, got " + length);
+        }
+    }
+
+    private AdminHandlers.Handler<ByteString, ByteString> getHandler(String operationName) throws ClientException {
+        AdminHandlers.Handler<ByteString, ByteString> handler = anyRoleHandlers.find(operationName);
+        if (handler != null) {
+            return handler;
+        }
+        if (tenure == null) {
+            throw new ClientException(ErrorKind.STANDBY, "only the active server runs '" + operationName + "'");
+        }
+        handler = tenure.handlers().find(operationName);
+        if (handler == null) {
+            throw new ClientException(ErrorKind.UNSUPPORTED, "this server has no operation '" + operationName + "'");
+        }
+        return handler;
+    }
+
+    private static Reply<ByteString> gateReply(Tenure tenure, Reply<ByteString> reply) {
+        tenure.pendingReplies().add(reply);
+        Consumer<Runnable> release = outcome -> {
+            if (tenure.pendingReplies().contains(reply)) {
+                tenure.editLog().runWhenCommitted(() -> {
+                    if (tenure.pendingReplies().remove(reply)) {
+                        outcome.run();
+                    }
+                });
+            }
+        };
+        return new CallbackReply<>(
+                result -> release.accept(() -> reply.succeed(result)),
+                error -> release.accept(() -> reply.fail(error)));
+    }
+}
