@@ -12,8 +12,8 @@ public enum Port {
     HEARTBEAT(3),
     /** Metadata server: block reports. */
     REPORT(4),
-    /** Metadata server: orders and their confirmations. */
-    ORDER(5),
+    /** Storage node: orders from the active metadata server. */
+    ORDER(4),
     /** Storage node: copies between nodes. Journal node: checkpoints and bulk catch-up. */
     PEER(2),
     /** Storage node: Hadoop's ClientDatanodeProtocol. */
@@ -23,7 +23,7 @@ public enum Port {
     public static final int METADATA_SERVER_PORT_COUNT = 6;
 
     /** The number of consecutive ports that a journal node or a storage node uses at most. */
-    public static final int NODE_PORT_COUNT = 4;
+    public static final int NODE_PORT_COUNT = 5;
 
     private final int offset;
 

@@ -1,0 +1,58 @@
+package org.keelfs.metadata.recovery;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.function.Consumer;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.metadata.order.OrderSender;
+
+/**
+ * Recovers the open blocks of writers that have gone, with at most one attempt per block. Active server only; every
+ * method and callback runs on the apply thread.
+ */
+public final class BlockRecovery implements AutoCloseable {
+    private final EventLoop applyLoop;
+    private final OrderSender orderSender;
+    private final MemberStates memberStates;
+    private final Long2ObjectMap<RecoveryAttempt> attemptsByBlockId = new Long2ObjectOpenHashMap<>();
+
+    public BlockRecovery(EventLoop applyLoop, OrderSender orderSender, MemberStates memberStates) {
+        this.applyLoop = applyLoop;
+        this.orderSender = orderSender;
+        this.memberStates = memberStates;
+    }
+
+    /**
+     * Starts an attempt, cancelling the block's running one. {@code callback} runs once, never within this call, unless
+     * the attempt is cancelled. The attempt has no timeout of its own: it resends lost orders, and waits for a member
+     * that may hold the only complete replica until that member answers or is declared lost.
+     */
+    public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
+        cancelRecovery(request.blockId());
+        RecoveryAttempt attempt = new RecoveryAttempt(applyLoop, orderSender, memberStates, request, outcome -> {
+            attemptsByBlockId.remove(request.blockId());
+            callback.accept(outcome);
+        });
+        attemptsByBlockId.put(request.blockId(), attempt);
+        attempt.start();
+    }
+
+    /** Returns whether an attempt is running. A repeated request must not replace it, or a slow one would never end. */
+    public boolean isRecovering(long blockId) {
+        return attemptsByBlockId.containsKey(blockId);
+    }
+
+    /** Abandons the block's attempt, if there is one. */
+    public void cancelRecovery(long blockId) {
+        RecoveryAttempt attempt = attemptsByBlockId.remove(blockId);
+        if (attempt != null) {
+            attempt.cancel();
+        }
+    }
+
+    @Override
+    public void close() {
+        attemptsByBlockId.values().forEach(RecoveryAttempt::cancel);
+        attemptsByBlockId.clear();
+    }
+}

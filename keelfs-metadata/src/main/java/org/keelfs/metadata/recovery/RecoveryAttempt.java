@@ -1,0 +1,198 @@
+package org.keelfs.metadata.recovery;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.FenceOrder;
+import org.keelfs.core.order.proto.FinalizeOrder;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.metadata.order.OrderGroup;
+import org.keelfs.metadata.order.OrderSender;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of block recovery: fences the pipeline members, finalizes the longest replicas under the recovery stamp, and
+ * copies them to other members if they are fewer than the minimum replica count.
+ *
+ * <p>A byte is acknowledged only when every member has it, and all replicas from the committed stamp on are prefixes of
+ * one byte sequence. So one undamaged replica on a member that has not restarted contains every acknowledged byte.
+ * Without such a replica, any member may be the only one that has them.
+ */
+final class RecoveryAttempt {
+    private static final Logger LOG = LoggerFactory.getLogger(RecoveryAttempt.class);
+
+    /** Also how long the attempt waits for slow members that it could do without. */
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+    private final EventLoop applyLoop;
+    private final OrderSender orderSender;
+    private final MemberStates memberStates;
+    private final RecoveryRequest request;
+    private final Consumer<RecoveryOutcome> callback;
+    private final List<Member> members;
+    private @Nullable Cancellable retryTimer;
+    private boolean fencing = true;
+    private boolean cancelled;
+
+    RecoveryAttempt(
+            EventLoop applyLoop,
+            OrderSender orderSender,
+            MemberStates memberStates,
+            RecoveryRequest request,
+            Consumer<RecoveryOutcome> callback) {
+        this.applyLoop = applyLoop;
+        this.orderSender = orderSender;
+        this.memberStates = memberStates;
+        this.request = request;
+        this.callback = callback;
+        members = Arrays.stream(request.members()).mapToObj(Member::new).toList();
+    }
+
+    void start() {
+        retryTimer = applyLoop.scheduleRepeating(RETRY_INTERVAL, () -> {
+            decideIfPossible();
+            sendFenceOrders();
+        });
+        sendFenceOrders();
+    }
+
+    void cancel() {
+        cancelled = true;
+        stopFencing();
+    }
+
+    private void stopFencing() {
+        fencing = false;
+        if (retryTimer != null) {
+            retryTimer.cancel();
+        }
+    }
+
+    private void sendFenceOrders() {
+        FenceOrder fence = FenceOrder.newBuilder()
+                .setBlockId(request.blockId())
+                .setRecoveryStamp(request.recoveryStamp())
+                .build();
+        for (Member member : members) {
+            if (fencing && !member.orderOutstanding && !member.hasAnswered()) {
+                member.orderOutstanding = true;
+                orderSender.sendOrder(member.nodeIndex, Order.newBuilder().setFence(fence), result -> {
+                    member.orderOutstanding = false;
+                    member.result = result;
+                    if (fencing && members.stream().noneMatch(other -> other.orderOutstanding)) {
+                        decideIfPossible();
+                    }
+                });
+            }
+        }
+    }
+
+    private void decideIfPossible() {
+        List<Member> holders = members.stream().filter(this::hasUsableReplica).toList();
+        boolean hasCompleteReplica = holders.stream().anyMatch(member -> !member.result.getPossiblyShort());
+        if (!hasCompleteReplica && members.stream().anyMatch(this::isAwaited)) {
+            return;
+        }
+        stopFencing();
+        long length = holders.stream().mapToLong(Member::getLength).max().orElse(0);
+        if (length > 0) {
+            finalizeReplicas(holders.stream().filter(member -> member.getLength() == length), length);
+        } else if (request.minimumLength() == 0
+                && (hasCompleteReplica || members.stream().anyMatch(Member::hasAnswered))) {
+            finish(new RecoveryOutcome.Empty());
+        } else {
+            finish(new RecoveryOutcome.Failed("no pipeline member has a replica of at least " + request.minimumLength()
+                    + " bytes with generation stamp " + request.committedStamp() + " or later"));
+        }
+    }
+
+    private boolean hasUsableReplica(Member member) {
+        return member.result.getOutcome() == Outcome.OUTCOME_DONE
+                && member.result.getReplica().getGenerationStamp() >= request.committedStamp()
+                && member.getLength() >= request.minimumLength();
+    }
+
+    private boolean isAwaited(Member member) {
+        boolean volumeIsLost = member.result.getOutcome() == Outcome.OUTCOME_VOLUME_UNAVAILABLE
+                && memberStates.isAccountedFor(member.nodeIndex);
+        return !member.hasAnswered() && !volumeIsLost && !memberStates.isLost(member.nodeIndex);
+    }
+
+    private void finalizeReplicas(Stream<Member> longest, long length) {
+        ReplicaVersion version = OrderProtocol.createVersion(request.blockId(), request.recoveryStamp(), length);
+        FinalizeOrder order = FinalizeOrder.newBuilder().setReplica(version).build();
+        OrderGroup.sendToAll(
+                longest.mapToInt(member -> member.nodeIndex).toArray(),
+                (nodeIndex, onResult) ->
+                        orderSender.sendOrder(nodeIndex, Order.newBuilder().setFinalize(order), onResult),
+                finalizedNodes -> {
+                    if (finalizedNodes.length == 0) {
+                        finish(new RecoveryOutcome.Failed(
+                                "no pipeline member finalized its replica at length " + length));
+                    } else if (!cancelled) {
+                        copyToShorterMembers(version, finalizedNodes);
+                    }
+                });
+    }
+
+    /** Committing the recovery stamp makes the shorter replicas stale, which must not leave saved bytes on one disk. */
+    private void copyToShorterMembers(ReplicaVersion version, int[] finalizedNodes) {
+        IntList holders = new IntArrayList(finalizedNodes);
+        int[] targets = members.stream()
+                .filter(member -> member.hasAnswered() && !holders.contains(member.nodeIndex))
+                .limit(Math.max(0, request.minimumReplicaCount() - finalizedNodes.length))
+                .mapToInt(member -> member.nodeIndex)
+                .toArray();
+        if (targets.length == 0) {
+            finish(new RecoveryOutcome.Recovered(version.getLength(), finalizedNodes));
+            return;
+        }
+        OrderGroup.sendToAll(
+                targets,
+                (nodeIndex, onResult) -> orderSender.sendCopyOrder(nodeIndex, finalizedNodes[0], version, onResult),
+                copiedNodes -> {
+                    holders.addAll(IntList.of(copiedNodes));
+                    finish(new RecoveryOutcome.Recovered(version.getLength(), holders.toIntArray()));
+                });
+    }
+
+    private void finish(RecoveryOutcome outcome) {
+        if (cancelled) {
+            return;
+        }
+        if (outcome instanceof RecoveryOutcome.Failed failed) {
+            LOG.warn("Recovery of block {} failed: {}", request.blockId(), failed.reason());
+        }
+        callback.accept(outcome);
+    }
+
+    private static final class Member {
+        final int nodeIndex;
+        OrderResult result = OrderResult.getDefaultInstance();
+        boolean orderOutstanding;
+
+        Member(int nodeIndex) {
+            this.nodeIndex = nodeIndex;
+        }
+
+        boolean hasAnswered() {
+            return result.getOutcome() == Outcome.OUTCOME_DONE || result.getOutcome() == Outcome.OUTCOME_NOT_FOUND;
+        }
+
+        long getLength() {
+            return result.getReplica().getLength();
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package org.keelfs.metadata.recovery;
+
+/**
+ * An open block to recover, as journaled.
+ *
+ * @param committedStamp replicas with a lower generation stamp are ignored
+ * @param recoveryStamp a stamp issued for this attempt, whose record has been appended
+ * @param minimumLength the bytes known to have been acknowledged; shorter replicas are ignored
+ * @param members the roster indexes of the pipeline members
+ * @param minimumReplicaCount the replica count to reach if enough members answer
+ */
+public record RecoveryRequest(
+        long blockId,
+        long committedStamp,
+        long recoveryStamp,
+        long minimumLength,
+        int[] members,
+        int minimumReplicaCount) {}
