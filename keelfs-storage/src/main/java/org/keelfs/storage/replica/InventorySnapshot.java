@@ -1,7 +1,7 @@
 package org.keelfs.storage.replica;
 
 /**
- * A cursor over one volume's inventory as it was at one change number, in ascending block id order.
+ * A cursor over one volume's inventory as it was at one change number, ordered by slot, then reuse count.
  * Later changes do not affect it. One thread at a time may use it; it never blocks and needs no closing.
  */
 public interface InventorySnapshot {

@@ -40,7 +40,7 @@ public interface ReplicaStore extends ReplicaInventory {
     OptionalLong getVisibleLength(long blockId, long minStamp) throws IOException;
 
     /**
-     * The first step of block recovery: stops the writer, and refuses every writer whose stamp is not above
+     * The first step of block recovery: stops the writer, and refuses every writer whose stamp is below
      * {@code recoveryStamp}, also when the replica is absent. Repeatable. Fails with FENCED if a fence or
      * the replica has a higher stamp. A restart drops the fence, and the second step then fails.
      */

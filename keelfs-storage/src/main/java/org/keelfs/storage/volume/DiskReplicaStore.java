@@ -1,0 +1,339 @@
+package org.keelfs.storage.volume;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.DiskFile;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.FencedReplica;
+import org.keelfs.storage.replica.InventoryListener;
+import org.keelfs.storage.replica.InventorySnapshot;
+import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaException;
+import org.keelfs.storage.replica.ReplicaException.Reason;
+import org.keelfs.storage.replica.ReplicaReader;
+import org.keelfs.storage.replica.ReplicaState;
+import org.keelfs.storage.replica.ReplicaStore;
+import org.keelfs.storage.replica.ReplicaWriter;
+import org.keelfs.storage.replica.TrashedReplica;
+import org.keelfs.storage.replica.VolumeStatus;
+import org.keelfs.storage.volume.ReplicaName.Kind;
+
+/** The replicas on a node's volumes. This class decides which operation is allowed on which replica. */
+public final class DiskReplicaStore implements ReplicaStore, Closeable {
+    private final Inventory inventory;
+    private final VolumeSet volumeSet;
+    private final ReplicaCatalog catalog;
+    private final NodeStateStore nodeState;
+    private final AtomicLong copyCount = new AtomicLong();
+
+    private DiskReplicaStore(Disk disk, Inventory inventory, VolumeSet volumeSet) {
+        this.inventory = inventory;
+        this.volumeSet = volumeSet;
+        this.catalog = new ReplicaCatalog(inventory, volumeSet.getVolumes());
+        this.nodeState = new NodeStateStore(disk, volumeSet.getVolumes());
+    }
+
+    /**
+     * Reads each volume's identity and the node state, and starts the scans on worker threads.
+     *
+     * @throws org.keelfs.core.config.ConfigurationException if a volume is another cluster's, has another format
+     *     version or is listed twice, or if no volume is usable
+     */
+    public static DiskReplicaStore open(NodeRuntime runtime, Configuration configuration, List<Path> directories)
+            throws IOException {
+        Inventory inventory = new Inventory();
+        VolumeSet volumeSet = new VolumeSet(runtime, configuration, inventory, directories.size());
+        try {
+            volumeSet.openVolumes(directories);
+            DiskReplicaStore store = new DiskReplicaStore(runtime.getDisk(), inventory, volumeSet);
+            volumeSet.startScans(store.catalog::addScannedReplica);
+            return store;
+        } catch (RuntimeException e) {
+            volumeSet.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public List<VolumeStatus> getVolumes() {
+        return inventory.getVolumes();
+    }
+
+    @Override
+    public @Nullable Replica findReplica(long blockId) {
+        return inventory.findReplica(blockId);
+    }
+
+    @Override
+    public InventorySnapshot takeSnapshot(int volumeIndex) {
+        return inventory.takeSnapshot(volumeIndex);
+    }
+
+    @Override
+    public void addListener(InventoryListener listener) {
+        inventory.addListener(listener);
+    }
+
+    @Override
+    public ReplicaWriter createReplica(long blockId, long generationStamp, ChecksumFormat format) throws IOException {
+        synchronized (catalog.getLock(blockId)) {
+            catalog.requireUnfenced(blockId, generationStamp);
+            requireAbsent(blockId);
+            Volume volume = chooseVolume();
+            ReplicaName name = new ReplicaName(blockId, generationStamp, 0, Kind.NEW);
+            ReplicaHeader header = ReplicaHeader.createEmpty(blockId, generationStamp, format);
+            DiskFile file = volume.runChecked(() -> volume.openFile(name, Disk.OpenMode.CREATE_NEW));
+            OpenReplica replica = new OpenReplica(volume, name, header);
+            return startWriter(replica, file, () -> header.writeSlot(file));
+        }
+    }
+
+    @Override
+    public ReplicaWriter resumeReplica(long blockId, long minStamp, long newStamp, long minLength, long maxLength)
+            throws IOException {
+        synchronized (catalog.getLock(blockId)) {
+            catalog.requireUnfenced(blockId, newStamp);
+            Replica replica = catalog.getUsableReplica(blockId, minStamp, newStamp);
+            // Only an append by a client that does not ask for a new stamp reuses the current one.
+            if (replica.generationStamp() == newStamp && replica.state() != ReplicaState.FINALIZED) {
+                throw new ReplicaException(Reason.MISMATCH, replica + " already had a writer with stamp " + newStamp);
+            }
+            if (replica.length() < minLength || replica.length() > maxLength) {
+                throw new ReplicaException(
+                        Reason.MISMATCH, replica + " does not have a length from " + minLength + " to " + maxLength);
+            }
+            DiskFile file = catalog.openFile(replica, Disk.OpenMode.WRITE);
+            OpenReplica open = reopenReplica(replica, file);
+            open.raiseVisibleLength(minLength);
+            return startWriter(open, file, () -> open.resumeWriting(file, newStamp));
+        }
+    }
+
+    @Override
+    public ReplicaWriter createCopy(long blockId, long generationStamp, ChecksumFormat format) throws IOException {
+        Replica existing = inventory.findReplica(blockId);
+        Volume volume = existing == null ? chooseVolume() : catalog.getVolume(existing);
+        ReplicaName name = new ReplicaName(blockId, generationStamp, copyCount.incrementAndGet(), Kind.COPY);
+        OpenReplica copy = new OpenReplica(volume, name, ReplicaHeader.createEmpty(blockId, generationStamp, format));
+        return new DiskReplicaWriter(
+                catalog, copy, volume.runChecked(() -> volume.openFile(name, Disk.OpenMode.CREATE_NEW)));
+    }
+
+    @Override
+    public ReplicaReader openReader(long blockId, long minStamp) throws IOException {
+        return DiskReplicaReader.open(catalog, blockId, minStamp, Long.MAX_VALUE);
+    }
+
+    @Override
+    public OptionalLong getVisibleLength(long blockId, long minStamp) throws IOException {
+        synchronized (catalog.getLock(blockId)) {
+            Replica replica = catalog.getUsableReplica(blockId, minStamp, Long.MAX_VALUE);
+            OpenReplica open = catalog.findOpenReplica(blockId);
+            if (open == null) {
+                return OptionalLong.of(replica.length());
+            }
+            return open.isRestarted() ? OptionalLong.empty() : OptionalLong.of(open.getVisibleLength());
+        }
+    }
+
+    @Override
+    public FencedReplica fenceReplica(long blockId, long recoveryStamp) throws IOException {
+        synchronized (catalog.getLock(blockId)) {
+            catalog.requireUnfenced(blockId, recoveryStamp);
+            catalog.setFence(blockId, recoveryStamp);
+            Replica replica = catalog.getReplica(blockId);
+            if (replica.generationStamp() > recoveryStamp) {
+                throw new ReplicaException(
+                        Reason.FENCED, replica + " is newer than the recovery stamp " + recoveryStamp);
+            }
+            if (replica.generationStamp() < recoveryStamp) {
+                catalog.stopWriter(blockId);
+            }
+        }
+        // Recovery keeps the longest replica and makes the others stale, so a damaged one must not compete.
+        try (ReplicaReader reader = openReader(blockId, 0)) {
+            reader.verifyRange(0, Long.MAX_VALUE);
+        } catch (ReplicaException e) {
+            if (e.getReason() != Reason.CORRUPT) {
+                throw e;
+            }
+        }
+        synchronized (catalog.getLock(blockId)) {
+            OpenReplica open = catalog.findOpenReplica(blockId);
+            return new FencedReplica(catalog.getReplica(blockId), open != null && open.isRestarted());
+        }
+    }
+
+    @Override
+    public Replica finalizeRecovery(long blockId, long recoveryStamp, long length) throws IOException {
+        synchronized (catalog.getLock(blockId)) {
+            Replica replica = catalog.getUsableReplica(blockId, 0, recoveryStamp);
+            boolean recovered = replica.generationStamp() == recoveryStamp;
+            if (recovered && replica.state() == ReplicaState.FINALIZED && replica.length() == length) {
+                return replica;
+            }
+            if (recovered || length < 0 || length > replica.length()) {
+                throw new ReplicaException(
+                        Reason.MISMATCH,
+                        replica + " cannot be recovered to stamp " + recoveryStamp + " and length " + length);
+            }
+            if (catalog.getFenceStamp(blockId) != recoveryStamp) {
+                throw new ReplicaException(Reason.FENCED, replica + " is not fenced with stamp " + recoveryStamp);
+            }
+            try (DiskFile file = catalog.openFile(replica, Disk.OpenMode.WRITE)) {
+                OpenReplica open = reopenReplica(replica, file);
+                return changeReplica(open, () -> open.saveFinalized(file, recoveryStamp, length));
+            }
+        }
+    }
+
+    @Override
+    public Replica copyPrefix(long sourceBlockId, long sourceStamp, long length, long targetBlockId, long targetStamp)
+            throws IOException {
+        try (DiskReplicaReader source = DiskReplicaReader.open(catalog, sourceBlockId, sourceStamp, sourceStamp)) {
+            if (length < 0 || length > source.getReplica().length()) {
+                throw new ReplicaException(Reason.MISMATCH, source.getReplica() + " has no prefix of length " + length);
+            }
+            ChecksumFormat format = source.getChecksumFormat();
+            try (ReplicaWriter target = createCopy(targetBlockId, targetStamp, format)) {
+                source.scanRange(0, length, (offset, byteCount, data, checksums) -> {
+                    source.readVerified(offset, byteCount, data, checksums);
+                    data.flip().limit((int) Math.min(byteCount, length - offset));
+                    target.write(offset, data, format.computeChecksums(data), format);
+                });
+                return target.finalizeReplica();
+            }
+        }
+    }
+
+    @Override
+    public void deleteReplica(long blockId, long generationStamp) throws IOException {
+        synchronized (catalog.getLock(blockId)) {
+            Replica replica = catalog.getReplica(blockId);
+            if (replica.generationStamp() != generationStamp) {
+                throw new ReplicaException(Reason.MISMATCH, replica + " does not have the stamp " + generationStamp);
+            }
+            catalog.trashFile(replica);
+            catalog.forgetReplica(replica);
+        }
+    }
+
+    @Override
+    public List<TrashedReplica> listTrash() throws IOException {
+        return listTrashEntries().stream()
+                .map(entry -> new TrashedReplica(entry.name().toReplica(entry.volumeIndex()), entry.deletedAtMillis()))
+                .toList();
+    }
+
+    @Override
+    public Replica restoreReplica(long blockId) throws IOException {
+        Trash.Entry entry = listTrashEntries().stream()
+                .filter(candidate -> candidate.name().blockId() == blockId)
+                .max(Comparator.comparingLong(
+                                (Trash.Entry candidate) -> candidate.name().generationStamp())
+                        .thenComparingLong(Trash.Entry::deletedAtMillis))
+                .orElseThrow(() -> new ReplicaException(Reason.NOT_FOUND, "Block " + blockId + " is not in the trash"));
+        synchronized (catalog.getLock(blockId)) {
+            requireAbsent(blockId);
+            Volume volume = volumeSet.getVolumes().get(entry.volumeIndex());
+            return volume.runChecked(() -> {
+                volume.getTrash().restoreEntry(entry, volume.getLayout().getReplicaFile(entry.name()));
+                VolumeScanner.LoadedReplica loaded = VolumeScanner.loadReplica(volume, entry.name());
+                catalog.listReplica(loaded.replica(), loaded.openReplica());
+                return loaded.replica();
+            });
+        }
+    }
+
+    @Override
+    public byte[] getNodeState() {
+        return nodeState.getState();
+    }
+
+    @Override
+    public void saveNodeState(byte[] state) throws IOException {
+        nodeState.saveState(state);
+    }
+
+    /** Stops the timers and unlocks the volumes. */
+    @Override
+    public void close() throws IOException {
+        volumeSet.close();
+    }
+
+    private Volume chooseVolume() throws ReplicaException {
+        return volumeSet.getVolumes().get(inventory.chooseVolume());
+    }
+
+    private void requireAbsent(long blockId) throws ReplicaException {
+        inventory.requireScanned();
+        Replica existing = catalog.findReplica(blockId);
+        if (existing != null) {
+            throw new ReplicaException(Reason.EXISTS, "This node already has " + existing);
+        }
+    }
+
+    private List<Trash.Entry> listTrashEntries() throws IOException {
+        List<Trash.Entry> entries = new ArrayList<>();
+        for (Volume volume : volumeSet.getVolumes()) {
+            if (volume.getState().isServing()) {
+                entries.addAll(volume.runChecked(volume.getTrash()::listEntries));
+            }
+        }
+        return entries;
+    }
+
+    /** Stops the replica's writer and returns its mutable state. Closes {@code file} on failure. */
+    private OpenReplica reopenReplica(Replica replica, DiskFile file) throws IOException {
+        catalog.stopWriter(replica.blockId());
+        OpenReplica open = catalog.findOpenReplica(replica.blockId());
+        try {
+            return open != null
+                    ? open
+                    : new OpenReplica(
+                            catalog.getVolume(replica), ReplicaName.of(replica), catalog.readHeader(replica, file));
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    /** Makes a new writer the owner of {@code file}, which is closed if {@code preparation} fails. */
+    private ReplicaWriter startWriter(OpenReplica replica, DiskFile file, FileChange preparation) throws IOException {
+        try {
+            changeReplica(replica, preparation);
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
+        ReplicaWriter writer = new DiskReplicaWriter(catalog, replica, file);
+        catalog.setWriter(replica.getName().blockId(), writer);
+        return writer;
+    }
+
+    /** Applies a change and lists the result, also when the change fails half-way. */
+    private Replica changeReplica(OpenReplica replica, FileChange change) throws IOException {
+        try {
+            change.apply();
+        } catch (IOException e) {
+            replica.getVolume().examineAfterError(e);
+            catalog.publishReplica(replica);
+            throw e;
+        }
+        return catalog.publishReplica(replica);
+    }
+
+    private interface FileChange {
+        void apply() throws IOException;
+    }
+}

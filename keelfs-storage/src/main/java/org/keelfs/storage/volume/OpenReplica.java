@@ -1,0 +1,204 @@
+package org.keelfs.storage.volume;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
+import org.keelfs.core.disk.DiskFile;
+import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaException;
+import org.keelfs.storage.replica.ReplicaException.Reason;
+import org.keelfs.storage.replica.ReplicaState;
+import org.keelfs.storage.volume.ReplicaName.Kind;
+
+/**
+ * A replica that is not finalized, and the order of the disk operations that change it. Callers hold the block's
+ * lock, except to read the length or raise the visible length.
+ */
+final class OpenReplica {
+    private final Volume volume;
+    private final AtomicLong visibleLength = new AtomicLong();
+    private ReplicaName name;
+    private ReplicaHeader savedHeader;
+    private volatile long length;
+    private int tailChecksum;
+    private boolean restarted;
+
+    OpenReplica(Volume volume, ReplicaName name, ReplicaHeader savedHeader) {
+        this.volume = volume;
+        this.name = name;
+        this.savedHeader = savedHeader;
+        this.length = savedHeader.length();
+        this.tailChecksum = savedHeader.tailChecksum();
+    }
+
+    static OpenReplica fromRecovery(Volume volume, ReplicaName name, TailRecovery recovery) {
+        OpenReplica replica = new OpenReplica(volume, name, recovery.savedHeader());
+        replica.length = recovery.length();
+        replica.tailChecksum = recovery.tailChecksum();
+        replica.restarted = true;
+        return replica;
+    }
+
+    Volume getVolume() {
+        return volume;
+    }
+
+    ReplicaName getName() {
+        return name;
+    }
+
+    long getLength() {
+        return length;
+    }
+
+    long getVisibleLength() {
+        return Math.min(length, visibleLength.get());
+    }
+
+    void raiseVisibleLength(long acknowledgedLength) {
+        visibleLength.accumulateAndGet(acknowledgedLength, Math::max);
+    }
+
+    /** Returns whether bytes that were acknowledged but not saved may be missing. */
+    boolean isRestarted() {
+        return restarted;
+    }
+
+    Replica toReplica() {
+        ReplicaState state = name.kind() == Kind.FINALIZED ? ReplicaState.FINALIZED : ReplicaState.OPEN;
+        return new Replica(name.blockId(), savedHeader.generationStamp(), length, state, volume.getIndex());
+    }
+
+    /** Describes the bytes written so far. */
+    ReplicaHeader getCurrentHeader() {
+        return createHeader(savedHeader.generationStamp(), length, tailChecksum, false);
+    }
+
+    /** Appends the part of a verified packet that lies beyond the length. Data is written before its checksums. */
+    void appendPacket(
+            DiskFile diskFile, long offset, ByteBuffer data, ByteBuffer checksums, ChecksumFormat packetFormat)
+            throws IOException {
+        ChecksumFormat format = savedHeader.format();
+        ReplicaFile file = new ReplicaFile(diskFile, format);
+        int skippedBytes = (int) (length - offset);
+        ByteBuffer newData = data.slice(data.position() + skippedBytes, data.remaining() - skippedBytes);
+        long newLength = length + newData.remaining();
+        ByteBuffer newChecksums;
+        if (skippedBytes == 0 && offset == format.getChunkStart(offset) && packetFormat.equals(format)) {
+            newChecksums = checksums.slice(checksums.position(), format.getChecksumBytes(newData.remaining()));
+        } else {
+            ByteBuffer tail = readVerifiedPrefix(file, length);
+            newChecksums = format.computeChecksums(ByteBuffer.allocate(tail.remaining() + newData.remaining())
+                    .put(tail)
+                    .put(newData.duplicate())
+                    .flip());
+        }
+        int lastChecksum = newChecksums.getInt(newChecksums.limit() - ChecksumFormat.CHECKSUM_BYTES);
+        file.writeData(length, newData);
+        file.writeChecksums(length, newChecksums);
+        tailChecksum = newLength == format.getChunkStart(newLength) ? 0 : lastChecksum;
+        length = newLength;
+    }
+
+    /** Saves the written bytes under {@code generationStamp}. */
+    void saveOpen(DiskFile file, long generationStamp) throws IOException {
+        saveHeader(file, createHeader(generationStamp, length, tailChecksum, false));
+        savedHeader.mirrorSlot(file);
+        if (name.kind() != Kind.OPEN) {
+            renameAfterSync(Kind.OPEN);
+        }
+    }
+
+    /** Prepares for a new writer, which has confirmed that no acknowledged byte is missing. */
+    void resumeWriting(DiskFile file, long generationStamp) throws IOException {
+        new ReplicaFile(file, savedHeader.format()).discardDataAfter(length);
+        saveOpen(file, generationStamp);
+        restarted = false;
+    }
+
+    /** Saves the first {@code finalLength} bytes as a finalized replica, with one file sync. */
+    void saveFinalized(DiskFile diskFile, long generationStamp, long finalLength) throws IOException {
+        ReplicaFile file = new ReplicaFile(diskFile, savedHeader.format());
+        int finalTailChecksum = finalLength == length
+                ? tailChecksum
+                : file.format().computeChecksum(readVerifiedPrefix(file, finalLength));
+        saveHeader(diskFile, createHeader(generationStamp, finalLength, finalTailChecksum, true));
+        length = finalLength;
+        tailChecksum = finalTailChecksum;
+        renameAfterSync(Kind.FINALIZED);
+    }
+
+    /** Returns the bytes from the start of the chunk that contains {@code end} to {@code end}, verifying the chunk. */
+    private ByteBuffer readVerifiedPrefix(ReplicaFile file, long end) throws IOException {
+        ChecksumFormat format = file.format();
+        long chunkStart = format.getChunkStart(end);
+        if (chunkStart == end) {
+            return ByteBuffer.allocate(0);
+        }
+        ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(format.chunkBytes(), length - chunkStart));
+        ByteBuffer checksum = ByteBuffer.allocate(ChecksumFormat.CHECKSUM_BYTES).putInt(0, tailChecksum);
+        file.readData(chunkStart, chunk);
+        if (chunk.capacity() == format.chunkBytes()) {
+            file.readChecksums(chunkStart, checksum);
+        }
+        if (format.computeChecksum(chunk.flip()) != checksum.getInt(0)) {
+            throw new ReplicaException(
+                    Reason.CORRUPT, "Block " + name.blockId() + " has a damaged chunk at offset " + chunkStart);
+        }
+        return chunk.limit((int) (end - chunkStart));
+    }
+
+    private void saveHeader(DiskFile file, ReplicaHeader header) throws IOException {
+        if (name.kind() == Kind.FINALIZED) {
+            // The start-up scan trusts a finalized name, so that name must be gone before the header changes.
+            renameFile(Kind.OPEN);
+        }
+        if (savedHeader.finalized()) {
+            volume.syncBlockDirectory(name.blockId());
+        }
+        try {
+            header.writeSlot(file);
+            file.sync();
+        } catch (IOException e) {
+            // After a failed sync the kernel may drop the unsaved pages, and a later sync would not report it.
+            length = savedHeader.length();
+            tailChecksum = savedHeader.tailChecksum();
+            restarted = true;
+            throw e;
+        }
+        savedHeader = header;
+    }
+
+    /**
+     * A pipeline's file is durable under either name, because the start-up scan reads the header of an open
+     * replica, so the rename needs no sync. A copy is discarded at start-up unless its rename is durable.
+     */
+    void renameAfterSync(Kind kind) throws IOException {
+        Kind previousKind = name.kind();
+        if (previousKind == Kind.NEW) {
+            volume.syncBlockDirectory(name.blockId());
+        }
+        renameFile(kind);
+        if (previousKind == Kind.COPY) {
+            volume.syncBlockDirectory(name.blockId());
+        }
+    }
+
+    private void renameFile(Kind kind) throws IOException {
+        ReplicaName newName = new ReplicaName(name.blockId(), savedHeader.generationStamp(), length, kind);
+        volume.renameFile(name, newName);
+        name = newName;
+    }
+
+    private ReplicaHeader createHeader(long generationStamp, long headerLength, int checksum, boolean finalized) {
+        return new ReplicaHeader(
+                savedHeader.sequence() + 1,
+                name.blockId(),
+                generationStamp,
+                headerLength,
+                checksum,
+                finalized,
+                savedHeader.format());
+    }
+}

@@ -1,0 +1,124 @@
+package org.keelfs.storage.volume;
+
+import static org.keelfs.storage.replica.ChecksumFormat.CHECKSUM_BYTES;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import org.keelfs.core.disk.DiskFile;
+import org.keelfs.storage.replica.ChecksumFormat;
+
+/**
+ * Maps block offsets to positions in a replica's file. Data and checksums share the file so that one sync saves
+ * both, and data stays contiguous and page-aligned for zero-copy reads:
+ *
+ * <pre>
+ * | header page | checksum page | 1,024 chunks | checksum page | 1,024 chunks | ...
+ *               |&lt;---------- segment 0 -------&gt;|&lt;---------- segment 1 -------&gt;|
+ * </pre>
+ */
+record ReplicaFile(DiskFile file, ChecksumFormat format) {
+    private static final int PAGE_BYTES = 4096;
+    private static final int SEGMENT_CHUNK_COUNT = PAGE_BYTES / CHECKSUM_BYTES;
+    private static final int SCAN_BYTES = 64 << 10;
+
+    /** Fills the remainder of {@code data} from block offset {@code offset}. */
+    void readData(long offset, ByteBuffer data) throws IOException {
+        moveData(offset, data, file::readFully);
+    }
+
+    void writeData(long offset, ByteBuffer data) throws IOException {
+        moveData(offset, data, file::write);
+    }
+
+    /** Fills the remainder of {@code checksums}, starting with the chunk that contains {@code offset}. */
+    void readChecksums(long offset, ByteBuffer checksums) throws IOException {
+        moveChecksums(offset, checksums, file::readFully);
+    }
+
+    void writeChecksums(long offset, ByteBuffer checksums) throws IOException {
+        moveChecksums(offset, checksums, file::write);
+    }
+
+    /** Returns the bytes of the partial chunk that ends at {@code length}. */
+    ByteBuffer readTail(long length) throws IOException {
+        long chunkStart = format.getChunkStart(length);
+        ByteBuffer tail = ByteBuffer.allocate((int) (length - chunkStart));
+        readData(chunkStart, tail);
+        return tail.flip();
+    }
+
+    void transferData(long offset, int byteCount, WritableByteChannel target) throws IOException {
+        for (long next = offset, end = offset + byteCount; next < end; ) {
+            long sentBytes =
+                    file.transferTo(getDataPosition(next), Math.min(end - next, getBytesLeftInSegment(next)), target);
+            if (sentBytes == 0) {
+                throw new EOFException("The replica's file ends before block offset " + next);
+            }
+            next += sentBytes;
+        }
+    }
+
+    /** Returns the number of data bytes that the file's size implies, valid or not. */
+    long getStoredLength() throws IOException {
+        long bodyBytes = Math.max(0, file.getSize() - PAGE_BYTES);
+        long segmentBytes = PAGE_BYTES + getSegmentDataBytes();
+        return bodyBytes / segmentBytes * getSegmentDataBytes() + Math.max(0, bodyBytes % segmentBytes - PAGE_BYTES);
+    }
+
+    /** Durably removes the data beyond {@code length}, so that it can never pass for bytes that are written later. */
+    void discardDataAfter(long length) throws IOException {
+        if (getStoredLength() > length) {
+            file.truncate(getDataPosition(length));
+            file.sync();
+        }
+    }
+
+    /** Returns the whole number of chunks, in bytes, that a sequential scan reads at a time. */
+    int getScanBytes() {
+        return Math.max(format.chunkBytes(), (int) format.getChunkStart(SCAN_BYTES));
+    }
+
+    private long getSegmentDataBytes() {
+        return (long) SEGMENT_CHUNK_COUNT * format.chunkBytes();
+    }
+
+    private long getBytesLeftInSegment(long offset) {
+        return getSegmentDataBytes() - offset % getSegmentDataBytes();
+    }
+
+    private long getSegmentPosition(long segmentIndex) {
+        return PAGE_BYTES + segmentIndex * (PAGE_BYTES + getSegmentDataBytes());
+    }
+
+    private long getDataPosition(long offset) {
+        return getSegmentPosition(offset / getSegmentDataBytes()) + PAGE_BYTES + offset % getSegmentDataBytes();
+    }
+
+    private void moveData(long offset, ByteBuffer data, PositionalIo io) throws IOException {
+        for (long next = offset; data.hasRemaining(); ) {
+            int byteCount = (int) Math.min(data.remaining(), getBytesLeftInSegment(next));
+            moveSlice(data, byteCount, getDataPosition(next), io);
+            next += byteCount;
+        }
+    }
+
+    private void moveChecksums(long offset, ByteBuffer checksums, PositionalIo io) throws IOException {
+        for (long chunkIndex = offset / format.chunkBytes(); checksums.hasRemaining(); ) {
+            int pageOffset = (int) (chunkIndex % SEGMENT_CHUNK_COUNT) * CHECKSUM_BYTES;
+            int byteCount = Math.min(checksums.remaining(), PAGE_BYTES - pageOffset);
+            moveSlice(checksums, byteCount, getSegmentPosition(chunkIndex / SEGMENT_CHUNK_COUNT) + pageOffset, io);
+            chunkIndex += byteCount / CHECKSUM_BYTES;
+        }
+    }
+
+    private static void moveSlice(ByteBuffer buffer, int byteCount, long position, PositionalIo io) throws IOException {
+        io.move(buffer.slice(buffer.position(), byteCount), position);
+        buffer.position(buffer.position() + byteCount);
+    }
+
+    private interface PositionalIo {
+        void move(ByteBuffer buffer, long position) throws IOException;
+    }
+}

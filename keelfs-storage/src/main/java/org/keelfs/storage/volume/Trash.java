@@ -1,0 +1,121 @@
+package org.keelfs.storage.volume;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.runtime.Clock;
+
+/**
+ * One volume's deleted replicas, as files named {@code DELETIONTIME-REPLICANAME}. Thread-safe. Files with other
+ * names are left alone.
+ */
+final class Trash {
+    private static final Pattern NAME_PATTERN = Pattern.compile("([0-9]{1,18})-(.*)");
+
+    record Entry(int volumeIndex, long deletedAtMillis, ReplicaName name, Path file) {}
+
+    private final Disk disk;
+    private final Clock clock;
+    private final int volumeIndex;
+    private final Path directory;
+    private final long retentionMillis;
+
+    /** Held while files leave the trash, which can take long and must not delay {@link #addFile}. */
+    private final Object removalLock = new Object();
+
+    private long usedBytes;
+    private long oldestDeletionMillis = Long.MAX_VALUE;
+
+    Trash(Disk disk, Clock clock, int volumeIndex, Path directory, Duration retention) {
+        this.volumeIndex = volumeIndex;
+        this.disk = disk;
+        this.clock = clock;
+        this.directory = directory;
+        this.retentionMillis = retention.toMillis();
+    }
+
+    /** Accounts for the entries that earlier processes left. */
+    void loadEntries() throws IOException {
+        for (Entry entry : listEntries()) {
+            recordEntry(entry.deletedAtMillis(), entry.name().length());
+        }
+    }
+
+    synchronized long getUsedBytes() {
+        return usedBytes;
+    }
+
+    void addFile(Path file, ReplicaName name) throws IOException {
+        long nowMillis = Math.max(0, clock.wallTimeMillis());
+        disk.rename(file, directory.resolve(nowMillis + "-" + name));
+        recordEntry(nowMillis, name.length());
+    }
+
+    void restoreEntry(Entry entry, Path target) throws IOException {
+        synchronized (removalLock) {
+            disk.rename(entry.file(), target);
+            disk.syncDirectory(target.resolveSibling(""));
+            disk.syncDirectory(directory);
+            releaseEntry(entry);
+        }
+    }
+
+    /** Returns the entries, oldest first. */
+    List<Entry> listEntries() throws IOException {
+        List<Entry> entries = new ArrayList<>();
+        for (String fileName : disk.list(directory)) {
+            Matcher matcher = NAME_PATTERN.matcher(fileName);
+            ReplicaName name = matcher.matches() ? ReplicaName.parse(matcher.group(2)) : null;
+            if (name != null) {
+                entries.add(
+                        new Entry(volumeIndex, Long.parseLong(matcher.group(1)), name, directory.resolve(fileName)));
+            }
+        }
+        entries.sort(Comparator.comparingLong(Entry::deletedAtMillis));
+        return entries;
+    }
+
+    /** Deletes the expired entries, and further ones, oldest first, until {@code neededBytes} are freed. */
+    void purgeEntries(long neededBytes) throws IOException {
+        long expiryMillis = clock.wallTimeMillis() - retentionMillis;
+        synchronized (removalLock) {
+            if (!beginPurge(expiryMillis, neededBytes)) {
+                return;
+            }
+            long freedBytes = 0;
+            for (Entry entry : listEntries()) {
+                if (entry.deletedAtMillis() > expiryMillis && freedBytes >= neededBytes) {
+                    recordEntry(entry.deletedAtMillis(), 0);
+                    return;
+                }
+                freedBytes += disk.getSize(entry.file());
+                disk.delete(entry.file());
+                releaseEntry(entry);
+            }
+        }
+    }
+
+    /** Listing a large trash is costly, so entries may outlive their retention by a hundredth of it. */
+    private synchronized boolean beginPurge(long expiryMillis, long neededBytes) {
+        if (neededBytes <= 0 && oldestDeletionMillis > expiryMillis - retentionMillis / 100) {
+            return false;
+        }
+        oldestDeletionMillis = Long.MAX_VALUE;
+        return true;
+    }
+
+    private synchronized void recordEntry(long deletedAtMillis, long length) {
+        oldestDeletionMillis = Math.min(oldestDeletionMillis, deletedAtMillis);
+        usedBytes += length;
+    }
+
+    private synchronized void releaseEntry(Entry entry) {
+        usedBytes -= entry.name().length();
+    }
+}

@@ -1,0 +1,47 @@
+package org.keelfs.storage.volume;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.keelfs.core.BlockId;
+
+/** The paths inside one volume. */
+record VolumeLayout(Path root) {
+    static final int FORMAT_VERSION = 1;
+    static final String BLOCKS_NAME = "blocks";
+    static final String TRASH_NAME = "trash";
+    static final String IDENTITY_NAME = "identity";
+
+    private static final int BLOCK_DIRECTORY_COUNT = 16;
+
+    Path getIdentityFile() {
+        return root.resolve(IDENTITY_NAME);
+    }
+
+    Path getNodeStateFile() {
+        return root.resolve("node-state");
+    }
+
+    Path getProbeFile() {
+        return root.resolve("probe");
+    }
+
+    Path getTrashDirectory() {
+        return root.resolve(TRASH_NAME);
+    }
+
+    List<Path> getBlockDirectories() {
+        return IntStream.range(0, BLOCK_DIRECTORY_COUNT)
+                .mapToObj(this::getBlockDirectory)
+                .toList();
+    }
+
+    Path getBlockDirectory(long blockId) {
+        int index = Math.floorMod(BlockId.getSlot(blockId), BLOCK_DIRECTORY_COUNT);
+        return root.resolve(BLOCKS_NAME, Integer.toHexString(index));
+    }
+
+    Path getReplicaFile(ReplicaName name) {
+        return getBlockDirectory(name.blockId()).resolve(name.toString());
+    }
+}

@@ -1,0 +1,147 @@
+package org.keelfs.storage.volume;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.DiskFile;
+import org.keelfs.storage.replica.InventorySnapshot;
+import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaState;
+import org.keelfs.storage.volume.ReplicaName.Kind;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds one volume's inventory at start-up. Of two replicas of a block it lists the better one, and leaves the
+ * other file untouched, to be reported once the first is gone. Not thread-safe.
+ */
+final class VolumeScanner {
+    private static final Logger LOG = LoggerFactory.getLogger(VolumeScanner.class);
+    private static final Comparator<Replica> PREFERENCE = Comparator.comparingLong(Replica::generationStamp)
+            .thenComparing(replica -> replica.state() != ReplicaState.CORRUPT)
+            .thenComparingLong(Replica::length)
+            .thenComparing(replica -> replica.state() == ReplicaState.FINALIZED);
+
+    /** A replica file's inventory entry, and its further state if it is open. */
+    record LoadedReplica(Replica replica, @Nullable OpenReplica openReplica) {}
+
+    private final Disk disk;
+    private final Volume volume;
+    private final ReplicaTable table;
+    private final Map<Long, OpenReplica> openReplicas = new HashMap<>();
+
+    VolumeScanner(Disk disk, Volume volume) {
+        this.disk = disk;
+        this.volume = volume;
+        this.table = new ReplicaTable(volume.getIndex());
+    }
+
+    Volume getVolume() {
+        return volume;
+    }
+
+    ReplicaTable getTable() {
+        return table;
+    }
+
+    Map<Long, OpenReplica> getOpenReplicas() {
+        return openReplicas;
+    }
+
+    /** Scans the volume, passing the number of replicas found so far to {@code progressListener}. */
+    void scanVolume(IntConsumer progressListener) throws IOException {
+        volume.getTrash().loadEntries();
+        volume.refreshSpace();
+        for (Path directory : volume.getLayout().getBlockDirectories()) {
+            // The previous process can have died between a rename and its sync.
+            disk.syncDirectory(directory);
+            for (String fileName : disk.list(directory)) {
+                ReplicaName name = ReplicaName.parse(fileName);
+                if (name == null
+                        || !volume.getLayout().getBlockDirectory(name.blockId()).equals(directory)) {
+                    LOG.warn("Ignoring the unrecognized file '{}'", directory.resolve(fileName));
+                } else if (name.kind() == Kind.COPY) {
+                    volume.deleteFile(name);
+                } else {
+                    addReplica(loadReplica(volume, name));
+                }
+            }
+            progressListener.accept(table.getReplicaCount());
+        }
+    }
+
+    /** Unlists the worse replica of every block that {@code other} found too. */
+    void resolveDuplicates(VolumeScanner other) {
+        InventorySnapshot snapshot = table.takeSnapshot(0);
+        while (snapshot.advance()) {
+            long blockId = snapshot.getBlockId();
+            Replica theirs = other.table.findReplica(blockId);
+            Replica ours = theirs == null ? null : table.findReplica(blockId);
+            if (ours != null && theirs != null) {
+                (isPreferred(ours, theirs) ? other : this).removeReplica(blockId);
+            }
+        }
+    }
+
+    /** Reads a replica file's state, recovering the tail of an open one. */
+    static LoadedReplica loadReplica(Volume volume, ReplicaName name) throws IOException {
+        if (name.kind() == Kind.FINALIZED || name.kind() == Kind.CORRUPT) {
+            return new LoadedReplica(name.toReplica(volume.getIndex()), null);
+        }
+        try (DiskFile file = volume.openFile(name, Disk.OpenMode.WRITE)) {
+            // The next sync overwrites the older header, so the newer one must be durable.
+            file.sync();
+            TailRecovery recovery = examineReadableFile(file, name);
+            if (recovery != null) {
+                OpenReplica replica = OpenReplica.fromRecovery(volume, name, recovery);
+                if (!recovery.savedHeader().finalized()) {
+                    return new LoadedReplica(replica.toReplica(), replica);
+                }
+                replica.renameAfterSync(Kind.FINALIZED);
+                return new LoadedReplica(replica.toReplica(), null);
+            }
+        }
+        ReplicaName corruptName = new ReplicaName(name.blockId(), name.generationStamp(), name.length(), Kind.CORRUPT);
+        LOG.error(
+                "Replica {} on volume '{}' is corrupt", name, volume.getLayout().root());
+        volume.renameFile(name, corruptName);
+        return new LoadedReplica(corruptName.toReplica(volume.getIndex()), null);
+    }
+
+    /** One unreadable sector condemns its replica, not the volume. */
+    private static @Nullable TailRecovery examineReadableFile(DiskFile file, ReplicaName name) {
+        try {
+            return TailRecovery.examineFile(file, name);
+        } catch (IOException e) {
+            LOG.warn("Cannot read replica {}: {}", name, e.toString());
+            return null;
+        }
+    }
+
+    private void addReplica(LoadedReplica loaded) {
+        long blockId = loaded.replica().blockId();
+        Replica existing = table.findReplica(blockId);
+        if (existing == null || isPreferred(loaded.replica(), existing)) {
+            removeReplica(blockId);
+            table.putReplica(loaded.replica());
+            if (loaded.openReplica() != null) {
+                openReplicas.put(blockId, loaded.openReplica());
+            }
+        }
+    }
+
+    private void removeReplica(long blockId) {
+        table.removeReplica(blockId);
+        openReplicas.remove(blockId);
+    }
+
+    private static boolean isPreferred(Replica candidate, Replica existing) {
+        LOG.warn("Found two replicas of one block, and lists only the better: {} and {}", candidate, existing);
+        return PREFERENCE.compare(candidate, existing) > 0;
+    }
+}
