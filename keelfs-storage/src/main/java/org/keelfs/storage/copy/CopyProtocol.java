@@ -1,0 +1,24 @@
+package org.keelfs.storage.copy;
+
+import java.time.Duration;
+import org.keelfs.core.net.Port;
+import org.keelfs.core.net.Protocol;
+import org.keelfs.storage.copy.proto.CopyPiece;
+import org.keelfs.storage.copy.proto.CopyRequest;
+import org.keelfs.storage.replica.ChecksumFormat;
+
+/** The connection from a copy's target to its source; see copy.proto. */
+final class CopyProtocol {
+    /** The data in one piece, rounded to whole checksum chunks. */
+    static final int PIECE_BYTES = 256 * 1024;
+
+    static final int WINDOW_PIECE_COUNT = 4;
+
+    /** Either end gives up after an interval this long with no message. */
+    static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+    static final Protocol<CopyRequest, CopyPiece> PROTOCOL = new Protocol<>(
+            "copy", 1, Port.PEER, CopyRequest.parser(), CopyPiece.parser(), 2 * ChecksumFormat.MAX_CHUNK_BYTES);
+
+    private CopyProtocol() {}
+}

@@ -1,0 +1,99 @@
+package org.keelfs.storage.copy;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.keelfs.core.net.Listener;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.CopyOrder;
+import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.storage.replica.ReplicaStore;
+
+/** A node's repair copies in both directions. Methods and callbacks run on the control loop unless they say otherwise. */
+public final class CopyService {
+    private final NodeRuntime runtime;
+    private final ReplicaStore store;
+    private final TransferContext incomingContext;
+    private final Listener listener;
+    private final Long2ObjectMap<IncomingCopy> incomingByBlockId = new Long2ObjectOpenHashMap<>(0);
+    private final AtomicInteger incomingCount = new AtomicInteger();
+
+    /** Starts serving copies at {@code address}. Any thread may call it. */
+    public CopyService(
+            NodeRuntime runtime, EventLoop loop, ReplicaStore store, NodeAddress address, long bytesPerSecond)
+            throws IOException {
+        this.runtime = runtime;
+        this.store = store;
+        Executor workers = runtime.getWorkerPool("copy", 16);
+        incomingContext = new TransferContext(
+                loop, workers, store, new BandwidthLimiter(runtime.getClock(), loop, bytesPerSecond));
+        TransferContext outgoingContext = new TransferContext(
+                loop, workers, store, new BandwidthLimiter(runtime.getClock(), loop, bytesPerSecond));
+        listener = runtime.getNetwork()
+                .listen(
+                        address,
+                        CopyProtocol.PROTOCOL,
+                        List.of(loop),
+                        connection -> new OutgoingCopy(outgoingContext, connection));
+    }
+
+    /** Fetches the replica that {@code order} names. {@code callback} runs once, possibly within this call. */
+    public void startCopy(CopyOrder order, Consumer<OrderResult> callback) {
+        ReplicaVersion version = order.getReplica();
+        long blockId = version.getBlockId();
+        if (FinalizedReplicas.matchesVersion(store.findReplica(blockId), version)) {
+            callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_DONE, "the node already has the replica"));
+            return;
+        }
+        if (incomingByBlockId.containsKey(blockId)) {
+            callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "another copy of the block is running"));
+            return;
+        }
+        NodeAddress source;
+        try {
+            source = NodeAddress.parse(order.getSourceAddress());
+        } catch (IllegalArgumentException e) {
+            callback.accept(
+                    OrderProtocol.createResult(Outcome.OUTCOME_SOURCE_FAILED, "source_address: " + e.getMessage()));
+            return;
+        }
+        IncomingCopy copy = new IncomingCopy(incomingContext, version, result -> {
+            incomingByBlockId.remove(blockId);
+            incomingCount.decrementAndGet();
+            callback.accept(result);
+        });
+        incomingByBlockId.put(blockId, copy);
+        incomingCount.incrementAndGet();
+        copy.start(runtime.getNetwork(), source);
+    }
+
+    /** Stops the block's incoming copy, unless it is writing its last piece. */
+    public void cancelCopy(long blockId) {
+        IncomingCopy copy = incomingByBlockId.get(blockId);
+        if (copy != null) {
+            copy.cancel();
+        }
+    }
+
+    /** Returns the number of incoming copies. Thread-safe. */
+    public int getTransferCount() {
+        return incomingCount.get();
+    }
+
+    /** Thread-safe. */
+    public void close() {
+        listener.close();
+        incomingContext
+                .loop()
+                .execute(() -> List.copyOf(incomingByBlockId.values()).forEach(IncomingCopy::cancel));
+    }
+}

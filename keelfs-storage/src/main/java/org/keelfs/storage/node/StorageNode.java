@@ -1,0 +1,185 @@
+package org.keelfs.storage.node;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.Listener;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.OrderSettings;
+import org.keelfs.core.report.proto.HeartbeatReply;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.storage.copy.CopyService;
+import org.keelfs.storage.order.LogPositionStore;
+import org.keelfs.storage.order.OrderExecutor;
+import org.keelfs.storage.order.OrderLog;
+import org.keelfs.storage.order.OrderReceiver;
+import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaStore;
+import org.keelfs.storage.report.HeartbeatContent;
+import org.keelfs.storage.report.HeartbeatSender;
+import org.keelfs.storage.report.NodeIdentity;
+import org.keelfs.storage.report.ReadGate;
+import org.keelfs.storage.report.ReportContext;
+import org.keelfs.storage.report.ReportService;
+import org.keelfs.storage.scrub.Scrubber;
+
+/**
+ * The control plane of one storage node. Heartbeats run on the runtime's {@code heartbeat} loop (I12), everything else
+ * on the control loop, and disk calls on named worker pools, so nodes that share a runtime share all their threads.
+ * Every method is thread-safe.
+ */
+public final class StorageNode implements AutoCloseable {
+    private final EventLoop heartbeatLoop;
+    private final EventLoop controlLoop;
+    private final ReadGate readGate = new ReadGate();
+    private final LogPositionStore positionStore;
+    private final ReportService reports;
+    private final List<HeartbeatSender> heartbeatSenders = new ArrayList<>();
+    private final OrderLog orderLog;
+    private final Scrubber scrubber;
+    private final CopyService copies;
+    private final Listener orderListener;
+    private volatile LongConsumer heartbeatLatencyListener = _ -> {};
+
+    private StorageNode(
+            NodeRuntime runtime,
+            Configuration configuration,
+            NodeIdentity identity,
+            ReplicaStore store,
+            IntSupplier transferCount,
+            EventLoop controlLoop)
+            throws IOException {
+        this.controlLoop = controlLoop;
+        heartbeatLoop = runtime.getEventLoop("heartbeat");
+        positionStore = new LogPositionStore(runtime, controlLoop, store);
+        orderLog = new OrderLog(runtime.getClock());
+        List<NodeAddress> servers = configuration.get(ClusterSettings.METADATA_SERVERS);
+        Duration heartbeatInterval = configuration.get(StorageNodeSettings.HEARTBEAT_INTERVAL);
+        reports = new ReportService(
+                new ReportContext(
+                        runtime, controlLoop, identity.name(), store, positionStore::getNamespaceId, readGate),
+                servers,
+                configuration.get(StorageNodeSettings.DIGEST_INTERVAL));
+        scrubber = new Scrubber(
+                runtime,
+                controlLoop,
+                store,
+                configuration.get(StorageNodeSettings.SCRUB_INTERVAL),
+                configuration.get(StorageNodeSettings.SCRUB_BANDWIDTH));
+        copies = new CopyService(
+                runtime, controlLoop, store, identity.address(), configuration.get(OrderSettings.REPAIR_BANDWIDTH));
+        OrderReceiver orderReceiver = new OrderReceiver(
+                identity.name(), positionStore, new OrderExecutor(runtime, controlLoop, store, copies), orderLog);
+        try {
+            orderListener = runtime.getNetwork()
+                    .listen(identity.address(), OrderProtocol.PROTOCOL, List.of(controlLoop), orderReceiver::accept);
+        } catch (IOException e) {
+            copies.close();
+            throw e;
+        }
+        HeartbeatContent content = new HeartbeatContent(
+                identity, store, positionStore, () -> transferCount.getAsInt() + copies.getTransferCount());
+        for (int serverIndex = 0; serverIndex < servers.size(); serverIndex++) {
+            heartbeatSenders.add(new HeartbeatSender(
+                    runtime,
+                    heartbeatLoop,
+                    servers.get(serverIndex),
+                    heartbeatInterval,
+                    content,
+                    new ServerEvents(serverIndex)));
+        }
+    }
+
+    /**
+     * Starts the control plane, while {@code store} may still be scanning its volumes.
+     *
+     * @param transferCount returns the number of client writes in progress, without blocking
+     * @param controlLoop any loop of {@code runtime} except {@code heartbeat}
+     * @throws IOException if a port cannot be bound, or the store's saved node state is unreadable
+     */
+    public static StorageNode start(
+            NodeRuntime runtime,
+            Configuration configuration,
+            NodeIdentity identity,
+            ReplicaStore store,
+            IntSupplier transferCount,
+            EventLoop controlLoop)
+            throws IOException {
+        boolean logsReplicaChanges = configuration.get(StorageNodeSettings.LOG_REPLICA_CHANGES);
+        StorageNode node = new StorageNode(runtime, configuration, identity, store, transferCount, controlLoop);
+        if (logsReplicaChanges) {
+            InventoryLog.attach(runtime.getClock(), controlLoop, store);
+        }
+        controlLoop.execute(() -> {
+            node.positionStore.start();
+            node.reports.start(
+                    () -> node.heartbeatLoop.execute(() -> node.heartbeatSenders.forEach(HeartbeatSender::sendEarly)));
+            node.scrubber.start();
+        });
+        node.heartbeatLoop.execute(() -> node.heartbeatSenders.forEach(HeartbeatSender::start));
+        return node;
+    }
+
+    /** Returns the test that a replica must pass before it is served to a client. */
+    public Predicate<Replica> getReadGate() {
+        return readGate::isReadable;
+    }
+
+    /** Returns the number of copy orders received since the start, including refused ones. */
+    public long getCopyOrderCount() {
+        return orderLog.getCopyCount();
+    }
+
+    /** Returns the number of replicas named by the delete orders received since the start, including refused ones. */
+    public long getDeleteOrderCount() {
+        return orderLog.getDeleteCount();
+    }
+
+    /** Sets the consumer of each heartbeat's round-trip time in nanoseconds. It is called on the heartbeat loop. */
+    public void setHeartbeatLatencyListener(LongConsumer listener) {
+        heartbeatLatencyListener = listener;
+    }
+
+    /** Releases the ports at once, and stops the rest asynchronously. The store stays open. */
+    @Override
+    public void close() {
+        orderListener.close();
+        copies.close();
+        heartbeatLoop.execute(() -> heartbeatSenders.forEach(HeartbeatSender::close));
+        controlLoop.execute(() -> {
+            reports.close();
+            scrubber.close();
+            positionStore.close();
+        });
+    }
+
+    /** Hands the events of one heartbeat connection over to the control loop. */
+    private final class ServerEvents implements HeartbeatSender.Events {
+        private final int serverIndex;
+
+        ServerEvents(int serverIndex) {
+            this.serverIndex = serverIndex;
+        }
+
+        @Override
+        public void onReachabilityChanged(boolean reachable) {
+            controlLoop.execute(() -> reports.setReachable(serverIndex, reachable));
+        }
+
+        @Override
+        public void onReply(HeartbeatReply reply, long latencyNanos) {
+            heartbeatLatencyListener.accept(latencyNanos);
+            if (reply.getActive() && reply.getRefusal().isEmpty()) {
+                controlLoop.execute(() -> positionStore.observePosition(reply.getNamespaceId(), reply.getPosition()));
+            }
+        }
+    }
+}

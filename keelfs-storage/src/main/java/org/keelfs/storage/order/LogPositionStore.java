@@ -1,0 +1,147 @@
+package org.keelfs.storage.order;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.keelfs.core.report.proto.LogPosition;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.storage.order.proto.SavedLogPosition;
+import org.keelfs.storage.replica.ReplicaStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The namespace id and the highest log position that the node has seen from an active server. The epoch fences deposed
+ * servers, and the transaction id exposes a rollback of the metadata. The getters are thread-safe; every other method is
+ * called on the control loop.
+ */
+public final class LogPositionStore {
+    private static final Logger LOG = LoggerFactory.getLogger(LogPositionStore.class);
+    private static final int FORMAT_VERSION = 1;
+
+    /** A new epoch is saved at once. The transaction id changes with every heartbeat, and a save syncs every volume. */
+    private static final Duration SAVE_INTERVAL = Duration.ofSeconds(10);
+
+    private final EventLoop loop;
+    private final Executor worker;
+    private final ReplicaStore store;
+    private final List<Consumer<Boolean>> epochWaiters = new ArrayList<>();
+    private volatile SavedLogPosition current;
+    private SavedLogPosition saved;
+    private boolean saving;
+    private Cancellable timer = () -> {};
+
+    public LogPositionStore(NodeRuntime runtime, EventLoop loop, ReplicaStore store) throws IOException {
+        this.loop = loop;
+        this.store = store;
+        worker = runtime.getWorkerPool("node-state", 4);
+        saved = SavedLogPosition.parseFrom(store.getNodeState());
+        if (saved.getFormatVersion() > FORMAT_VERSION) {
+            throw new IOException("the saved node state has format version " + saved.getFormatVersion()
+                    + "; expected at most " + FORMAT_VERSION);
+        }
+        current = saved;
+    }
+
+    public void start() {
+        timer = loop.scheduleRepeating(SAVE_INTERVAL, this::saveIfChanged);
+    }
+
+    public void close() {
+        timer.cancel();
+    }
+
+    /** Returns 0 until the node has heard from an active server. */
+    public long getNamespaceId() {
+        return current.getNamespaceId();
+    }
+
+    public LogPosition getPosition() {
+        SavedLogPosition position = current;
+        return LogPosition.newBuilder()
+                .setIncarnation(position.getIncarnation())
+                .setEpoch(position.getEpoch())
+                .setCommittedTransactionId(position.getCommittedTransactionId())
+                .build();
+    }
+
+    /** Records an active server's position. Returns false if it is from another namespace or an earlier epoch. */
+    public boolean observePosition(long namespaceId, LogPosition position) {
+        SavedLogPosition known = current;
+        if ((known.getNamespaceId() != 0 && known.getNamespaceId() != namespaceId)
+                || position.getIncarnation() < known.getIncarnation()) {
+            return false;
+        }
+        SavedLogPosition floor =
+                position.getIncarnation() == known.getIncarnation() ? known : SavedLogPosition.getDefaultInstance();
+        current = SavedLogPosition.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setNamespaceId(namespaceId)
+                .setIncarnation(position.getIncarnation())
+                .setEpoch(Math.max(floor.getEpoch(), position.getEpoch()))
+                .setCommittedTransactionId(
+                        Math.max(floor.getCommittedTransactionId(), position.getCommittedTransactionId()))
+                .build();
+        if (!haveSameEpoch(known, current)) {
+            saveIfChanged();
+        }
+        return position.getEpoch() >= floor.getEpoch();
+    }
+
+    /** Calls {@code action} with true once the highest epoch is durable, or with false if saving fails. Keeps call order. */
+    void runWhenEpochSaved(Consumer<Boolean> action) {
+        if (haveSameEpoch(saved, current)) {
+            action.accept(true);
+        } else {
+            epochWaiters.add(action);
+            saveIfChanged();
+        }
+    }
+
+    private void saveIfChanged() {
+        SavedLogPosition position = current;
+        if (saving || position.equals(saved)) {
+            return;
+        }
+        saving = true;
+        worker.execute(() -> {
+            try {
+                store.saveNodeState(position.toByteArray());
+                loop.execute(() -> finishSave(position));
+            } catch (IOException e) {
+                LOG.warn("Cannot save epoch {}: {}", position.getEpoch(), e.toString());
+                loop.execute(() -> {
+                    saving = false;
+                    releaseWaiters(false);
+                });
+            }
+        });
+    }
+
+    private void finishSave(SavedLogPosition position) {
+        saving = false;
+        saved = position;
+        if (haveSameEpoch(saved, current)) {
+            releaseWaiters(true);
+        } else {
+            saveIfChanged();
+        }
+    }
+
+    private void releaseWaiters(boolean isSaved) {
+        List<Consumer<Boolean>> waiters = List.copyOf(epochWaiters);
+        epochWaiters.clear();
+        waiters.forEach(waiter -> waiter.accept(isSaved));
+    }
+
+    private static boolean haveSameEpoch(SavedLogPosition first, SavedLogPosition second) {
+        return first.getNamespaceId() == second.getNamespaceId()
+                && first.getIncarnation() == second.getIncarnation()
+                && first.getEpoch() == second.getEpoch();
+    }
+}

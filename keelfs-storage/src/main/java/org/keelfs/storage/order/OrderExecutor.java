@@ -1,0 +1,192 @@
+package org.keelfs.storage.order;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.ConfirmOrder;
+import org.keelfs.core.order.proto.CopyPrefixOrder;
+import org.keelfs.core.order.proto.FenceOrder;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.order.proto.RestoreOrder;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.storage.copy.CopyService;
+import org.keelfs.storage.copy.FinalizedReplicas;
+import org.keelfs.storage.replica.FencedReplica;
+import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaException;
+import org.keelfs.storage.replica.ReplicaReader;
+import org.keelfs.storage.replica.ReplicaState;
+import org.keelfs.storage.replica.ReplicaStore;
+import org.keelfs.storage.replica.TrashedReplica;
+
+/** Executes admitted orders on worker threads. Every method and callback runs on the control loop. */
+public final class OrderExecutor {
+    private static final OrderResult DONE = OrderProtocol.createResult(Outcome.OUTCOME_DONE, "");
+
+    private interface StoreTask {
+        OrderResult run() throws IOException;
+    }
+
+    private final EventLoop loop;
+    private final ReplicaStore store;
+    private final CopyService copies;
+
+    /** Clients wait for recovery, so it does not queue behind verifications and bulk deletions. */
+    private final Executor recoveryWorkers;
+
+    private final Executor cleanupWorkers;
+
+    /** For each block, the admitted deletions that have not finished. */
+    private final Long2IntOpenHashMap deletionCounts = new Long2IntOpenHashMap(0);
+
+    public OrderExecutor(NodeRuntime runtime, EventLoop loop, ReplicaStore store, CopyService copies) {
+        this.loop = loop;
+        this.store = store;
+        this.copies = copies;
+        recoveryWorkers = runtime.getWorkerPool("recovery", 8);
+        cleanupWorkers = runtime.getWorkerPool("cleanup", 4);
+    }
+
+    void executeOrder(Order order, Consumer<OrderResult> callback) {
+        switch (order.getKindCase()) {
+            case CONFIRM -> startConfirmation(order.getConfirm(), callback);
+            case DELETE -> startDeletion(order.getDelete().getReplicasList(), callback);
+            case COPY -> copies.startCopy(order.getCopy(), callback);
+            case CANCEL_COPY -> {
+                cancelCopy(order.getCancelCopy().getBlockId());
+                callback.accept(DONE);
+            }
+            case FENCE -> runTask(recoveryWorkers, () -> fenceReplica(order.getFence()), callback);
+            case FINALIZE ->
+                runTask(
+                        recoveryWorkers,
+                        () -> finalizeReplica(order.getFinalize().getReplica()),
+                        callback);
+            case COPY_PREFIX -> runTask(recoveryWorkers, () -> copyPrefix(order.getCopyPrefix()), callback);
+            case RESTORE -> runTask(cleanupWorkers, () -> restoreReplicas(order.getRestore()), callback);
+            case KIND_NOT_SET ->
+                callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "unknown kind of order"));
+        }
+    }
+
+    void cancelCopy(long blockId) {
+        copies.cancelCopy(blockId);
+    }
+
+    private void startConfirmation(ConfirmOrder order, Consumer<OrderResult> callback) {
+        if (deletionCounts.containsKey(order.getReplica().getBlockId())) {
+            callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "the replica is being deleted"));
+            return;
+        }
+        runTask(cleanupWorkers, () -> confirmReplica(order), callback);
+    }
+
+    private OrderResult confirmReplica(ConfirmOrder order) throws IOException {
+        try (ReplicaReader reader = FinalizedReplicas.openExactly(store, order.getReplica())) {
+            if (order.getVerifyChecksums()) {
+                reader.verifyRange(0, order.getReplica().getLength());
+            }
+        }
+        return DONE;
+    }
+
+    private void startDeletion(List<ReplicaVersion> replicas, Consumer<OrderResult> callback) {
+        replicas.forEach(replica -> deletionCounts.addTo(replica.getBlockId(), 1));
+        runTask(cleanupWorkers, () -> deleteReplicas(replicas), result -> {
+            for (ReplicaVersion replica : replicas) {
+                if (deletionCounts.addTo(replica.getBlockId(), -1) == 1) {
+                    deletionCounts.remove(replica.getBlockId());
+                }
+            }
+            callback.accept(result);
+        });
+    }
+
+    /** Tries every replica. The outcome is that of the last failure, if there is one. */
+    private OrderResult deleteReplicas(List<ReplicaVersion> replicas) {
+        OrderResult result = DONE;
+        int deletedCount = 0;
+        for (ReplicaVersion replica : replicas) {
+            try {
+                store.deleteReplica(replica.getBlockId(), replica.getGenerationStamp());
+                deletedCount++;
+            } catch (IOException e) {
+                result = describeFailure(e);
+            }
+        }
+        return result.toBuilder().setReplicaCount(deletedCount).build();
+    }
+
+    private OrderResult fenceReplica(FenceOrder order) throws IOException {
+        FencedReplica fenced = store.fenceReplica(order.getBlockId(), order.getRecoveryStamp());
+        Replica replica = fenced.replica();
+        return DONE.toBuilder()
+                .setReplica(OrderProtocol.createVersion(replica.blockId(), replica.generationStamp(), replica.length()))
+                .setPossiblyShort(fenced.restarted() || replica.state() == ReplicaState.CORRUPT)
+                .build();
+    }
+
+    private OrderResult finalizeReplica(ReplicaVersion replica) throws IOException {
+        store.finalizeRecovery(replica.getBlockId(), replica.getGenerationStamp(), replica.getLength());
+        return DONE;
+    }
+
+    private OrderResult copyPrefix(CopyPrefixOrder order) throws IOException {
+        ReplicaVersion source = order.getSource();
+        ReplicaVersion target = order.getTarget();
+        store.copyPrefix(
+                source.getBlockId(),
+                source.getGenerationStamp(),
+                target.getLength(),
+                target.getBlockId(),
+                target.getGenerationStamp());
+        return DONE;
+    }
+
+    private OrderResult restoreReplicas(RestoreOrder order) throws IOException {
+        LongSet requestedBlockIds = new LongOpenHashSet(order.getBlockIdsList());
+        int restoredCount = 0;
+        for (TrashedReplica trashed : store.listTrash()) {
+            long blockId = trashed.replica().blockId();
+            if ((requestedBlockIds.isEmpty() || requestedBlockIds.contains(blockId))
+                    && store.findReplica(blockId) == null) {
+                store.restoreReplica(blockId);
+                restoredCount++;
+            }
+        }
+        return DONE.toBuilder().setReplicaCount(restoredCount).build();
+    }
+
+    private void runTask(Executor workers, StoreTask task, Consumer<OrderResult> callback) {
+        workers.execute(() -> {
+            try {
+                OrderResult result = task.run();
+                loop.execute(() -> callback.accept(result));
+            } catch (IOException e) {
+                loop.execute(() -> callback.accept(describeFailure(e)));
+            }
+        });
+    }
+
+    private static OrderResult describeFailure(IOException failure) {
+        if (!(failure instanceof ReplicaException refusal)) {
+            return OrderProtocol.createResult(Outcome.OUTCOME_FAILED, failure.toString());
+        }
+        Outcome outcome = switch (refusal.getReason()) {
+            case NOT_FOUND -> Outcome.OUTCOME_NOT_FOUND;
+            case VOLUME_UNAVAILABLE -> Outcome.OUTCOME_VOLUME_UNAVAILABLE;
+            case MISMATCH, CORRUPT -> Outcome.OUTCOME_MISMATCH;
+            default -> Outcome.OUTCOME_FAILED;
+        };
+        return OrderProtocol.createResult(outcome, String.valueOf(refusal.getMessage()));
+    }
+}

@@ -1,0 +1,121 @@
+package org.keelfs.storage.order;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Optional;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.report.proto.LogPosition;
+
+/**
+ * Admits orders. Confirmations and deletions pass the same check, so once a node has confirmed a replica, no deletion
+ * that was issued earlier, by any server, can still start (I9). Runs on the control loop.
+ */
+public final class OrderReceiver {
+    private final String nodeName;
+    private final LogPositionStore positionStore;
+    private final OrderExecutor executor;
+    private final OrderLog orderLog;
+    private Order lastAdmitted = Order.getDefaultInstance();
+
+    public OrderReceiver(String nodeName, LogPositionStore positionStore, OrderExecutor executor, OrderLog orderLog) {
+        this.nodeName = nodeName;
+        this.positionStore = positionStore;
+        this.executor = executor;
+        this.orderLog = orderLog;
+    }
+
+    public ConnectionHandler<Order> accept(Connection<OrderResult> connection) {
+        return new OrderConnection(connection);
+    }
+
+    /** Returns why the order is refused, or empty after admitting it. */
+    private Optional<String> admitOrder(Order order) {
+        if (!order.getNodeName().equals(nodeName)) {
+            return Optional.of("the order is for node '" + order.getNodeName() + "', and this is '" + nodeName + "'");
+        }
+        LogPosition position = LogPosition.newBuilder()
+                .setIncarnation(order.getIncarnation())
+                .setEpoch(order.getEpoch())
+                .build();
+        if (!positionStore.observePosition(order.getNamespaceId(), position)) {
+            LogPosition highest = positionStore.getPosition();
+            return Optional.of(
+                    "the order has namespace id %x, incarnation %d and epoch %d; this node has seen %x, %d and %d"
+                            .formatted(
+                                    order.getNamespaceId(),
+                                    order.getIncarnation(),
+                                    order.getEpoch(),
+                                    positionStore.getNamespaceId(),
+                                    highest.getIncarnation(),
+                                    highest.getEpoch()));
+        }
+        if (order.getIncarnation() == lastAdmitted.getIncarnation()
+                && order.getEpoch() == lastAdmitted.getEpoch()
+                && order.getSequenceNumber() <= lastAdmitted.getSequenceNumber()) {
+            return Optional.of("sequence number " + order.getSequenceNumber() + " is not above "
+                    + lastAdmitted.getSequenceNumber());
+        }
+        lastAdmitted = order;
+        return Optional.empty();
+    }
+
+    private final class OrderConnection implements ConnectionHandler<Order> {
+        private final Connection<OrderResult> connection;
+        private final LongSet copiedBlockIds = new LongOpenHashSet();
+
+        OrderConnection(Connection<OrderResult> connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onMessage(Order order) {
+            orderLog.logOrder(order, nodeName);
+            Optional<String> refusal = admitOrder(order);
+            if (refusal.isPresent()) {
+                sendResult(order, OrderProtocol.createResult(Outcome.OUTCOME_REFUSED, refusal.get()));
+                return;
+            }
+            positionStore.runWhenEpochSaved(isSaved -> {
+                if (isSaved) {
+                    executeOrder(order);
+                } else {
+                    sendResult(
+                            order,
+                            OrderProtocol.createResult(
+                                    Outcome.OUTCOME_FAILED, "cannot save epoch " + order.getEpoch()));
+                }
+            });
+        }
+
+        /** The sender no longer tracks its copies, and will order them again if they are still needed. */
+        @Override
+        public void onClosed(String reason) {
+            for (long blockId : copiedBlockIds.toLongArray()) {
+                executor.cancelCopy(blockId);
+            }
+        }
+
+        private void executeOrder(Order order) {
+            long copiedBlockId = order.getCopy().getReplica().getBlockId();
+            boolean isTracked = order.hasCopy() && copiedBlockIds.add(copiedBlockId);
+            executor.executeOrder(order, result -> {
+                if (isTracked) {
+                    copiedBlockIds.remove(copiedBlockId);
+                }
+                sendResult(order, result);
+            });
+        }
+
+        private void sendResult(Order order, OrderResult result) {
+            orderLog.logResult(order, result);
+            connection.send(result.toBuilder()
+                    .setSequenceNumber(order.getSequenceNumber())
+                    .build());
+        }
+    }
+}

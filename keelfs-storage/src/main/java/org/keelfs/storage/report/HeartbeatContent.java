@@ -1,0 +1,30 @@
+package org.keelfs.storage.report;
+
+import java.util.function.IntSupplier;
+import org.keelfs.core.report.proto.Heartbeat;
+import org.keelfs.storage.order.LogPositionStore;
+import org.keelfs.storage.replica.ReplicaInventory;
+import org.keelfs.storage.replica.VolumeStatus;
+
+/** The sources of a heartbeat's fields. None of them blocks. */
+public record HeartbeatContent(
+        NodeIdentity identity, ReplicaInventory inventory, LogPositionStore positionStore, IntSupplier transferCount) {
+
+    Heartbeat createHeartbeat(long sequence) {
+        Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
+                .setSequence(sequence)
+                .setNodeName(identity.name())
+                .setRack(identity.rack())
+                .setHost(identity.address().host())
+                .setPort(identity.address().port())
+                .setNamespaceId(positionStore.getNamespaceId())
+                .setHighestPosition(positionStore.getPosition())
+                .setTransferCount(transferCount.getAsInt());
+        for (VolumeStatus volume : inventory.getVolumes()) {
+            if (volume.volumeId() != 0) {
+                heartbeat.addVolumes(ReportMessages.toMessage(volume));
+            }
+        }
+        return heartbeat.build();
+    }
+}

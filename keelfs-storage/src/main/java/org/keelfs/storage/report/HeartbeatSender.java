@@ -1,0 +1,135 @@
+package org.keelfs.storage.report;
+
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.report.proto.Heartbeat;
+import org.keelfs.core.report.proto.HeartbeatReply;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a heartbeat connection to one metadata server. Every method is called on the heartbeat loop. */
+public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> {
+    private static final Logger LOG = LoggerFactory.getLogger(HeartbeatSender.class);
+
+    static final Duration REDIAL_DELAY = Duration.ofMillis(100);
+    private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Receives the connection's events on the heartbeat loop. */
+    public interface Events {
+        void onReachabilityChanged(boolean reachable);
+
+        void onReply(HeartbeatReply reply, long latencyNanos);
+    }
+
+    private final NodeRuntime runtime;
+    private final EventLoop loop;
+    private final NodeAddress server;
+    private final Duration interval;
+    private final HeartbeatContent content;
+    private final Events events;
+    private final LongArrayFIFOQueue unansweredSendNanos = new LongArrayFIFOQueue();
+    private @Nullable Connection<Heartbeat> connection;
+    private Cancellable timer = () -> {};
+    private boolean connected;
+    private long lastSequence;
+    private boolean resendRequested;
+    private String lastRefusal = "";
+
+    /** Counted in intervals, not in time, so that a pause of this process is not taken for the server's silence. */
+    private int unansweredIntervalCount;
+
+    public HeartbeatSender(
+            NodeRuntime runtime,
+            EventLoop loop,
+            NodeAddress server,
+            Duration interval,
+            HeartbeatContent content,
+            Events events) {
+        this.runtime = runtime;
+        this.loop = loop;
+        this.server = server;
+        this.interval = interval;
+        this.content = content;
+        this.events = events;
+    }
+
+    public void start() {
+        connection = runtime.getNetwork().connect(server, ReportProtocols.HEARTBEAT, loop, this);
+    }
+
+    /** Sends an extra heartbeat because a volume has changed. Requests are merged while one is unanswered. */
+    public void sendEarly() {
+        resendRequested = !unansweredSendNanos.isEmpty();
+        if (connected && !resendRequested) {
+            sendHeartbeat();
+        }
+    }
+
+    public void close() {
+        timer.cancel();
+        if (connection != null) {
+            connection.close();
+        }
+    }
+
+    @Override
+    public void onConnected() {
+        connected = true;
+        unansweredIntervalCount = 0;
+        sendHeartbeat();
+        timer = loop.scheduleRepeating(interval, this::handleInterval);
+        events.onReachabilityChanged(true);
+    }
+
+    @Override
+    public void onMessage(HeartbeatReply reply) {
+        if (unansweredSendNanos.isEmpty()) {
+            throw new ProtocolViolationException("reply " + reply.getSequence() + " answers no heartbeat");
+        }
+        unansweredIntervalCount = 0;
+        events.onReply(reply, runtime.getClock().nowNanos() - unansweredSendNanos.dequeueLong());
+        if (!reply.getRefusal().isEmpty() && !reply.getRefusal().equals(lastRefusal)) {
+            LOG.warn("Metadata server {} refuses this node: {}", server, reply.getRefusal());
+        }
+        lastRefusal = reply.getRefusal();
+        if (resendRequested) {
+            sendEarly();
+        }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+        close();
+        if (connected) {
+            LOG.info("Heartbeat connection to metadata server {} closed: {}", server, reason);
+            connected = false;
+            unansweredSendNanos.clear();
+            events.onReachabilityChanged(false);
+        }
+        timer = loop.schedule(REDIAL_DELAY, this::start);
+    }
+
+    private void handleInterval() {
+        if (!unansweredSendNanos.isEmpty() && ++unansweredIntervalCount > REPLY_TIMEOUT.dividedBy(interval)) {
+            onClosed("no reply within " + REPLY_TIMEOUT.toSeconds() + " s");
+        } else {
+            sendHeartbeat();
+        }
+    }
+
+    private void sendHeartbeat() {
+        unansweredSendNanos.enqueue(runtime.getClock().nowNanos());
+        requireNonNull(connection).send(content.createHeartbeat(++lastSequence));
+    }
+}

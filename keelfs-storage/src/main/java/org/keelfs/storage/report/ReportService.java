@@ -1,0 +1,125 @@
+package org.keelfs.storage.report;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.storage.replica.InventoryListener;
+import org.keelfs.storage.replica.ReplicaChange;
+import org.keelfs.storage.replica.VolumeStatus;
+
+/** Feeds the inventory's events to one report stream per metadata server. Every method is called on the context's loop. */
+public final class ReportService {
+    private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
+
+    private final ReportContext context;
+    private final Duration digestInterval;
+    private final ChangeLog changeLog;
+    private final List<ReportDialer> dialers;
+    private final List<Cancellable> timers = new ArrayList<>();
+
+    /** The state of each volume as of the last event that reached the loop. */
+    private final List<VolumeStatus> volumes = new ArrayList<>();
+
+    private int nextDigestVolumeIndex;
+    private boolean sendScheduled;
+    private boolean closed;
+
+    public ReportService(ReportContext context, List<NodeAddress> servers, Duration digestInterval) {
+        this.context = context;
+        this.digestInterval = digestInterval;
+        changeLog = new ChangeLog(context.runtime().createRandom().nextLong(1, Long.MAX_VALUE));
+        dialers = servers.stream()
+                .map(server -> new ReportDialer(context, server, changeLog, volumes))
+                .toList();
+    }
+
+    /** Starts listening to the inventory. {@code volumeListener} runs after each change of a volume's state. */
+    public void start(Runnable volumeListener) {
+        context.inventory().addListener(new InventoryListener() {
+            @Override
+            public void onReplicaChanged(ReplicaChange change) {
+                context.readGate().clearRejection(change.blockId());
+                context.loop().execute(() -> appendChange(change));
+            }
+
+            @Override
+            public void onVolumeChanged(VolumeStatus status) {
+                context.loop().execute(() -> {
+                    updateVolume(status);
+                    volumeListener.run();
+                });
+            }
+        });
+        volumes.addAll(context.inventory().getVolumes());
+        volumes.forEach(this::markJudgedIfEmpty);
+        changeLog.startAfter(volumes.stream()
+                .mapToLong(volume ->
+                        context.inventory().takeSnapshot(volume.volumeIndex()).getChangeNumber())
+                .max()
+                .orElse(0));
+        timers.add(context.loop().scheduleRepeating(TICK_INTERVAL, this::handleTick));
+        timers.add(context.loop()
+                .scheduleRepeating(digestInterval.dividedBy(Math.max(1, volumes.size())), this::sendNextDigest));
+        volumeListener.run();
+    }
+
+    /** A stream is kept open only while the server's heartbeat connection is, which detects a silent failure for both. */
+    public void setReachable(int serverIndex, boolean reachable) {
+        dialers.get(serverIndex).setEnabled(reachable && !closed);
+    }
+
+    public void close() {
+        closed = true;
+        timers.forEach(Cancellable::cancel);
+        dialers.forEach(dialer -> dialer.setEnabled(false));
+    }
+
+    private void appendChange(ReplicaChange change) {
+        if (change.changeNumber() <= changeLog.getLastSequence()) {
+            return;
+        }
+        if (change.changeNumber() != changeLog.getLastSequence() + 1) {
+            throw context.runtime()
+                    .halt("replica change " + change.changeNumber() + " follows change " + changeLog.getLastSequence());
+        }
+        changeLog.append(
+                ReportMessages.toMessage(change, ReportMessages.formatVolumeId(volumes.get(change.volumeIndex()))));
+        if (!sendScheduled) {
+            sendScheduled = true;
+            context.loop().execute(() -> {
+                sendScheduled = false;
+                dialers.forEach(dialer -> dialer.runOnStream(_ -> {}));
+            });
+        }
+    }
+
+    private void updateVolume(VolumeStatus status) {
+        VolumeStatus previous = volumes.set(status.volumeIndex(), status);
+        if (!previous.state().isServing() || !status.state().isServing()) {
+            markJudgedIfEmpty(status);
+            dialers.forEach(dialer -> dialer.runOnStream(stream -> stream.announceVolume(status)));
+        }
+    }
+
+    private void markJudgedIfEmpty(VolumeStatus volume) {
+        if (volume.state().isServing() && volume.replicaCount() == 0) {
+            context.readGate().markJudged(volume.volumeIndex());
+        }
+    }
+
+    private void handleTick() {
+        dialers.forEach(ReportDialer::checkProgress);
+        changeLog.trimThrough(dialers.stream()
+                .mapToLong(ReportDialer::getAppliedSequence)
+                .min()
+                .orElse(0));
+    }
+
+    private void sendNextDigest() {
+        int volumeIndex = nextDigestVolumeIndex;
+        nextDigestVolumeIndex = (volumeIndex + 1) % volumes.size();
+        dialers.forEach(dialer -> dialer.runOnStream(stream -> stream.queueDigest(volumeIndex)));
+    }
+}

@@ -1,0 +1,253 @@
+package org.keelfs.storage.report;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.report.ReplicaBatch;
+import org.keelfs.core.report.ReplicaDigest;
+import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.report.SnapshotChunkCodec;
+import org.keelfs.core.report.proto.NodeReportMessage;
+import org.keelfs.core.report.proto.ReplicaChanges;
+import org.keelfs.core.report.proto.ReportWelcome;
+import org.keelfs.core.report.proto.ServerReportMessage;
+import org.keelfs.core.report.proto.SnapshotBegin;
+import org.keelfs.core.report.proto.SnapshotEnd;
+import org.keelfs.core.report.proto.StreamStart;
+import org.keelfs.core.report.proto.VolumeFailure;
+import org.keelfs.storage.replica.InventorySnapshot;
+import org.keelfs.storage.replica.VolumeState;
+import org.keelfs.storage.replica.VolumeStatus;
+
+/**
+ * The sending side of one report connection; see report.proto. Changes always go before snapshot chunks, so a write
+ * receipt waits behind at most one window of chunks.
+ */
+final class ReportStream {
+    private static final ThreadLocal<ReplicaBatch> BATCH = ThreadLocal.withInitial(ReplicaBatch::new);
+
+    /**
+     * A message that describes a volume as of one change. It is sent directly after that change, so the server never sees
+     * a replica go back to an earlier state.
+     */
+    private record Marker(long sequence, NodeReportMessage message) {}
+
+    private record RunningSnapshot(int volumeIndex, InventorySnapshot cursor, ReplicaDigest digest) {}
+
+    private final ReportContext context;
+    private final Connection<NodeReportMessage> connection;
+    private final ChangeLog changeLog;
+    private final List<VolumeStatus> volumes;
+    private final int chunkWindow;
+    private final Queue<Marker> markers = new ArrayDeque<>();
+    private final BitSet volumesNeedingSnapshot = new BitSet();
+    private @Nullable RunningSnapshot snapshot;
+    private long sentSequence;
+    private long appliedSequence;
+    private long sentChunkCount;
+    private long appliedChunkCount;
+
+    ReportStream(
+            ReportContext context,
+            Connection<NodeReportMessage> connection,
+            ChangeLog changeLog,
+            List<VolumeStatus> volumes,
+            ReportWelcome welcome) {
+        this.context = context;
+        this.connection = connection;
+        this.changeLog = changeLog;
+        this.volumes = volumes;
+        chunkWindow = welcome.getChunkWindow();
+        boolean resumes = welcome.getResumable() && changeLog.canResumeAfter(welcome.getAppliedSequence());
+        sentSequence = resumes ? welcome.getAppliedSequence() : changeLog.getLastSequence();
+        appliedSequence = sentSequence;
+        connection.send(NodeReportMessage.newBuilder()
+                .setStreamStart(StreamStart.newBuilder().setNextSequence(sentSequence + 1))
+                .build());
+        for (VolumeStatus volume : volumes) {
+            boolean isKnown = resumes
+                    && volume.state().isServing()
+                    && welcome.getCompleteVolumeIdsList().contains(ReportMessages.formatVolumeId(volume))
+                    && context.readGate().isJudged(volume.volumeIndex());
+            if (!isKnown) {
+                announceVolume(volume);
+            }
+        }
+    }
+
+    long getSentSequence() {
+        return sentSequence;
+    }
+
+    long getAppliedSequence() {
+        return appliedSequence;
+    }
+
+    /** Returns whether {@link #sendAvailable} has left something unsent. */
+    boolean isWaitingForCredit() {
+        return snapshot != null || sentSequence < changeLog.getLastSequence();
+    }
+
+    void handleMessage(ServerReportMessage message) {
+        switch (message.getMessageCase()) {
+            case ACKNOWLEDGEMENT -> {
+                appliedSequence =
+                        Math.clamp(message.getAcknowledgement().getAppliedSequence(), appliedSequence, sentSequence);
+                appliedChunkCount = message.getAcknowledgement().getAppliedChunkCount();
+            }
+            case SNAPSHOT_REQUEST ->
+                findVolume(message.getSnapshotRequest().getVolumeId()).ifPresent(this::announceVolume);
+            case SNAPSHOT_VERDICT ->
+                findVolume(message.getSnapshotVerdict().getVolumeId())
+                        .ifPresent(volume ->
+                                context.readGate().applyVerdict(volume.volumeIndex(), message.getSnapshotVerdict()));
+            case WELCOME -> {}
+            case MESSAGE_NOT_SET -> throw new ProtocolViolationException("report message is empty");
+        }
+    }
+
+    /** Queues a snapshot of a serving volume, or the failure of a failed one. */
+    void announceVolume(VolumeStatus volume) {
+        if (snapshot != null && snapshot.volumeIndex() == volume.volumeIndex()) {
+            snapshot = null;
+        }
+        volumesNeedingSnapshot.set(volume.volumeIndex(), volume.state().isServing());
+        if (!volume.state().isServing() && volume.state() != VolumeState.SCANNING && volume.volumeId() != 0) {
+            queueMarker(
+                    changeLog.getLastSequence(),
+                    NodeReportMessage.newBuilder()
+                            .setVolumeFailure(
+                                    VolumeFailure.newBuilder().setVolumeId(getVolumeId(volume.volumeIndex()))));
+        }
+    }
+
+    /** Queues the digest of a volume, unless the stream is busy with snapshots. */
+    void queueDigest(int volumeIndex) {
+        if (snapshot != null || !volumesNeedingSnapshot.isEmpty() || !markers.isEmpty()) {
+            return;
+        }
+        InventorySnapshot cursor = takeSnapshot(volumeIndex);
+        if (cursor != null) {
+            ReplicaDigest digest = new ReplicaDigest();
+            while (cursor.advance()) {
+                digest.add(
+                        cursor.getBlockId(),
+                        cursor.getGenerationStamp(),
+                        cursor.getLength(),
+                        ReportMessages.toStatus(cursor.getState()));
+            }
+            queueMarker(
+                    cursor.getChangeNumber(),
+                    NodeReportMessage.newBuilder().setDigestCheck(digest.toMessage(getVolumeId(volumeIndex))));
+        }
+    }
+
+    void sendAvailable() {
+        while (sendChangesAndMarkers()) {
+            if (snapshot != null && sentChunkCount - appliedChunkCount < chunkWindow) {
+                sendChunk(snapshot);
+            } else if (snapshot == null && !volumesNeedingSnapshot.isEmpty()) {
+                beginSnapshot(volumesNeedingSnapshot.nextSetBit(0));
+            } else {
+                return;
+            }
+        }
+    }
+
+    /** Returns whether every marker has been sent. */
+    private boolean sendChangesAndMarkers() {
+        for (Marker marker = markers.peek(); marker != null; marker = markers.peek()) {
+            sendChangesThrough(marker.sequence());
+            if (sentSequence < marker.sequence()) {
+                return false;
+            }
+            connection.send(markers.remove().message());
+        }
+        sendChangesThrough(Long.MAX_VALUE);
+        return true;
+    }
+
+    private void sendChangesThrough(long sequence) {
+        long windowEnd = appliedSequence + ReportProtocols.MAX_UNACKNOWLEDGED_CHANGE_COUNT;
+        long lastSequence = Math.min(sequence, Math.min(changeLog.getLastSequence(), windowEnd));
+        while (sentSequence < lastSequence) {
+            int count = (int) Math.min(lastSequence - sentSequence, ReportProtocols.MAX_MESSAGE_CHANGE_COUNT);
+            connection.send(NodeReportMessage.newBuilder()
+                    .setChanges(ReplicaChanges.newBuilder()
+                            .setFirstSequence(sentSequence + 1)
+                            .addAllChanges(changeLog.getChanges(sentSequence + 1, count)))
+                    .build());
+            sentSequence += count;
+        }
+    }
+
+    private void beginSnapshot(int volumeIndex) {
+        volumesNeedingSnapshot.clear(volumeIndex);
+        InventorySnapshot cursor = takeSnapshot(volumeIndex);
+        if (cursor != null) {
+            snapshot = new RunningSnapshot(volumeIndex, cursor, new ReplicaDigest());
+            queueMarker(
+                    cursor.getChangeNumber(),
+                    NodeReportMessage.newBuilder()
+                            .setSnapshotBegin(SnapshotBegin.newBuilder()
+                                    .setVolumeId(getVolumeId(volumeIndex))
+                                    .setVerdictRequested(!context.readGate().isJudged(volumeIndex))));
+        }
+    }
+
+    private void sendChunk(RunningSnapshot running) {
+        InventorySnapshot cursor = running.cursor();
+        ReplicaBatch batch = BATCH.get();
+        batch.clear();
+        while (!batch.isFull() && cursor.advance()) {
+            batch.add(
+                    cursor.getBlockId(),
+                    cursor.getGenerationStamp(),
+                    cursor.getLength(),
+                    ReportMessages.toStatus(cursor.getState()));
+        }
+        String volumeId = getVolumeId(running.volumeIndex());
+        if (batch.size() > 0) {
+            batch.addTo(running.digest());
+            connection.send(NodeReportMessage.newBuilder()
+                    .setSnapshotChunk(SnapshotChunkCodec.encode(volumeId, batch))
+                    .build());
+            sentChunkCount++;
+        }
+        if (!batch.isFull()) {
+            connection.send(NodeReportMessage.newBuilder()
+                    .setSnapshotEnd(
+                            SnapshotEnd.newBuilder().setDigest(running.digest().toMessage(volumeId)))
+                    .build());
+            snapshot = null;
+        }
+    }
+
+    /** Returns null unless the volume is serving: the empty snapshot of a failed volume must not pass for its inventory. */
+    private @Nullable InventorySnapshot takeSnapshot(int volumeIndex) {
+        if (!volumes.get(volumeIndex).state().isServing()) {
+            return null;
+        }
+        InventorySnapshot cursor = context.inventory().takeSnapshot(volumeIndex);
+        return context.inventory().getVolumes().get(volumeIndex).state().isServing() ? cursor : null;
+    }
+
+    private void queueMarker(long sequence, NodeReportMessage.Builder message) {
+        markers.add(new Marker(sequence, message.build()));
+    }
+
+    private Optional<VolumeStatus> findVolume(String volumeId) {
+        return volumes.stream()
+                .filter(volume -> ReportMessages.formatVolumeId(volume).equals(volumeId))
+                .findFirst();
+    }
+
+    private String getVolumeId(int volumeIndex) {
+        return ReportMessages.formatVolumeId(volumes.get(volumeIndex));
+    }
+}
