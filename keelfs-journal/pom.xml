@@ -18,6 +18,10 @@
       <artifactId>keelfs-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.keelfs</groupId>
       <artifactId>keelfs-sim</artifactId>
       <scope>test</scope>

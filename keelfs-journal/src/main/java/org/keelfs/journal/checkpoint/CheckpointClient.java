@@ -1,0 +1,174 @@
+package org.keelfs.journal.checkpoint;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.JournalSettings;
+import org.keelfs.journal.proto.CheckpointReply;
+import org.keelfs.journal.proto.CheckpointRequest;
+import org.keelfs.journal.proto.StoredCheckpoint;
+
+/**
+ * Writes and fetches checkpoints. Every method is thread-safe. Futures complete on the client's own event loop, so
+ * their dependents must not block; they fail with {@link IOException}.
+ */
+public final class CheckpointClient implements AutoCloseable {
+    public static final int MAX_CHUNK_BYTES = 16 << 20;
+
+    static final String EVENT_LOOP_NAME = "checkpoint-network";
+    private static final int FETCHES_PER_NODE = 4;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+    private final NodeRuntime runtime;
+    private final EventLoop eventLoop;
+    private final long bytesPerSecond;
+    private final List<CheckpointChannel> channels;
+    private final Cancellable timeoutCheck;
+    private final Queue<Fetch> waitingFetches = new ArrayDeque<>();
+    private int runningFetchCount;
+    private boolean closed;
+
+    private record Fetch(
+            String key, List<CheckpointChannel> untried, List<String> errors, CompletableFuture<ByteString> result) {}
+
+    public CheckpointClient(NodeRuntime runtime, Configuration configuration) {
+        this.runtime = runtime;
+        this.eventLoop = runtime.getEventLoop(EVENT_LOOP_NAME);
+        this.bytesPerSecond = configuration.get(JournalSettings.CHECKPOINT_BANDWIDTH);
+        this.channels = configuration.get(ClusterSettings.JOURNAL_NODES).stream()
+                .map(address -> new CheckpointChannel(runtime.getNetwork(), eventLoop, address))
+                .toList();
+        this.timeoutCheck = eventLoop.scheduleRepeating(
+                Duration.ofSeconds(1), () -> channels.forEach(CheckpointChannel::checkTimeout));
+    }
+
+    /** Returns the checkpoints that a majority of nodes list, newest first. It retries until a majority answers. */
+    public CompletableFuture<List<Checkpoint>> list() {
+        CompletableFuture<List<Checkpoint>> result = new CompletableFuture<>();
+        eventLoop.execute(() -> {
+            List<CheckpointReply> replies = new ArrayList<>();
+            channels.forEach(channel -> listUntilAnswered(channel, replies, result));
+        });
+        return result;
+    }
+
+    /** Fetches a chunk from any node that has it intact. Any number of fetches may be requested at once. */
+    public CompletableFuture<ByteString> fetchChunk(String key) {
+        Fetch fetch = new Fetch(key, new ArrayList<>(channels), new ArrayList<>(), new CompletableFuture<>());
+        eventLoop.execute(() -> {
+            waitingFetches.add(fetch);
+            startFetches();
+        });
+        return fetch.result();
+    }
+
+    /**
+     * Stores {@code checkpoint} durably on a majority of nodes. Start a write only after the previous one has completed.
+     *
+     * @throws IllegalArgumentException if the checkpoint exceeds a limit
+     */
+    public CompletableFuture<Void> write(Checkpoint checkpoint, ChunkSource source) {
+        StoredCheckpoint stored = CheckpointProtocol.encode(checkpoint);
+        CheckpointProtocol.validateCheckpoint(stored);
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        eventLoop.execute(
+                () -> new CheckpointUpload(runtime, eventLoop, channels, stored, source, result).start(bytesPerSecond));
+        return result;
+    }
+
+    /** Closes the connections. Pending operations fail. */
+    @Override
+    public void close() {
+        eventLoop.execute(() -> {
+            closed = true;
+            timeoutCheck.cancel();
+            channels.forEach(CheckpointChannel::close);
+        });
+    }
+
+    /** Asks each idle node once for its checkpoints after {@code transactionId}. Call it on the event loop. */
+    void pollNodes(long transactionId, Consumer<CheckpointReply> callback) {
+        for (CheckpointChannel channel : channels) {
+            if (channel.getPendingCallCount() == 0) {
+                channel.call(CheckpointRequest.newBuilder().setListAfter(transactionId), callback);
+            }
+        }
+    }
+
+    private void listUntilAnswered(
+            CheckpointChannel channel, List<CheckpointReply> replies, CompletableFuture<List<Checkpoint>> result) {
+        if (closed) {
+            result.completeExceptionally(new IOException("the checkpoint client is closed"));
+        }
+        if (result.isDone()) {
+            return;
+        }
+        channel.call(CheckpointRequest.newBuilder().setListAfter(0), reply -> {
+            if (!reply.getError().isEmpty()) {
+                eventLoop.schedule(RETRY_DELAY, () -> listUntilAnswered(channel, replies, result));
+                return;
+            }
+            replies.add(reply);
+            if (replies.size() > channels.size() / 2) {
+                result.complete(mergeListings(replies));
+            }
+        });
+    }
+
+    private static List<Checkpoint> mergeListings(List<CheckpointReply> replies) {
+        long restoreEpoch = replies.stream()
+                .mapToLong(CheckpointReply::getRestoreEpoch)
+                .max()
+                .orElseThrow();
+        return replies.stream()
+                .filter(reply -> reply.getRestoreEpoch() == restoreEpoch)
+                .flatMap(reply -> reply.getCheckpointsList().stream())
+                .map(CheckpointProtocol::decode)
+                .distinct()
+                .sorted(Comparator.comparingLong(Checkpoint::transactionId).reversed())
+                .toList();
+    }
+
+    private void startFetches() {
+        while (runningFetchCount < FETCHES_PER_NODE * channels.size() && !waitingFetches.isEmpty()) {
+            runningFetchCount++;
+            fetchFromNextNode(waitingFetches.remove());
+        }
+    }
+
+    private void fetchFromNextNode(Fetch fetch) {
+        CheckpointChannel channel = fetch.untried().stream()
+                .min(Comparator.comparing((CheckpointChannel candidate) -> !candidate.isResponsive())
+                        .thenComparingInt(CheckpointChannel::getPendingCallCount))
+                .orElseThrow();
+        fetch.untried().remove(channel);
+        channel.call(CheckpointRequest.newBuilder().setGetChunk(fetch.key()), reply -> {
+            if (reply.hasChunk() && CheckpointProtocol.isIntact(reply.getChunk(), fetch.key())) {
+                fetch.result().complete(reply.getChunk().getData());
+            } else {
+                fetch.errors().add(reply.getError().isEmpty() ? "damaged in transit" : reply.getError());
+                if (!fetch.untried().isEmpty()) {
+                    fetchFromNextNode(fetch);
+                    return;
+                }
+                fetch.result()
+                        .completeExceptionally(new IOException(
+                                "no journal node returned chunk '" + fetch.key() + "': " + fetch.errors()));
+            }
+            runningFetchCount--;
+            startFetches();
+        });
+    }
+}

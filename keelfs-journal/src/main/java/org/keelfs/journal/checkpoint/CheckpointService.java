@@ -1,0 +1,90 @@
+package org.keelfs.journal.checkpoint;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.Listener;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.proto.CheckpointReply;
+import org.keelfs.journal.proto.CheckpointRequest;
+
+/** Serves a journal node's {@link CheckpointStore}, and keeps it complete. */
+public final class CheckpointService implements AutoCloseable {
+    private static final int DISK_THREAD_COUNT = 4;
+
+    private final CheckpointStore store;
+    private final LongSupplier restoreEpoch;
+    private final Executor diskPool;
+    private final Listener listener;
+    private final CheckpointReplicator replicator;
+
+    public CheckpointService(
+            NodeRuntime runtime,
+            Configuration configuration,
+            NodeAddress address,
+            CheckpointStore store,
+            LongSupplier restoreEpoch)
+            throws IOException {
+        this.store = store;
+        this.restoreEpoch = restoreEpoch;
+        this.diskPool = runtime.getWorkerPool("checkpoint-disk", DISK_THREAD_COUNT);
+        this.listener = runtime.getNetwork()
+                .listen(
+                        address,
+                        CheckpointProtocol.PROTOCOL,
+                        List.of(runtime.getEventLoop(CheckpointClient.EVENT_LOOP_NAME)),
+                        RequestHandler::new);
+        this.replicator = new CheckpointReplicator(runtime, configuration, store, restoreEpoch);
+    }
+
+    @Override
+    public void close() {
+        listener.close();
+        replicator.close();
+    }
+
+    private final class RequestHandler implements ConnectionHandler<CheckpointRequest> {
+        private final Connection<CheckpointReply> connection;
+        private final CheckpointStore.Pin pin = new CheckpointStore.Pin();
+
+        RequestHandler(Connection<CheckpointReply> connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onMessage(CheckpointRequest request) {
+            diskPool.execute(() -> {
+                CheckpointReply.Builder reply = CheckpointReply.newBuilder().setRequestId(request.getRequestId());
+                try {
+                    execute(request, reply);
+                } catch (IOException | IllegalArgumentException e) {
+                    reply.setError(e.toString());
+                }
+                connection.send(reply.build());
+            });
+        }
+
+        @Override
+        public void onClosed(String reason) {
+            pin.release();
+        }
+
+        private void execute(CheckpointRequest request, CheckpointReply.Builder reply) throws IOException {
+            switch (request.getKindCase()) {
+                case LIST_AFTER ->
+                    reply.addAllCheckpoints(store.listAfter(request.getListAfter()))
+                            .setRestoreEpoch(restoreEpoch.getAsLong());
+                case GET_CHUNK -> reply.setChunk(store.getChunk(request.getGetChunk()));
+                case BEGIN -> reply.addAllMissingKeys(store.begin(pin, request.getBegin()));
+                case PUT_CHUNK -> store.putChunk(request.getPutChunk());
+                case COMMIT -> store.commit(request.getCommit());
+                case KIND_NOT_SET -> throw new IllegalArgumentException("checkpoint request has no known kind");
+            }
+        }
+    }
+}

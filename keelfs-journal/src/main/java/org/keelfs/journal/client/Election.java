@@ -1,0 +1,148 @@
+package org.keelfs.journal.client;
+
+import java.util.BitSet;
+import java.util.List;
+import org.keelfs.journal.proto.LogRequest;
+import org.keelfs.journal.proto.NodeReport;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.proto.Prepare;
+import org.keelfs.journal.proto.Promise;
+import org.keelfs.journal.protocol.NodeLink;
+import org.keelfs.journal.protocol.NodeLinks;
+import org.keelfs.journal.protocol.Positions;
+import org.keelfs.journal.protocol.Ticks;
+
+/**
+ * One attempt to win an epoch. The caller passes in events, and then reads {@link #getPhase}.
+ *
+ * <p>A majority promises the epoch, and then confirms it on the same connections. Without the confirmation, a node could
+ * promise, lose its disk and be readmitted by the old writer before the rest of the majority had promised.
+ */
+final class Election {
+    enum Phase {
+        PREPARING,
+        CONFIRMING,
+        WON,
+        LOST
+    }
+
+    /** Long enough for a promise to be synced on a very slow disk. */
+    private static final int TIMEOUT_TICK_COUNT = 20 * Ticks.PER_ELECTION_TIMEOUT;
+
+    private final NodeLinks links;
+    private final long epoch;
+    private final long admissionTickCount;
+    private final BitSet asked = new BitSet();
+    private final BitSet promised = new BitSet();
+    private final BitSet confirmed = new BitSet();
+    private Phase phase = Phase.PREPARING;
+    private Position bestPosition = Positions.ORIGIN;
+    private long tickCount;
+
+    Election(NodeLinks links, long admissionTickCount) {
+        this.links = links;
+        this.epoch = links.getHighestPromisedEpoch() + 1;
+        this.admissionTickCount = admissionTickCount;
+        links.getAll().stream().filter(NodeLink::isVoting).forEach(this::requestPromise);
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    Phase getPhase() {
+        return phase;
+    }
+
+    /** Returns the end of the most recent log among the nodes that promised. */
+    Position getBestPosition() {
+        return bestPosition;
+    }
+
+    /** Returns the nodes whose logs were compared, and which are still on the same connection. */
+    List<NodeLink> getVoters() {
+        return promised.stream().mapToObj(links.getAll()::get).toList();
+    }
+
+    void onTick() {
+        tickCount++;
+        updatePhase();
+    }
+
+    void onReport(NodeLink link) {
+        NodeReport report = link.getReport();
+        if (phase == Phase.PREPARING
+                && link.isVoting()
+                && !asked.get(link.getIndex())
+                && !report.hasWriterIndex()
+                && report.getPromisedEpoch() < epoch) {
+            requestPromise(link);
+        }
+        updatePhase();
+    }
+
+    void onPromise(NodeLink link, Promise promise) {
+        int index = link.getIndex();
+        if (promise.getEpoch() != epoch || !asked.get(index)) {
+            return;
+        }
+        if (!promise.getGranted()) {
+            forget(link);
+        } else if (promise.getConfirmation()) {
+            confirmed.set(index, promised.get(index));
+        } else if (phase == Phase.PREPARING) {
+            promised.set(index);
+            bestPosition = Positions.max(bestPosition, promise.getLast());
+        }
+        updatePhase();
+    }
+
+    void onDisconnected(NodeLink link) {
+        forget(link);
+        updatePhase();
+    }
+
+    private void forget(NodeLink link) {
+        asked.clear(link.getIndex());
+        promised.clear(link.getIndex());
+        confirmed.clear(link.getIndex());
+    }
+
+    private void updatePhase() {
+        BitSet possibleVoters = phase == Phase.PREPARING ? asked : promised;
+        if (links.count(link -> link.isVoting() && possibleVoters.get(link.getIndex())) < links.getMajority()
+                || links.getHighestPromisedEpoch() > epoch
+                || (phase != Phase.WON && tickCount > admissionTickCount + TIMEOUT_TICK_COUNT)) {
+            phase = Phase.LOST;
+        } else if (phase == Phase.PREPARING && hasEnoughPromises()) {
+            phase = Phase.CONFIRMING;
+            getVoters().forEach(link -> sendPrepare(link, true));
+        } else if (phase == Phase.CONFIRMING && confirmed.cardinality() >= links.getMajority()) {
+            phase = Phase.WON;
+        }
+    }
+
+    /**
+     * A restarted node may have an old disk that no mark reveals. So if the majority depends on one, the other nodes'
+     * logs are awaited too, up to the admission timeout.
+     */
+    private boolean hasEnoughPromises() {
+        int admittedCount = links.count(
+                link -> promised.get(link.getIndex()) && link.getReport().getAdmitted());
+        int awaitedCount =
+                links.count(link -> !promised.get(link.getIndex()) && (link.isVoting() || !link.isReachable()));
+        return promised.cardinality() >= links.getMajority()
+                && (admittedCount >= links.getMajority() || awaitedCount == 0 || tickCount > admissionTickCount);
+    }
+
+    private void requestPromise(NodeLink link) {
+        asked.set(link.getIndex());
+        sendPrepare(link, false);
+    }
+
+    private void sendPrepare(NodeLink link, boolean confirmation) {
+        link.send(LogRequest.newBuilder()
+                .setPrepare(Prepare.newBuilder().setEpoch(epoch).setConfirmation(confirmation))
+                .build());
+    }
+}

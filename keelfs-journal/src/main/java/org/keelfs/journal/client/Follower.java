@@ -1,0 +1,141 @@
+package org.keelfs.journal.client;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.keelfs.journal.proto.Append;
+import org.keelfs.journal.proto.AppendReply;
+import org.keelfs.journal.proto.Batch;
+import org.keelfs.journal.proto.LogRequest;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.protocol.LogProtocol;
+import org.keelfs.journal.protocol.NodeLink;
+import org.keelfs.journal.protocol.Positions;
+
+/** The writer's record of one journal node, valid for one connection and one epoch. */
+final class Follower {
+    private static final long MAX_IN_FLIGHT_BYTES = 8 << 20;
+
+    private final NodeLink link;
+    private final long epoch;
+    private final BatchWindow window;
+    private final long firstRound;
+    /** Everything that this writer can have sent to the node before this connection. */
+    private final long admissionId;
+
+    private final Queue<Batch> inFlight = new ArrayDeque<>();
+    private long inFlightBytes;
+    private Position durable;
+    private Position committed;
+    private long acknowledgedRound;
+    /** The next transaction to send, or 0 while the node's log does not reach the window. */
+    private long nextId;
+    /** A gap reported for an earlier round concerns batches that have been sent again since. */
+    private long streamStartRound;
+
+    private boolean trusted;
+    private long tickCount;
+
+    Follower(NodeLink link, long epoch, BatchWindow window, long firstRound, boolean trusted) {
+        this.link = link;
+        this.epoch = epoch;
+        this.window = window;
+        this.firstRound = firstRound;
+        this.admissionId = window.getLast().getTransactionId();
+        this.trusted = trusted;
+        this.durable = link.getReport().getDurable();
+        this.committed = link.getCommitted();
+        startStream(firstRound);
+    }
+
+    /** Returns whether the node's acknowledgements count towards a majority. */
+    boolean isVoter() {
+        return link.getReport().getVoting() && (trusted || link.getReport().getAdmitted());
+    }
+
+    /** Returns the last transaction up to which the node's durable log equals the writer's, or 0 if that is unknown. */
+    long getMatchedId() {
+        return durable.getEpoch() == epoch ? durable.getTransactionId() : 0;
+    }
+
+    long getAcknowledgedRound() {
+        return acknowledgedRound;
+    }
+
+    void tick(long admissionTickCount, long nextRound) {
+        trusted |= ++tickCount > admissionTickCount;
+        if (nextId == 0) {
+            startStream(nextRound);
+        }
+    }
+
+    /**
+     * Sends {@code round}, with the batches that fit if {@code withBatches}.
+     *
+     * <p>The node is admitted once it holds all that it can have acknowledged before, and a majority of voters has
+     * confirmed this epoch after it connected: no promise that it has forgotten can then be part of a won election.
+     */
+    void sendRound(long round, boolean withBatches, long confirmedRound, Position writerCommitted) {
+        if (!link.isReachable()) {
+            return;
+        }
+        Append.Builder append = Append.newBuilder()
+                .setEpoch(epoch)
+                .setRound(round)
+                .setCommitted(writerCommitted)
+                .setAdmit(!link.getReport().getAdmitted()
+                        && confirmedRound >= firstRound
+                        && getMatchedId() >= admissionId);
+        if (withBatches && hasUnsentBatches()) {
+            addBatches(append);
+        }
+        link.send(LogRequest.newBuilder().setAppend(append).build());
+    }
+
+    boolean hasUnsentBatches() {
+        if (nextId < window.getFirstTransactionId()) {
+            nextId = 0;
+        }
+        return nextId != 0
+                && nextId <= window.getLast().getTransactionId()
+                && inFlightBytes < MAX_IN_FLIGHT_BYTES
+                && link.isReachable();
+    }
+
+    void onReply(AppendReply reply) {
+        acknowledgedRound = Math.max(acknowledgedRound, reply.getRound());
+        durable = reply.getDurable();
+        committed = reply.getCommitted();
+        while (!inFlight.isEmpty()
+                && Positions.getLastTransactionId(inFlight.element()) <= durable.getTransactionId()) {
+            inFlightBytes -= inFlight.remove().getSerializedSize();
+        }
+        if (reply.getGap() && reply.getRound() >= streamStartRound) {
+            nextId = 0;
+        }
+    }
+
+    private void startStream(long round) {
+        long candidateId =
+                Math.max(window.getFirstTransactionId(), Math.max(getMatchedId(), committed.getTransactionId()) + 1);
+        // A report can be a tick old, so the first attempt is made whatever it says.
+        if (round == firstRound || durable.getTransactionId() >= candidateId - 1) {
+            nextId = candidateId;
+            streamStartRound = round;
+            inFlight.clear();
+            inFlightBytes = 0;
+        }
+    }
+
+    private void addBatches(Append.Builder append) {
+        long limitBytes = inFlightBytes + LogProtocol.TARGET_MESSAGE_BYTES;
+        for (Batch batch : window.getFrom(nextId)) {
+            append.addBatches(batch);
+            inFlight.add(batch);
+            inFlightBytes += batch.getSerializedSize();
+            nextId = Positions.getLastTransactionId(batch) + 1;
+            if (inFlightBytes >= limitBytes) {
+                break;
+            }
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package org.keelfs.journal.client;
+
+import com.google.protobuf.ByteString;
+import java.util.OptionalInt;
+
+/**
+ * A metadata server's view of the replicated log. {@link JournalClient#start} creates one.
+ *
+ * <p>Every method must be called on the client's event loop. No method calls the {@link JournalListener}, or an action,
+ * before it returns. Transaction ids start at 1 and ascend; the first id of each epoch carries no record.
+ */
+public interface Journal extends AutoCloseable {
+    /** The largest record that {@link #append} accepts. */
+    int MAX_RECORD_BYTES = 16 << 20;
+
+    /** Sets this server's rank in elections. It starts as {@link Readiness#NOT_ELIGIBLE}. */
+    void setReadiness(Readiness readiness);
+
+    /**
+     * Appends a non-empty record, which the caller applies itself, and returns its transaction id. The records of one
+     * event loop iteration are sent as one batch. Allowed from {@link JournalListener#onPromoted} until {@link
+     * JournalListener#onDemoted}.
+     */
+    long append(ByteString record);
+
+    /**
+     * Runs {@code action} once every record appended so far is committed, and a majority has confirmed this server's
+     * epoch in a round that began after this call (invariant I1). Actions run in order. Allowed when {@link #append}
+     * is. If the epoch ends first, {@code action} never runs.
+     */
+    void runWhenCommitted(Runnable action);
+
+    /**
+     * Returns the size of the records that are appended and not committed. The journal does not bound it, so the caller
+     * must stop taking requests while it is large.
+     */
+    long getUncommittedBytes();
+
+    /** Returns the id of the last transaction that was appended or passed to the listener. */
+    long getAppliedTransactionId();
+
+    /**
+     * Hands the active role to metadata server {@code successorIndex}: calls {@link JournalListener#onDemoted}, commits
+     * what is pending, and releases the epoch. If the successor does not take over, any eligible server does. Does
+     * nothing unless this server is active.
+     */
+    void resign(int successorIndex);
+
+    /**
+     * Returns the server that a majority of journal nodes hear from as the writer. Empty means that an election is due
+     * or running, or that no majority is reachable.
+     */
+    OptionalInt getActiveServerIndex();
+
+    JournalStatus getStatus();
+
+    /** Closes all connections. The listener receives no further call. */
+    @Override
+    void close();
+}

@@ -1,0 +1,484 @@
+package org.keelfs.journal.client;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.client.JournalStatus.NodeState;
+import org.keelfs.journal.client.JournalStatus.NodeStatus;
+import org.keelfs.journal.proto.AppendReply;
+import org.keelfs.journal.proto.Batch;
+import org.keelfs.journal.proto.Heartbeat;
+import org.keelfs.journal.proto.LogRequest;
+import org.keelfs.journal.proto.NodeReport;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.proto.Promise;
+import org.keelfs.journal.proto.Resign;
+import org.keelfs.journal.protocol.LinkObserver;
+import org.keelfs.journal.protocol.LogReader;
+import org.keelfs.journal.protocol.MarkTable;
+import org.keelfs.journal.protocol.NodeLink;
+import org.keelfs.journal.protocol.NodeLinks;
+import org.keelfs.journal.protocol.Positions;
+import org.keelfs.journal.protocol.Ticks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves a metadata server through its roles, each of which is one inner class. */
+public final class JournalClient implements Journal {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalClient.class);
+    private static final int TICKS_PER_MARK_SAVE = 2 * Ticks.PER_ELECTION_TIMEOUT;
+
+    private final EventLoop eventLoop;
+    private final int serverIndex;
+    private final long admissionTickCount;
+    private final JournalListener listener;
+    private final MarkStore markStore;
+    private final NodeLinks links;
+    private final LogReader reader;
+    private final Tailer tailer;
+    private final CandidacyPolicy candidacy;
+    private Role role = new Standby();
+    private Readiness readiness = Readiness.NOT_ELIGIBLE;
+    private boolean caughtUp;
+    private long tickCount;
+
+    private JournalClient(
+            NodeRuntime runtime,
+            EventLoop eventLoop,
+            Configuration configuration,
+            int serverIndex,
+            Path stateDirectory,
+            long appliedTransactionId,
+            JournalListener listener) {
+        this.eventLoop = eventLoop;
+        this.serverIndex = serverIndex;
+        this.listener = listener;
+        admissionTickCount = Ticks.getAdmissionTickCount(configuration);
+        MarkTable marks =
+                new MarkTable(configuration.get(ClusterSettings.JOURNAL_NODES).size());
+        markStore = new MarkStore(runtime, eventLoop, stateDirectory, marks);
+        links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new EventDispatcher());
+        reader = new LogReader(links);
+        tailer = new Tailer(eventLoop, reader, listener, appliedTransactionId, this::advanceRole, this::requireReload);
+        candidacy = new CandidacyPolicy(links, serverIndex, runtime.createRandom());
+    }
+
+    /**
+     * Starts tailing after {@code appliedTransactionId}, which is 0 or that of a checkpoint.
+     *
+     * @param stateDirectory where the high-water marks are kept; its loss is tolerated
+     */
+    public static Journal start(
+            NodeRuntime runtime,
+            EventLoop eventLoop,
+            Configuration configuration,
+            int serverIndex,
+            Path stateDirectory,
+            long appliedTransactionId,
+            JournalListener listener) {
+        JournalClient client = new JournalClient(
+                runtime, eventLoop, configuration, serverIndex, stateDirectory, appliedTransactionId, listener);
+        client.markStore.load(client.links::start);
+        return client;
+    }
+
+    @Override
+    public void setReadiness(Readiness newReadiness) {
+        if (readiness != newReadiness) {
+            readiness = newReadiness;
+            links.sendHeartbeats();
+        }
+    }
+
+    @Override
+    public long append(ByteString record) {
+        if (record.isEmpty() || record.size() > MAX_RECORD_BYTES) {
+            throw new IllegalArgumentException(
+                    "record size must be from 1 to " + MAX_RECORD_BYTES + " bytes, got " + record.size());
+        }
+        return getActiveWriter().append(record);
+    }
+
+    @Override
+    public void runWhenCommitted(Runnable action) {
+        getActiveWriter().runWhenCommitted(action);
+    }
+
+    @Override
+    public long getUncommittedBytes() {
+        return role instanceof Writing writing ? writing.writer.getUncommittedBytes() : 0;
+    }
+
+    @Override
+    public long getAppliedTransactionId() {
+        return role instanceof Writing writing && !(role instanceof Elected)
+                ? writing.writer.getLastTransactionId()
+                : tailer.getAppliedTransactionId();
+    }
+
+    @Override
+    public void resign(int successorIndex) {
+        eventLoop.execute(() -> {
+            if (role instanceof Active active) {
+                LOG.info("Handing epoch {} over to metadata-{}", active.writer.getEpoch(), successorIndex);
+                active.demote(OptionalInt.of(successorIndex));
+            }
+        });
+    }
+
+    @Override
+    public OptionalInt getActiveServerIndex() {
+        if (role instanceof Active active && active.writer.hasQuorum()) {
+            return OptionalInt.of(serverIndex);
+        }
+        return links.getAll().stream()
+                .mapToInt(link -> link.getReport().getWriterIndex())
+                .filter(index -> index != serverIndex && countWitnesses(index) >= links.getMajority())
+                .findFirst();
+    }
+
+    @Override
+    public JournalStatus getStatus() {
+        List<NodeStatus> nodes =
+                links.getAll().stream().map(JournalClient::describeNode).toList();
+        long committedId = role instanceof Writing writing
+                ? writing.writer.getCommitted().getTransactionId()
+                : nodes.stream()
+                        .mapToLong(NodeStatus::committedTransactionId)
+                        .max()
+                        .orElseThrow();
+        return new JournalStatus(
+                role instanceof Writing writing ? writing.writer.getEpoch() : links.getHighestPromisedEpoch(),
+                getActiveServerIndex(),
+                Math.max(committedId, tailer.getAppliedTransactionId()),
+                getAppliedTransactionId(),
+                nodes);
+    }
+
+    @Override
+    public void close() {
+        if (role instanceof Writing writing) {
+            writing.writer.close();
+        }
+        role = new Role() {};
+        tailer.close();
+        links.close();
+    }
+
+    private int countWitnesses(int writerIndex) {
+        return links.count(link -> link.isReachable()
+                && link.getReport().hasWriterIndex()
+                && link.getReport().getWriterIndex() == writerIndex);
+    }
+
+    private static NodeStatus describeNode(NodeLink link) {
+        NodeReport report = link.getReport();
+        NodeState reachableState = report.getVoting() ? NodeState.VOTING : NodeState.RECOVERING;
+        return new NodeStatus(
+                link.getIndex(),
+                link.isReachable() ? reachableState : NodeState.UNREACHABLE,
+                report.getPromisedEpoch(),
+                report.getDurable().getTransactionId(),
+                link.getCommitted().getTransactionId());
+    }
+
+    private QuorumWriter getActiveWriter() {
+        if (role instanceof Active active) {
+            return active.writer;
+        }
+        throw new IllegalStateException("metadata-" + serverIndex + " is not active");
+    }
+
+    private void advanceRole() {
+        role.advance();
+    }
+
+    private void abandonElection(long epoch, String reason) {
+        LOG.info("Giving up epoch {}: {}", epoch, reason);
+        candidacy.onElectionLost();
+        role = new Standby();
+        links.sendHeartbeats();
+    }
+
+    private void requireReload(String reason) {
+        close();
+        listener.onReloadRequired(reason);
+    }
+
+    /** Receives the events of the links. After each, {@link #advance} decides on the next role. */
+    private interface Role extends LinkObserver {
+        default void advance() {}
+    }
+
+    private final class Standby implements Role {
+        @Override
+        public void onReport(NodeLink link) {
+            tailer.resume();
+        }
+
+        @Override
+        public void advance() {
+            // What only a minority knows to be committed is adopted in the election.
+            long appliedId = tailer.getAppliedTransactionId();
+            int votingCount = links.count(NodeLink::isVoting);
+            int aheadCount = links.count(
+                    link -> link.isVoting() && link.getReport().getCommitted().getTransactionId() > appliedId);
+            if (votingCount < links.getMajority() || aheadCount >= links.getMajority()) {
+                return;
+            }
+            if (!caughtUp) {
+                caughtUp = true;
+                listener.onCaughtUp();
+                advanceRole();
+            } else if (readiness != Readiness.NOT_ELIGIBLE && candidacy.isElectionDue()) {
+                role = new Candidate(new Election(links, admissionTickCount));
+            }
+        }
+    }
+
+    /** Wins an epoch, and reads the part of the most recent log that this server lacks. */
+    private final class Candidate implements Role {
+        private final Election election;
+        private boolean adopting;
+
+        Candidate(Election election) {
+            this.election = election;
+            LOG.info("Starting an election for epoch {}", election.getEpoch());
+        }
+
+        @Override
+        public void completeHeartbeat(Heartbeat.Builder heartbeat) {
+            heartbeat.setClaimedEpoch(election.getEpoch());
+        }
+
+        @Override
+        public void onTick() {
+            election.onTick();
+        }
+
+        @Override
+        public void onReport(NodeLink link) {
+            election.onReport(link);
+        }
+
+        @Override
+        public void onPromise(NodeLink link, Promise promise) {
+            election.onPromise(link, promise);
+        }
+
+        @Override
+        public void onDisconnected(NodeLink link) {
+            election.onDisconnected(link);
+        }
+
+        @Override
+        public void advance() {
+            if (election.getPhase() == Election.Phase.LOST) {
+                abandonElection(election.getEpoch(), "no majority promised it");
+            } else if (election.getPhase() == Election.Phase.WON && !adopting) {
+                adopting = true;
+                adoptLog(election.getBestPosition());
+            }
+        }
+
+        private void adoptLog(Position best) {
+            tailer.suspend();
+            long fetchedId = tailer.getFetchedTransactionId();
+            if (best.getTransactionId() < fetchedId || !tailer.isConsistentWith(best)) {
+                LOG.error(
+                        "The journal ends with {}, but transaction {} was committed",
+                        Positions.format(best),
+                        fetchedId);
+                abandonElection(election.getEpoch(), "the journal lacks committed transactions");
+            } else if (best.getTransactionId() == fetchedId) {
+                startWriter(List.of(), best);
+            } else {
+                reader.readThrough(fetchedId + 1, best, batches -> {
+                    if (!equals(role)) {
+                        return;
+                    }
+                    if (batches.isEmpty() || !tailer.isContinuedBy(batches.getFirst())) {
+                        abandonElection(election.getEpoch(), "cannot read the log up to " + Positions.format(best));
+                    } else {
+                        startWriter(batches, best);
+                    }
+                });
+            }
+        }
+
+        private void startWriter(List<Batch> adoptedBatches, Position best) {
+            List<Batch> batches = new ArrayList<>(adoptedBatches);
+            batches.add(Positions.startBatch(election.getEpoch(), best)
+                    .addRecords(ByteString.EMPTY)
+                    .build());
+            role = new Elected(
+                    new QuorumWriter(eventLoop, links, admissionTickCount, batches, election.getVoters()), batches);
+        }
+    }
+
+    private abstract static class Writing implements Role {
+        final QuorumWriter writer;
+
+        Writing(QuorumWriter writer) {
+            this.writer = writer;
+        }
+
+        @Override
+        public void completeHeartbeat(Heartbeat.Builder heartbeat) {
+            // A writer without a majority must not keep the nodes that hear it from voting for another server.
+            heartbeat.setClaimedEpoch(writer.hasQuorum() ? writer.getEpoch() : 0);
+        }
+
+        @Override
+        public void onTick() {
+            writer.onTick();
+        }
+
+        @Override
+        public void onReport(NodeLink link) {
+            writer.onReport(link);
+        }
+
+        @Override
+        public void onAppendReply(NodeLink link, AppendReply reply) {
+            writer.onAppendReply(link, reply);
+        }
+
+        @Override
+        public void onDisconnected(NodeLink link) {
+            writer.onDisconnected(link);
+        }
+    }
+
+    /** Commits the adopted batches with the first of its epoch, and only then applies them. */
+    private final class Elected extends Writing {
+        private final List<Batch> batches;
+        private boolean applying;
+
+        Elected(QuorumWriter writer, List<Batch> batches) {
+            super(writer);
+            this.batches = batches;
+        }
+
+        @Override
+        public void advance() {
+            if (writer.isSuperseded() || !writer.hasQuorum()) {
+                writer.close();
+                abandonElection(writer.getEpoch(), "its first record did not commit");
+            } else if (!applying && writer.getCommitted().getEpoch() == writer.getEpoch()) {
+                applying = true;
+                tailer.enqueue(batches);
+            } else if (applying && tailer.getAppliedTransactionId() == writer.getLastTransactionId()) {
+                LOG.info("Elected at {}", Positions.format(writer.getCommitted()));
+                role = new Active(writer);
+                listener.onPromoted(writer.getEpoch());
+            }
+        }
+    }
+
+    private final class Active extends Writing {
+        private boolean hadQuorum = true;
+
+        Active(QuorumWriter writer) {
+            super(writer);
+        }
+
+        @Override
+        public void advance() {
+            if (writer.isSuperseded()) {
+                LOG.warn("A journal node has promised an epoch above {}", writer.getEpoch());
+                demote(OptionalInt.empty());
+            } else if (hadQuorum != writer.hasQuorum()) {
+                hadQuorum = !hadQuorum;
+                LOG.warn("{} the journal majority in epoch {}", hadQuorum ? "Regained" : "Lost", writer.getEpoch());
+                listener.onQuorumChanged(hadQuorum);
+            }
+        }
+
+        void demote(OptionalInt successorIndex) {
+            role = new Demoted(writer, successorIndex);
+            listener.onDemoted();
+            advanceRole();
+        }
+    }
+
+    /** Commits what is pending if a majority still allows it, which avoids a reload. */
+    private final class Demoted extends Writing {
+        private final OptionalInt successorIndex;
+
+        Demoted(QuorumWriter writer, OptionalInt successorIndex) {
+            super(writer);
+            this.successorIndex = successorIndex;
+        }
+
+        @Override
+        public void advance() {
+            if (!writer.isIdle() && writer.canCommit()) {
+                return;
+            }
+            Position committed = writer.getCommitted();
+            if (committed.getTransactionId() < writer.getLastTransactionId()) {
+                requireReload("epoch " + writer.getEpoch() + " ended with transactions "
+                        + (committed.getTransactionId() + 1) + " to " + writer.getLastTransactionId()
+                        + " not known to be committed");
+                return;
+            }
+            writer.close();
+            Resign.Builder resign =
+                    Resign.newBuilder().setEpoch(writer.getEpoch()).setCommitted(committed);
+            successorIndex.ifPresent(resign::setSuccessorIndex);
+            LogRequest request = LogRequest.newBuilder().setResign(resign).build();
+            links.getAll().forEach(link -> link.send(request));
+            tailer.skipTo(committed);
+            role = new Standby();
+            listener.onStandby();
+        }
+    }
+
+    private final class EventDispatcher implements LinkObserver {
+        @Override
+        public void completeHeartbeat(Heartbeat.Builder heartbeat) {
+            role.completeHeartbeat(heartbeat.setServerIndex(serverIndex).setRank(caughtUp ? readiness.getRank() : 0));
+        }
+
+        @Override
+        public void onTick() {
+            if (++tickCount % TICKS_PER_MARK_SAVE == 0) {
+                markStore.save();
+            }
+            candidacy.onTick();
+            role.onTick();
+            advanceRole();
+        }
+
+        @Override
+        public void onReport(NodeLink link) {
+            role.onReport(link);
+            advanceRole();
+        }
+
+        @Override
+        public void onPromise(NodeLink link, Promise promise) {
+            role.onPromise(link, promise);
+            advanceRole();
+        }
+
+        @Override
+        public void onAppendReply(NodeLink link, AppendReply reply) {
+            role.onAppendReply(link, reply);
+            advanceRole();
+        }
+
+        @Override
+        public void onDisconnected(NodeLink link) {
+            role.onDisconnected(link);
+            advanceRole();
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package org.keelfs.journal.client;
+
+import java.util.List;
+import java.util.OptionalInt;
+
+/**
+ * What one metadata server knows about the journal.
+ *
+ * @param epoch the active's own epoch, otherwise the highest that a journal node has reported
+ * @param committedTransactionId the highest transaction known to be committed
+ */
+public record JournalStatus(
+        long epoch,
+        OptionalInt activeServerIndex,
+        long committedTransactionId,
+        long appliedTransactionId,
+        List<NodeStatus> nodes) {
+
+    /** Whether a journal node takes part in quorums. */
+    public enum NodeState {
+        /** It has not answered within the election timeout. */
+        UNREACHABLE,
+        /** Its disk was empty, old or damaged, and it does not vote until it has caught up. */
+        RECOVERING,
+        VOTING
+    }
+
+    /** The last report of {@code journal-INDEX}; the numbers are zero while it is not connected. */
+    public record NodeStatus(
+            int index, NodeState state, long promisedEpoch, long lastTransactionId, long committedTransactionId) {}
+}

@@ -1,0 +1,81 @@
+package org.keelfs.journal.client;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.disk.MirroredFile;
+import org.keelfs.journal.proto.HighWaterMarks;
+import org.keelfs.journal.protocol.MarkTable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a metadata server's copy of the high-water marks on its disk. The journal nodes hold copies too, and the server
+ * must be able to lose its disk, so a failure is logged and the server carries on.
+ */
+final class MarkStore {
+    private static final Logger LOG = LoggerFactory.getLogger(MarkStore.class);
+
+    private final Disk disk;
+    private final EventLoop eventLoop;
+    private final Executor worker;
+    private final Path directory;
+    private final MirroredFile<HighWaterMarks> file;
+    private final MarkTable marks;
+    private HighWaterMarks savedMarks = HighWaterMarks.getDefaultInstance();
+    private boolean saving;
+    /** Confined to the worker. */
+    private boolean initialized;
+
+    MarkStore(NodeRuntime runtime, EventLoop eventLoop, Path directory, MarkTable marks) {
+        this.disk = runtime.getDisk();
+        this.eventLoop = eventLoop;
+        this.worker = runtime.getWorkerPool("journal-marks", 1);
+        this.directory = directory;
+        this.file = new MirroredFile<>(disk, directory, "journal-marks", HighWaterMarks.parser());
+        this.marks = marks;
+    }
+
+    /** Merges the stored marks into the table, and then runs {@code callback} on the event loop. */
+    void load(Runnable callback) {
+        worker.execute(() -> {
+            try {
+                file.load().ifPresent(stored -> eventLoop.execute(() -> marks.merge(stored)));
+            } catch (IOException e) {
+                LOG.error("Cannot load the journal's high-water marks from {}: {}", directory, e.toString());
+            }
+            eventLoop.execute(callback);
+        });
+    }
+
+    /** Starts saving the table, if it has changed and no save is running. */
+    void save() {
+        HighWaterMarks snapshot = marks.getMarks();
+        if (!saving && !snapshot.equals(savedMarks)) {
+            saving = true;
+            savedMarks = snapshot;
+            worker.execute(() -> {
+                write(snapshot);
+                eventLoop.execute(() -> saving = false);
+            });
+        }
+    }
+
+    private void write(HighWaterMarks snapshot) {
+        try {
+            if (initialized) {
+                file.save(snapshot);
+            } else {
+                disk.createDirectories(directory);
+                file.initialize(snapshot);
+                initialized = true;
+            }
+        } catch (IOException e) {
+            initialized = false;
+            LOG.error("Cannot save the journal's high-water marks in {}: {}", directory, e.toString());
+        }
+    }
+}

@@ -1,0 +1,242 @@
+package org.keelfs.journal.client;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.journal.proto.AppendReply;
+import org.keelfs.journal.proto.Batch;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.protocol.LogProtocol;
+import org.keelfs.journal.protocol.NodeLink;
+import org.keelfs.journal.protocol.NodeLinks;
+import org.keelfs.journal.protocol.Positions;
+import org.keelfs.journal.protocol.Ticks;
+
+/**
+ * Replicates the records of one epoch in pipelined rounds, and releases the actions that wait for them (invariant I1).
+ * The caller passes in events, and then reads the state.
+ */
+final class QuorumWriter {
+    /** Further records wait for the next round, so batches grow with load. */
+    private static final int MAX_ROUNDS_IN_FLIGHT = 8;
+
+    /** The actions that wait for one round. */
+    private record Gate(long round, long transactionId, long appendedBytes, List<Runnable> actions) {}
+
+    private final EventLoop eventLoop;
+    private final NodeLinks links;
+    private final long epoch;
+    private final long admissionTickCount;
+    private final BatchWindow window;
+    private final NavigableMap<Integer, Follower> followers = new TreeMap<>();
+    private final Queue<Gate> gates = new ArrayDeque<>();
+    private final List<ByteString> pendingRecords = new ArrayList<>();
+    private List<Runnable> pendingActions = new ArrayList<>();
+    private Position committed;
+    private long appendedBytes;
+    private long committedBytes;
+    private long round;
+    private long confirmedRound;
+    private int unconfirmedTickCount;
+    private boolean superseded;
+    private boolean flushScheduled;
+    private boolean closed;
+
+    /**
+     * Starts replicating {@code initialBatches}: the adopted ones, which follow a committed position, and then the
+     * first of this epoch.
+     */
+    QuorumWriter(
+            EventLoop eventLoop,
+            NodeLinks links,
+            long admissionTickCount,
+            List<Batch> initialBatches,
+            List<NodeLink> voters) {
+        this.eventLoop = eventLoop;
+        this.links = links;
+        this.admissionTickCount = admissionTickCount;
+        this.epoch = initialBatches.getLast().getEpoch();
+        this.committed = Positions.getPrevious(initialBatches.getFirst());
+        this.window = new BatchWindow(committed);
+        initialBatches.forEach(window::add);
+        links.getAll().stream().filter(NodeLink::isReachable).forEach(link -> addFollower(link, voters.contains(link)));
+        sendRound(true);
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    Position getCommitted() {
+        return committed;
+    }
+
+    long getLastTransactionId() {
+        return window.getLast().getTransactionId() + pendingRecords.size();
+    }
+
+    long getUncommittedBytes() {
+        return appendedBytes - committedBytes;
+    }
+
+    boolean hasQuorum() {
+        return unconfirmedTickCount <= Ticks.PER_ELECTION_TIMEOUT;
+    }
+
+    /** Returns whether a node has promised a higher epoch. */
+    boolean isSuperseded() {
+        return superseded || links.getHighestPromisedEpoch() > epoch;
+    }
+
+    /** Returns whether a majority may still accept this epoch. */
+    boolean canCommit() {
+        return hasQuorum() && links.count(link -> link.getReport().getPromisedEpoch() <= epoch) >= links.getMajority();
+    }
+
+    boolean isIdle() {
+        return gates.isEmpty() && pendingRecords.isEmpty() && pendingActions.isEmpty();
+    }
+
+    long append(ByteString record) {
+        pendingRecords.add(record);
+        appendedBytes += record.size();
+        scheduleFlush();
+        return getLastTransactionId();
+    }
+
+    void runWhenCommitted(Runnable action) {
+        pendingActions.add(action);
+        scheduleFlush();
+    }
+
+    void close() {
+        closed = true;
+        gates.clear();
+    }
+
+    void onTick() {
+        unconfirmedTickCount++;
+        followers.values().forEach(follower -> follower.tick(admissionTickCount, round + 1));
+        // It has no batches, so it is answered without a sync: a slow disk does not look like a lost majority.
+        sendRound(false);
+        flush();
+    }
+
+    void onReport(NodeLink link) {
+        if (!followers.containsKey(link.getIndex())) {
+            addFollower(link, false);
+        }
+    }
+
+    void onDisconnected(NodeLink link) {
+        followers.remove(link.getIndex());
+    }
+
+    void onAppendReply(NodeLink link, AppendReply reply) {
+        Follower follower = followers.get(link.getIndex());
+        if (follower == null || reply.getEpoch() != epoch) {
+            return;
+        }
+        if (reply.getPromisedEpoch() > epoch) {
+            superseded = true;
+            return;
+        }
+        follower.onReply(reply);
+        advanceCommit();
+        flush();
+        releaseGates();
+    }
+
+    private void addFollower(NodeLink link, boolean trusted) {
+        followers.put(link.getIndex(), new Follower(link, epoch, window, round + 1, trusted));
+    }
+
+    private void scheduleFlush() {
+        if (!flushScheduled) {
+            flushScheduled = true;
+            eventLoop.execute(() -> {
+                flushScheduled = false;
+                flush();
+            });
+        }
+    }
+
+    private void flush() {
+        if (closed || round - confirmedRound >= MAX_ROUNDS_IN_FLIGHT) {
+            return;
+        }
+        if (!pendingRecords.isEmpty() || !pendingActions.isEmpty()) {
+            sealBatches();
+            gates.add(new Gate(round + 1, getLastTransactionId(), appendedBytes, pendingActions));
+            pendingActions = new ArrayList<>();
+            sendRound(true);
+        } else if (followers.values().stream().anyMatch(Follower::hasUnsentBatches)) {
+            sendRound(true);
+        }
+    }
+
+    private void sealBatches() {
+        int recordIndex = 0;
+        while (recordIndex < pendingRecords.size()) {
+            Batch.Builder batch = Positions.startBatch(epoch, window.getLast());
+            long batchBytes = 0;
+            while (recordIndex < pendingRecords.size() && batchBytes < LogProtocol.TARGET_MESSAGE_BYTES) {
+                ByteString record = pendingRecords.get(recordIndex++);
+                batch.addRecords(record);
+                batchBytes += record.size();
+            }
+            window.add(batch.build());
+        }
+        pendingRecords.clear();
+    }
+
+    private void sendRound(boolean withBatches) {
+        round++;
+        for (Follower follower : followers.values()) {
+            follower.sendRound(round, withBatches, confirmedRound, committed);
+        }
+    }
+
+    private void advanceCommit() {
+        long majorityRound = findMajorityValue(Follower::getAcknowledgedRound);
+        if (majorityRound > confirmedRound) {
+            confirmedRound = majorityRound;
+            unconfirmedTickCount = 0;
+        }
+        long majorityId = findMajorityValue(Follower::getMatchedId);
+        if (majorityId > committed.getTransactionId()) {
+            committed = Positions.of(epoch, majorityId);
+        }
+        long replicatedEverywhereId = Long.MAX_VALUE;
+        for (Follower follower : followers.values()) {
+            replicatedEverywhereId = Math.min(replicatedEverywhereId, follower.getMatchedId());
+        }
+        window.trim(
+                followers.size() == links.getAll().size() ? replicatedEverywhereId : 0, committed.getTransactionId());
+    }
+
+    /** Returns the highest value that a majority of all nodes has reached, counting only voters. */
+    private long findMajorityValue(ToLongFunction<Follower> property) {
+        long[] values = new long[links.getAll().size()];
+        followers.forEach((index, follower) -> values[index] = follower.isVoter() ? property.applyAsLong(follower) : 0);
+        Arrays.sort(values);
+        return values[values.length - links.getMajority()];
+    }
+
+    private void releaseGates() {
+        while (!gates.isEmpty()
+                && gates.element().round() <= confirmedRound
+                && gates.element().transactionId() <= committed.getTransactionId()) {
+            Gate gate = gates.remove();
+            committedBytes = gate.appendedBytes();
+            gate.actions().forEach(Runnable::run);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package org.keelfs.journal.client;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.journal.proto.Batch;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.proto.ReadReply;
+import org.keelfs.journal.protocol.LogReader;
+import org.keelfs.journal.protocol.Positions;
+
+/** Fetches committed batches ahead of the listener, and applies their records in slices. */
+final class Tailer {
+    private static final int MAX_QUEUED_BYTES = 8 << 20;
+    private static final int RECORDS_PER_TASK = 512;
+    private static final long UNKNOWN_EPOCH = -1;
+
+    private final EventLoop eventLoop;
+    private final LogReader reader;
+    private final JournalListener listener;
+    private final Runnable progressCallback;
+    private final Consumer<String> failureCallback;
+    private final Queue<Batch> queue = new ArrayDeque<>();
+    private long queuedBytes;
+    private long appliedId;
+    private long fetchedId;
+    /** The epoch of {@code fetchedId}, which a checkpoint does not record. */
+    private long fetchedEpoch = UNKNOWN_EPOCH;
+    /** Invalidates the read in flight when fetching is suspended. */
+    private long suspensionCount;
+
+    private boolean suspended;
+    private boolean reading;
+    private boolean applyScheduled;
+    private boolean closed;
+
+    Tailer(
+            EventLoop eventLoop,
+            LogReader reader,
+            JournalListener listener,
+            long appliedId,
+            Runnable progressCallback,
+            Consumer<String> failureCallback) {
+        this.eventLoop = eventLoop;
+        this.reader = reader;
+        this.listener = listener;
+        this.appliedId = appliedId;
+        this.fetchedId = appliedId;
+        this.progressCallback = progressCallback;
+        this.failureCallback = failureCallback;
+    }
+
+    long getAppliedTransactionId() {
+        return appliedId;
+    }
+
+    long getFetchedTransactionId() {
+        return fetchedId;
+    }
+
+    /** Returns whether a log in which a batch ends at {@code position} can be the one that was fetched. */
+    boolean isConsistentWith(Position position) {
+        return position.getTransactionId() != fetchedId
+                || fetchedEpoch == UNKNOWN_EPOCH
+                || fetchedEpoch == position.getEpoch();
+    }
+
+    /** Returns whether {@code batch} holds the next transaction of the log that was fetched. */
+    boolean isContinuedBy(Batch batch) {
+        return fetchedEpoch == UNKNOWN_EPOCH
+                ? batch.getFirstTransactionId() <= fetchedId + 1 && Positions.getLastTransactionId(batch) > fetchedId
+                : Positions.getPrevious(batch).equals(Positions.of(fetchedEpoch, fetchedId));
+    }
+
+    /** Reads the next batches, unless it is suspended or has enough. */
+    void fetch() {
+        if (suspended || reading || closed || queuedBytes > MAX_QUEUED_BYTES) {
+            return;
+        }
+        reading = true;
+        long expectedSuspensionCount = suspensionCount;
+        reader.readCommitted(fetchedId + 1, reply -> {
+            if (suspensionCount == expectedSuspensionCount) {
+                reading = false;
+                handleReply(reply);
+            }
+        });
+    }
+
+    void suspend() {
+        suspended = true;
+        reading = false;
+        suspensionCount++;
+    }
+
+    void resume() {
+        suspended = false;
+        fetch();
+    }
+
+    /** Continues after {@code position}, up to which this server has applied its own records. */
+    void skipTo(Position position) {
+        appliedId = position.getTransactionId();
+        fetchedId = appliedId;
+        fetchedEpoch = position.getEpoch();
+    }
+
+    /** Queues committed batches for the listener. */
+    void enqueue(List<Batch> batches) {
+        for (Batch batch : batches) {
+            if (!isContinuedBy(batch)) {
+                failureCallback.accept("the journal continues after " + Positions.format(Positions.getPrevious(batch))
+                        + ", but this server has " + Positions.format(Positions.of(fetchedEpoch, fetchedId)));
+                return;
+            }
+            queue.add(batch);
+            queuedBytes += batch.getSerializedSize();
+            fetchedId = Positions.getLastTransactionId(batch);
+            fetchedEpoch = batch.getEpoch();
+        }
+        scheduleSlice();
+    }
+
+    void close() {
+        closed = true;
+        queue.clear();
+    }
+
+    private void handleReply(ReadReply reply) {
+        if (reply.getResult() == ReadReply.Result.TRIMMED) {
+            failureCallback.accept("transaction " + (fetchedId + 1) + " is trimmed; the log starts after "
+                    + Positions.format(reply.getLogBase()));
+        } else if (reply.getResult() == ReadReply.Result.OK) {
+            enqueue(reply.getBatchesList());
+            fetch();
+        }
+    }
+
+    private void scheduleSlice() {
+        if (!applyScheduled && !queue.isEmpty()) {
+            applyScheduled = true;
+            eventLoop.execute(this::applySlice);
+        }
+    }
+
+    private void applySlice() {
+        applyScheduled = false;
+        for (int recordCount = 0; recordCount < RECORDS_PER_TASK && !queue.isEmpty(); recordCount++) {
+            Batch batch = queue.element();
+            appliedId++;
+            ByteString record = batch.getRecords((int) (appliedId - batch.getFirstTransactionId()));
+            if (appliedId == Positions.getLastTransactionId(batch)) {
+                queuedBytes -= queue.remove().getSerializedSize();
+            }
+            if (!record.isEmpty()) {
+                listener.applyRecord(appliedId, record);
+            }
+        }
+        if (!closed) {
+            scheduleSlice();
+            fetch();
+            progressCallback.run();
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package org.keelfs.journal.log;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.DiskFile;
+import org.keelfs.journal.log.FrameCodec.Frame;
+import org.keelfs.journal.proto.Batch;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.protocol.Positions;
+
+/**
+ * The segment files, each named {@code TRANSACTION-EPOCH.log} after the position before its first batch. Every method
+ * blocks. {@link #read} is thread-safe, and one thread calls the others.
+ */
+final class SegmentFiles implements Closeable {
+    private static final Pattern FILE_NAME = Pattern.compile("([0-9]{18})-([0-9]{18})\\.log");
+
+    private final Disk disk;
+    private final Path directory;
+    private final FrameCodec codec;
+    private final int preallocationBytes;
+    private @Nullable DiskFile currentFile;
+    private long writtenBytes;
+    private long syncedBytes;
+    private long allocatedBytes;
+
+    SegmentFiles(Disk disk, Path directory, FrameCodec codec, int preallocationBytes) {
+        this.disk = disk;
+        this.directory = directory;
+        this.codec = codec;
+        this.preallocationBytes = preallocationBytes;
+    }
+
+    /** Returns the bases of the existing files, in ascending order. */
+    List<Position> listBases() throws IOException {
+        List<Position> bases = new ArrayList<>();
+        for (String name : disk.list(directory)) {
+            Matcher matcher = FILE_NAME.matcher(name);
+            if (matcher.matches()) {
+                bases.add(Positions.of(Long.parseLong(matcher.group(2)), Long.parseLong(matcher.group(1))));
+            }
+        }
+        return bases;
+    }
+
+    Path getPath(Position base) {
+        return directory.resolve(
+                String.format(Locale.ROOT, "%018d-%018d.log", base.getTransactionId(), base.getEpoch()));
+    }
+
+    /** Durably creates an empty file and makes it the current one. */
+    void create(Position base) throws IOException {
+        sync();
+        disk.open(getPath(base), Disk.OpenMode.OVERWRITE).close();
+        disk.syncDirectory(directory);
+        resume(base, 0);
+    }
+
+    /** Durably cuts a file to {@code byteCount} bytes and makes it the current one. */
+    void resume(Position base, long byteCount) throws IOException {
+        close();
+        currentFile = disk.open(getPath(base), Disk.OpenMode.WRITE);
+        currentFile.truncate(byteCount);
+        currentFile.sync();
+        writtenBytes = byteCount;
+        syncedBytes = byteCount;
+        allocatedBytes = byteCount;
+    }
+
+    void append(Batch batch) throws IOException {
+        DiskFile file = Objects.requireNonNull(currentFile);
+        file.write(codec.encode(batch, syncedBytes), writtenBytes);
+        writtenBytes += FrameCodec.getFrameBytes(batch);
+        if (writtenBytes > allocatedBytes) {
+            // Overwriting zeros changes no file system metadata, so later syncs do not wait for its journal.
+            file.write(ByteBuffer.allocate(preallocationBytes), writtenBytes);
+            allocatedBytes = writtenBytes + preallocationBytes;
+        }
+    }
+
+    void sync() throws IOException {
+        if (currentFile != null && syncedBytes != writtenBytes) {
+            currentFile.sync();
+            syncedBytes = writtenBytes;
+        }
+    }
+
+    /** Durably rewrites a damaged range. */
+    void overwrite(Position base, long offset, List<Batch> batches) throws IOException {
+        try (DiskFile file = disk.open(getPath(base), Disk.OpenMode.WRITE)) {
+            long frameOffset = offset;
+            for (Batch batch : batches) {
+                file.write(codec.encode(batch, offset), frameOffset);
+                frameOffset += FrameCodec.getFrameBytes(batch);
+            }
+            file.sync();
+        }
+    }
+
+    void delete(Position base) throws IOException {
+        disk.delete(getPath(base));
+        disk.syncDirectory(directory);
+    }
+
+    /** Returns the batches in a byte range, up to the first that is not intact. */
+    List<Batch> read(Position base, long offset, int byteCount) throws IOException {
+        ByteBuffer contents = ByteBuffer.allocate(byteCount);
+        try (DiskFile file = disk.open(getPath(base), Disk.OpenMode.READ)) {
+            file.readFully(contents, offset);
+        }
+        List<Batch> batches = new ArrayList<>();
+        int frameOffset = 0;
+        for (Frame frame = codec.decode(contents, 0); frame != null; frame = codec.decode(contents, frameOffset)) {
+            batches.add(frame.batch());
+            frameOffset += frame.byteCount();
+        }
+        return batches;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (currentFile != null) {
+            currentFile.close();
+            currentFile = null;
+        }
+    }
+}

@@ -1,0 +1,320 @@
+package org.keelfs.journal.log;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.proto.Batch;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.proto.StoredNodeState;
+import org.keelfs.journal.protocol.LogProtocol;
+import org.keelfs.journal.protocol.Positions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A journal node's log. A change takes effect in the index at once, and on disk with the next {@link #flush}. After
+ * {@link #open} it is confined to one event loop.
+ */
+public final class SegmentedLog {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentedLog.class);
+    private static final long MAX_SEGMENT_BYTES = 1 << 30;
+    private static final int PREALLOCATIONS_PER_SEGMENT = 64;
+
+    private final EventLoop eventLoop;
+    private final Executor readerPool;
+    private final long segmentBytes;
+    private final FrameCodec codec;
+    private final SegmentFiles files;
+    private final WriteQueue writeQueue;
+    private final NavigableMap<Long, Segment> segmentsByBase = new TreeMap<>();
+    private final NavigableMap<Long, DamagedRange> damageByFirstId = new TreeMap<>();
+    private Position last = Positions.ORIGIN;
+    private Position durable = Positions.ORIGIN;
+    /** Invalidates the reads and flushes that began before a truncation. */
+    private long truncationCount;
+
+    private SegmentedLog(NodeRuntime runtime, EventLoop eventLoop, Path directory, long frameSalt, long segmentBytes) {
+        this.eventLoop = eventLoop;
+        this.readerPool = runtime.getWorkerPool("journal-read", 2);
+        this.segmentBytes = Math.min(segmentBytes, MAX_SEGMENT_BYTES);
+        this.codec = new FrameCodec(frameSalt);
+        this.files = new SegmentFiles(
+                runtime.getDisk(), directory, codec, (int) (this.segmentBytes / PREALLOCATIONS_PER_SEGMENT));
+        this.writeQueue = new WriteQueue(runtime, eventLoop, files::sync);
+    }
+
+    /** Verifies and indexes the log in {@code directory}, removes a torn tail, and syncs the rest. It blocks. */
+    public static SegmentedLog open(
+            NodeRuntime runtime, EventLoop eventLoop, Path directory, StoredNodeState state, long segmentBytes)
+            throws IOException {
+        runtime.getDisk().createDirectories(directory);
+        runtime.getDisk().syncDirectory(directory);
+        SegmentedLog log = new SegmentedLog(runtime, eventLoop, directory, state.getFrameSalt(), segmentBytes);
+        List<Position> bases = log.prepareFiles(state.getLogBase());
+        for (int index = 0; index < bases.size(); index++) {
+            Path file = log.files.getPath(bases.get(index));
+            try {
+                SegmentScanner.Result result = SegmentScanner.scan(
+                        log.codec,
+                        runtime.getDisk().readAllBytes(file),
+                        bases.get(index),
+                        index + 1 < bases.size() ? bases.get(index + 1) : null,
+                        state.getCommitted().getTransactionId());
+                log.segmentsByBase.put(bases.get(index).getTransactionId(), result.segment());
+                result.damagedRanges().forEach(range -> log.recordDamage(result.segment(), range));
+            } catch (IOException e) {
+                throw new IOException("cannot load " + file + ": " + e.getMessage(), e);
+            }
+        }
+        Segment current = log.getCurrentSegment();
+        log.files.resume(current.getBase(), current.getEndOffset());
+        log.last = current.getEnd();
+        log.durable = log.last;
+        return log;
+    }
+
+    /** Returns the queue that orders other durable changes with those of the log. */
+    public WriteQueue getWriteQueue() {
+        return writeQueue;
+    }
+
+    /** Returns the position before the first batch. */
+    public Position getBase() {
+        return segmentsByBase.firstEntry().getValue().getBase();
+    }
+
+    public Position getLast() {
+        return last;
+    }
+
+    public Position getDurable() {
+        return durable;
+    }
+
+    /** Returns whether {@code position} is the base or the end of a batch, durable or not. */
+    public boolean contains(Position position) {
+        long transactionId = position.getTransactionId();
+        if (transactionId < getBase().getTransactionId() || transactionId >= last.getTransactionId()) {
+            return position.equals(last);
+        }
+        return findPositionBefore(transactionId + 1).equals(position);
+    }
+
+    /** Returns the position before the batch that holds {@code transactionId}. */
+    public Position findPositionBefore(long transactionId) {
+        Segment segment = findSegment(transactionId);
+        return segment.getPositionBefore(segment.findEntry(transactionId));
+    }
+
+    public boolean containsDurably(Position position) {
+        return position.getTransactionId() <= durable.getTransactionId() && contains(position);
+    }
+
+    /** Appends a batch that follows {@link #getLast}. */
+    public void append(Batch batch) {
+        if (getCurrentSegment().getEndOffset() >= segmentBytes) {
+            startSegment(last);
+        }
+        Segment segment = getCurrentSegment();
+        last = Positions.getEnd(batch);
+        segment.addEntry(last, segment.getEndOffset() + FrameCodec.getFrameBytes(batch));
+        writeQueue.add(() -> files.append(batch));
+    }
+
+    /** Removes the batches after {@code position}, which the log must contain. */
+    public void truncateAfter(Position position) {
+        long firstRemovedId = position.getTransactionId() + 1;
+        Segment segment = findSegment(firstRemovedId);
+        // Newest first, so that a crash leaves a prefix of the log.
+        while (!segment.getBase().equals(getCurrentSegment().getBase())) {
+            deleteSegment(getCurrentSegment());
+        }
+        segment.removeEntries(segment.findEntry(firstRemovedId), segment.getEntryCount());
+        long endOffset = segment.getEndOffset();
+        writeQueue.add(() -> files.resume(segment.getBase(), endOffset));
+        damageByFirstId.tailMap(firstRemovedId).clear();
+        truncationCount++;
+        last = position;
+        if (durable.getTransactionId() > position.getTransactionId()) {
+            durable = position;
+        }
+    }
+
+    /** Returns the base that the log has once the segments that end by {@code transactionId} are deleted. */
+    public Position findTrimBase(long transactionId) {
+        return transactionId < getBase().getTransactionId()
+                ? getBase()
+                : findSegment(transactionId + 1).getBase();
+    }
+
+    /**
+     * Deletes the segments before {@code base}, whose state file must be queued already. {@code base} is either a result
+     * of {@link #findTrimBase}, or after the end of the log, which then continues from there.
+     */
+    public void advanceBase(Position base) {
+        if (base.getTransactionId() > last.getTransactionId()) {
+            startSegment(base);
+            last = base;
+        }
+        while (getBase().getTransactionId() < base.getTransactionId()) {
+            deleteSegment(segmentsByBase.firstEntry().getValue());
+        }
+        damageByFirstId.headMap(base.getTransactionId(), true).clear();
+    }
+
+    /** Runs {@code callback} once every change so far is durable. */
+    public void flush(Runnable callback) {
+        Position flushed = last;
+        long expectedTruncationCount = truncationCount;
+        writeQueue.flush(() -> {
+            if (truncationCount == expectedTruncationCount) {
+                durable = flushed;
+            }
+            callback.run();
+        });
+    }
+
+    /**
+     * Reads durable batches, from the one that contains {@code fromTransactionId} to at most {@code lastTransactionId}.
+     * The result is empty if the first is damaged, or was removed meanwhile.
+     */
+    public void read(long fromTransactionId, long lastTransactionId, Consumer<List<Batch>> callback) {
+        Segment segment = findSegment(fromTransactionId);
+        int firstIndex = segment.findEntry(fromTransactionId);
+        Position previous = segment.getPositionBefore(firstIndex);
+        Long damagedId = damageByFirstId.higherKey(previous.getTransactionId());
+        int limitIndex =
+                segment.findEntry(Math.min(lastTransactionId + 1, damagedId == null ? Long.MAX_VALUE : damagedId));
+        long offset = segment.getOffset(firstIndex);
+        int endIndex = firstIndex;
+        while (endIndex < limitIndex && segment.getOffset(endIndex) - offset < LogProtocol.TARGET_MESSAGE_BYTES) {
+            endIndex++;
+        }
+        int byteCount = Math.toIntExact(segment.getOffset(endIndex) - offset);
+        int expectedBatchCount = endIndex - firstIndex;
+        long expectedTruncationCount = truncationCount;
+        readerPool.execute(() -> {
+            List<Batch> batches = readFile(segment.getBase(), offset, byteCount);
+            eventLoop.execute(() -> {
+                if (truncationCount != expectedTruncationCount) {
+                    callback.accept(List.of());
+                    return;
+                }
+                if (batches.size() < expectedBatchCount) {
+                    recordDamageAfter(batches.isEmpty() ? previous : Positions.getEnd(batches.getLast()));
+                }
+                callback.accept(batches);
+            });
+        });
+    }
+
+    /** Returns the damaged ranges in log order. */
+    public List<DamagedRange> getDamagedRanges() {
+        return List.copyOf(damageByFirstId.values());
+    }
+
+    public boolean hasDamageAfter(Position position) {
+        return Optional.ofNullable(damageByFirstId.lastEntry())
+                .filter(entry -> entry.getValue().end().getTransactionId() > position.getTransactionId())
+                .isPresent();
+    }
+
+    /** Rewrites {@code range} in place with its {@code batches}, unless it has been removed, and runs the callback. */
+    public void repair(DamagedRange range, List<Batch> batches, Runnable callback) {
+        long firstId = range.getFirstTransactionId();
+        if (range.equals(damageByFirstId.get(firstId))) {
+            Segment segment = findSegment(firstId);
+            long offset = segment.getOffset(segment.findEntry(firstId));
+            writeQueue.add(() -> files.overwrite(segment.getBase(), offset, batches));
+        }
+        flush(() -> {
+            if (damageByFirstId.remove(firstId, range)) {
+                Segment segment = findSegment(firstId);
+                segment.replaceEntry(segment.findEntry(firstId), batches);
+                LOG.info("Repaired transactions {} to {}", firstId, range.end().getTransactionId());
+            }
+            callback.run();
+        });
+    }
+
+    /** Queues the closing of the current file. */
+    public void close() {
+        writeQueue.add(files::close);
+    }
+
+    /** Completes an interrupted {@link #advanceBase}, and returns the bases of the remaining files. */
+    private List<Position> prepareFiles(Position logBase) throws IOException {
+        List<Position> bases = new ArrayList<>();
+        for (Position base : files.listBases()) {
+            if (base.getTransactionId() < logBase.getTransactionId()) {
+                files.delete(base);
+            } else {
+                bases.add(base);
+            }
+        }
+        if (bases.isEmpty() || !bases.getFirst().equals(logBase)) {
+            files.create(logBase);
+            bases.addFirst(logBase);
+        }
+        return bases;
+    }
+
+    private List<Batch> readFile(Position base, long offset, int byteCount) {
+        try {
+            return files.read(base, offset, byteCount);
+        } catch (IOException e) {
+            LOG.warn(
+                    "Cannot read {} bytes at offset {} of {}: {}",
+                    byteCount,
+                    offset,
+                    files.getPath(base),
+                    e.toString());
+            return List.of();
+        }
+    }
+
+    private void recordDamageAfter(Position previous) {
+        if (contains(previous)) {
+            long firstId = previous.getTransactionId() + 1;
+            Segment segment = findSegment(firstId);
+            recordDamage(
+                    segment, new DamagedRange(previous, segment.getPositionBefore(segment.findEntry(firstId) + 1)));
+        }
+    }
+
+    private void recordDamage(Segment segment, DamagedRange range) {
+        LOG.error(
+                "Transactions {} to {} in {} are damaged, and will be fetched from another journal node",
+                range.getFirstTransactionId(),
+                range.end().getTransactionId(),
+                files.getPath(segment.getBase()));
+        damageByFirstId.put(range.getFirstTransactionId(), range);
+    }
+
+    private Segment findSegment(long transactionId) {
+        return Objects.requireNonNull(segmentsByBase.lowerEntry(transactionId)).getValue();
+    }
+
+    private Segment getCurrentSegment() {
+        return segmentsByBase.lastEntry().getValue();
+    }
+
+    private void startSegment(Position base) {
+        segmentsByBase.put(base.getTransactionId(), new Segment(base));
+        writeQueue.add(() -> files.create(base));
+    }
+
+    private void deleteSegment(Segment segment) {
+        segmentsByBase.remove(segment.getBase().getTransactionId());
+        writeQueue.add(() -> files.delete(segment.getBase()));
+    }
+}

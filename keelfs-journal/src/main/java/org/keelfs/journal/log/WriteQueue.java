@@ -1,0 +1,74 @@
+package org.keelfs.journal.log;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+
+/**
+ * Runs disk operations in order, with one sync for all that were queued during the previous sync. A failed operation
+ * halts the node, because the state of its pages is unknown. Confined to one event loop.
+ */
+public final class WriteQueue {
+    /** Runs on the writer thread. */
+    public interface Operation {
+        void run() throws IOException;
+    }
+
+    private final NodeRuntime runtime;
+    private final EventLoop eventLoop;
+    private final Executor writerThread;
+    private final Operation sync;
+    private List<Operation> operations = new ArrayList<>();
+    private List<Runnable> callbacks = new ArrayList<>();
+    private boolean running;
+
+    WriteQueue(NodeRuntime runtime, EventLoop eventLoop, Operation sync) {
+        this.runtime = runtime;
+        this.eventLoop = eventLoop;
+        this.writerThread = runtime.getWorkerPool("journal-write", 1);
+        this.sync = sync;
+    }
+
+    /** Queues {@code operation}. It starts with the next {@link #flush}, at the latest. */
+    public void add(Operation operation) {
+        operations.add(operation);
+    }
+
+    /** Runs {@code callback} on the event loop once every operation added so far is durable. */
+    public void flush(Runnable callback) {
+        callbacks.add(callback);
+        if (!running) {
+            startGroup();
+        }
+    }
+
+    private void startGroup() {
+        List<Operation> groupOperations = operations;
+        List<Runnable> groupCallbacks = callbacks;
+        operations = new ArrayList<>();
+        callbacks = new ArrayList<>();
+        running = true;
+        writerThread.execute(() -> {
+            try {
+                for (Operation operation : groupOperations) {
+                    operation.run();
+                }
+                sync.run();
+            } catch (IOException e) {
+                throw runtime.halt("Cannot write the journal: " + e, e);
+            }
+            eventLoop.execute(() -> finishGroup(groupCallbacks));
+        });
+    }
+
+    private void finishGroup(List<Runnable> groupCallbacks) {
+        running = false;
+        if (!callbacks.isEmpty()) {
+            startGroup();
+        }
+        groupCallbacks.forEach(Runnable::run);
+    }
+}

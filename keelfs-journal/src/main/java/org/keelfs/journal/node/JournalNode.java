@@ -1,0 +1,179 @@
+package org.keelfs.journal.node;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.net.Listener;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.JournalSettings;
+import org.keelfs.journal.checkpoint.CheckpointService;
+import org.keelfs.journal.checkpoint.CheckpointStore;
+import org.keelfs.journal.log.SegmentedLog;
+import org.keelfs.journal.proto.StoredNodeState;
+import org.keelfs.journal.protocol.LogProtocol;
+import org.keelfs.journal.protocol.MarkTable;
+import org.keelfs.journal.protocol.Ticks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running journal node. The log and the checkpoints share no connection, event loop or disk thread. */
+public final class JournalNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalNode.class);
+    private static final int TICKS_PER_STATE_SAVE = 2 * Ticks.PER_ELECTION_TIMEOUT;
+
+    private final EventLoop eventLoop;
+    private final Closeable directoryLock;
+    private final CheckpointStore checkpoints;
+    private final LogReplica replica;
+    private final ReadService reads;
+    private final LogService logService;
+    private final PeerCatchUp catchUp;
+    private final CheckpointService checkpointService;
+    private final Listener listener;
+    private final Cancellable ticker;
+    private volatile JournalNodeStatus status;
+    private volatile long restoreEpoch;
+    private long tickCount;
+
+    private JournalNode(NodeRuntime runtime, Configuration configuration, NodeDirectory directory, Closeable lock)
+            throws IOException {
+        StoredNodeState state = directory
+                .loadState()
+                .orElse(directory
+                        .createState(runtime.createRandom().nextLong())
+                        .setRecovering(true)
+                        .build());
+        directory.getStateFile().initialize(state);
+        List<NodeAddress> addresses = configuration.get(ClusterSettings.JOURNAL_NODES);
+        NodeAddress address = addresses.get(state.getNodeIndex());
+        MarkTable marks = new MarkTable(addresses.size());
+        eventLoop = runtime.getEventLoop("journal");
+        directoryLock = lock;
+        checkpoints = CheckpointStore.open(runtime.getDisk(), directory.getCheckpointDirectory());
+        SegmentedLog log = SegmentedLog.open(
+                runtime,
+                eventLoop,
+                directory.getLogDirectory(),
+                state,
+                configuration.get(JournalSettings.SEGMENT_SIZE));
+        replica = new LogReplica(runtime, log, directory.getStateFile(), state, marks, new ReplicaObserver());
+        reads = new ReadService(replica);
+        logService = new LogService(replica, reads);
+        catchUp =
+                new PeerCatchUp(runtime, eventLoop, configuration, replica, marks, checkpoints::getNewestTransactionId);
+        status = createStatus();
+        restoreEpoch = state.getRestoreEpoch();
+        LOG.info("Starting journal-{} at {}: {}", state.getNodeIndex(), address, status);
+        checkpointService = new CheckpointService(runtime, configuration, address, checkpoints, () -> restoreEpoch);
+        try {
+            listener =
+                    runtime.getNetwork().listen(address, LogProtocol.PROTOCOL, List.of(eventLoop), logService::accept);
+        } catch (IOException e) {
+            checkpointService.close();
+            throw e;
+        }
+        ticker = eventLoop.scheduleRepeating(Ticks.getInterval(configuration), this::tick);
+        eventLoop.execute(catchUp::start);
+    }
+
+    /**
+     * Prepares {@code path} for node {@code nodeIndex} of a new cluster.
+     *
+     * @throws IOException unless the directory is missing or empty
+     */
+    public static void format(Disk disk, Configuration configuration, int nodeIndex, Path path) throws IOException {
+        NodeDirectory directory = new NodeDirectory(disk, configuration, nodeIndex, path);
+        directory.requireEmpty();
+        disk.createDirectories(path);
+        directory
+                .getStateFile()
+                .initialize(directory.createState(new SecureRandom().nextLong()).build());
+    }
+
+    /**
+     * Verifies the log in {@code path} and starts serving it. It blocks. A node whose directory is missing or empty
+     * does not vote until it has caught up from the others.
+     *
+     * @throws IOException if the directory is locked or holds other data, or a port is in use
+     */
+    public static JournalNode start(NodeRuntime runtime, Configuration configuration, int nodeIndex, Path path)
+            throws IOException {
+        NodeDirectory directory = new NodeDirectory(runtime.getDisk(), configuration, nodeIndex, path);
+        if (directory.loadState().isEmpty()) {
+            LOG.warn("{} is not formatted, so this node does not vote until it has caught up from the others", path);
+            runtime.getDisk().createDirectories(path);
+        }
+        Closeable lock = runtime.getDisk().lockDirectory(path);
+        try {
+            return new JournalNode(runtime, configuration, directory, lock);
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    /** Thread-safe. */
+    public JournalNodeStatus getStatus() {
+        return status;
+    }
+
+    /** Stops serving. The directory is unlocked once the pending writes have finished. */
+    @Override
+    public void close() {
+        listener.close();
+        checkpointService.close();
+        eventLoop.execute(() -> {
+            ticker.cancel();
+            catchUp.close();
+            logService.closeSessions();
+            replica.saveState();
+            replica.flush(() -> {
+                replica.getLog().close();
+                replica.getLog().getWriteQueue().add(directoryLock::close);
+                replica.flush(() -> {});
+            });
+        });
+    }
+
+    private void tick() {
+        logService.tick();
+        if (++tickCount % TICKS_PER_STATE_SAVE == 0) {
+            replica.trim(checkpoints.getTrimTransactionId());
+            replica.saveState();
+        }
+        status = createStatus();
+        restoreEpoch = replica.getRestoreEpoch();
+    }
+
+    private JournalNodeStatus createStatus() {
+        SegmentedLog log = replica.getLog();
+        return new JournalNodeStatus(
+                replica.isVoting(),
+                replica.getPromisedEpoch(),
+                log.getBase().getTransactionId() + 1,
+                log.getDurable().getTransactionId(),
+                replica.getCommitted().getTransactionId(),
+                checkpoints.getNewestTransactionId(),
+                log.getDamagedRanges().size());
+    }
+
+    private final class ReplicaObserver implements LogReplica.Observer {
+        @Override
+        public void onCommitAdvanced() {
+            reads.answerWaitingReads();
+        }
+
+        @Override
+        public void onRecoveryStarted() {
+            logService.closeSessions();
+        }
+    }
+}

@@ -1,0 +1,16 @@
+package org.keelfs.journal.node;
+
+/**
+ * A journal node's state, at most one tick old.
+ *
+ * @param voting false while the node catches up from an empty, old or damaged disk
+ * @param checkpointTransactionId that of the newest stored checkpoint, or 0
+ */
+public record JournalNodeStatus(
+        boolean voting,
+        long promisedEpoch,
+        long firstTransactionId,
+        long lastTransactionId,
+        long committedTransactionId,
+        long checkpointTransactionId,
+        int damagedRangeCount) {}

@@ -1,0 +1,267 @@
+package org.keelfs.journal.node;
+
+import java.util.List;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.disk.MirroredFile;
+import org.keelfs.journal.log.DamagedRange;
+import org.keelfs.journal.log.SegmentedLog;
+import org.keelfs.journal.proto.Batch;
+import org.keelfs.journal.proto.Heartbeat;
+import org.keelfs.journal.proto.HighWaterMark;
+import org.keelfs.journal.proto.NodeReport;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.proto.StoredNodeState;
+import org.keelfs.journal.protocol.MarkTable;
+import org.keelfs.journal.protocol.Positions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A journal node's promise, log and commit position, and the rules for changing them. Changes are durable after {@link
+ * #flush}. Confined to one event loop.
+ */
+final class LogReplica {
+    private static final Logger LOG = LoggerFactory.getLogger(LogReplica.class);
+
+    /** Reacts to changes, on the event loop. */
+    interface Observer {
+        void onCommitAdvanced();
+
+        /** Promises and acknowledgements that were sent on the open connections can no longer be relied on. */
+        void onRecoveryStarted();
+    }
+
+    private final NodeRuntime runtime;
+    private final SegmentedLog log;
+    private final MirroredFile<StoredNodeState> stateFile;
+    private final MarkTable marks;
+    private final StoredNodeState.Builder state;
+    private final Observer observer;
+    private StoredNodeState savedState;
+    private long durablePromisedEpoch;
+    /** The highest position that is committed in the cluster, which this log may not have reached. */
+    private Position clusterCommitted;
+
+    private boolean admitted;
+
+    LogReplica(
+            NodeRuntime runtime,
+            SegmentedLog log,
+            MirroredFile<StoredNodeState> stateFile,
+            StoredNodeState storedState,
+            MarkTable marks,
+            Observer observer) {
+        this.runtime = runtime;
+        this.log = log;
+        this.stateFile = stateFile;
+        this.marks = marks;
+        this.observer = observer;
+        this.state = storedState.toBuilder();
+        this.savedState = storedState;
+        this.durablePromisedEpoch = storedState.getPromisedEpoch();
+        this.clusterCommitted = storedState.getCommitted();
+        marks.merge(storedState.getMarks());
+        if (log.getLast().getTransactionId() < clusterCommitted.getTransactionId()) {
+            state.setCommitted(log.getLast());
+            markRecovering("its log ends before the committed " + Positions.format(clusterCommitted));
+        }
+    }
+
+    SegmentedLog getLog() {
+        return log;
+    }
+
+    long getPromisedEpoch() {
+        return state.getPromisedEpoch();
+    }
+
+    long getRestoreEpoch() {
+        return state.getRestoreEpoch();
+    }
+
+    /** Returns the highest durable position that is known to be committed. */
+    Position getCommitted() {
+        return state.getCommitted();
+    }
+
+    boolean isMissingCommittedBatches() {
+        return Positions.isBefore(getCommitted(), clusterCommitted) && !log.contains(clusterCommitted);
+    }
+
+    /** Such a log can be neither adopted nor compared with the writer's. */
+    boolean hasUncommittedDamage() {
+        return log.hasDamageAfter(getCommitted());
+    }
+
+    boolean isVoting() {
+        return !state.getRecovering() && !hasUncommittedDamage();
+    }
+
+    NodeReport.Builder createReport() {
+        marks.raise(
+                state.getNodeIndex(),
+                HighWaterMark.newBuilder()
+                        .setPromisedEpoch(durablePromisedEpoch)
+                        .setCommitted(log.containsDurably(getCommitted()) ? getCommitted() : Positions.ORIGIN)
+                        .build());
+        return NodeReport.newBuilder()
+                .setNodeIndex(state.getNodeIndex())
+                .setPromisedEpoch(getPromisedEpoch())
+                .setDurable(log.getDurable())
+                .setCommitted(getCommitted())
+                .setVoting(isVoting())
+                .setAdmitted(admitted)
+                .setMarks(marks.getMarks())
+                .setRestoreEpoch(getRestoreEpoch());
+    }
+
+    /** Stops voting if {@code heartbeat} proves that this disk is empty or old (invariant I11). */
+    void verifyDisk(Heartbeat heartbeat) {
+        if (heartbeat.getRestoreEpoch() > getRestoreEpoch()) {
+            joinRestoredJournal(heartbeat.getRestoreEpoch());
+        }
+        marks.merge(heartbeat.getMarks());
+        HighWaterMark mark = marks.getMarks().getMarks(state.getNodeIndex());
+        boolean isBehind =
+                getPromisedEpoch() < mark.getPromisedEpoch() || Positions.isBefore(log.getLast(), mark.getCommitted());
+        if (isBehind && !state.getRecovering()) {
+            startRecovery("its disk is behind its high-water mark: promised epoch " + mark.getPromisedEpoch()
+                    + ", committed " + Positions.format(mark.getCommitted()));
+        }
+        promise(mark.getPromisedEpoch());
+    }
+
+    /** Refuses the epochs below {@code epoch} from now on. */
+    void promise(long epoch) {
+        if (epoch > getPromisedEpoch()) {
+            state.setPromisedEpoch(epoch);
+            saveState();
+        }
+    }
+
+    void admit() {
+        admitted = true;
+        if (state.getRecovering()) {
+            LOG.info("Caught up to {}; voting again", Positions.format(log.getDurable()));
+            state.setRecovering(false);
+            saveState();
+        }
+    }
+
+    /**
+     * Stores batches that are committed or come from the promised epoch's writer, replacing any that conflict with them.
+     * Returns false if they do not connect to the log.
+     */
+    boolean accept(List<Batch> batches) {
+        if (hasUncommittedDamage()) {
+            return false;
+        }
+        for (Batch batch : batches) {
+            Position previous = Positions.getPrevious(batch);
+            if (Positions.getLastTransactionId(batch) <= getCommitted().getTransactionId()
+                    || log.contains(Positions.getEnd(batch))) {
+                continue;
+            }
+            if (!log.contains(previous)
+                    || previous.getTransactionId() < getCommitted().getTransactionId()) {
+                return false;
+            }
+            promise(batch.getEpoch());
+            if (!previous.equals(log.getLast())) {
+                LOG.info("Removing the uncommitted batches after {}", Positions.format(previous));
+                log.truncateAfter(previous);
+            }
+            log.append(batch);
+        }
+        return true;
+    }
+
+    /** Records that {@code position} is committed in the cluster. */
+    void learnCommit(Position position) {
+        clusterCommitted = Positions.max(clusterCommitted, position);
+        Position durable = log.getDurable();
+        boolean isPrefix = durable.getEpoch() == position.getEpoch() && Positions.isBefore(durable, position);
+        Position candidate = isPrefix ? durable : position;
+        if (Positions.isBefore(getCommitted(), candidate) && log.containsDurably(candidate)) {
+            state.setCommitted(candidate);
+            observer.onCommitAdvanced();
+        }
+    }
+
+    /** Runs {@code callback} once every change so far is durable. */
+    void flush(Runnable callback) {
+        long promisedEpoch = getPromisedEpoch();
+        log.flush(() -> {
+            durablePromisedEpoch = promisedEpoch;
+            learnCommit(clusterCommitted);
+            callback.run();
+        });
+    }
+
+    /** Deletes the segments that a local checkpoint at {@code transactionId} makes unnecessary. */
+    void trim(long transactionId) {
+        Position base = log.findTrimBase(Math.min(transactionId, getCommitted().getTransactionId()));
+        if (!base.equals(log.getBase())) {
+            advanceBase(base);
+        }
+    }
+
+    /** Continues the log after the committed {@code base}, which it does not contain and a local checkpoint covers. */
+    void skipTo(Position base) {
+        LOG.info("The other nodes have trimmed their logs; continuing after {}", Positions.format(base));
+        if (log.getLast().getTransactionId() >= base.getTransactionId()) {
+            // The batch that holds this transaction conflicts with base, so nothing from there on is committed.
+            log.truncateAfter(log.findPositionBefore(base.getTransactionId()));
+        }
+        state.setCommitted(base);
+        advanceBase(base);
+    }
+
+    /** Removes a damaged range that a later epoch has replaced, and everything after it. */
+    void discardFrom(DamagedRange range) {
+        if (Positions.isBefore(range.previous(), getCommitted())) {
+            state.setCommitted(range.previous());
+        }
+        startRecovery("no other node has its damaged " + Positions.format(range.end()));
+        log.truncateAfter(range.previous());
+        flush(() -> {});
+    }
+
+    /** Saves the state if it has changed. Called periodically for the commit position and the marks. */
+    void saveState() {
+        StoredNodeState snapshot = state.setMarks(marks.getMarks()).build();
+        if (!snapshot.equals(savedState)) {
+            savedState = snapshot;
+            log.getWriteQueue().add(() -> stateFile.save(snapshot));
+            flush(() -> {});
+        }
+    }
+
+    private void advanceBase(Position base) {
+        state.setLogBase(base);
+        saveState();
+        log.advanceBase(base);
+        flush(() -> {});
+    }
+
+    private void joinRestoredJournal(long restoreEpoch) {
+        if (!log.getLast().equals(Positions.ORIGIN)) {
+            throw runtime.halt("The journal was restored from a backup at epoch " + restoreEpoch
+                    + ", and this node's directory is older. Move the directory away and start the node again.");
+        }
+        state.setRestoreEpoch(restoreEpoch);
+        startRecovery("the journal was restored from a backup");
+    }
+
+    private void startRecovery(String reason) {
+        markRecovering(reason);
+        saveState();
+        observer.onRecoveryStarted();
+    }
+
+    private void markRecovering(String reason) {
+        LOG.warn("This node does not vote until it has caught up, because {}", reason);
+        state.setRecovering(true);
+        admitted = false;
+    }
+}

@@ -1,0 +1,191 @@
+package org.keelfs.journal.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.journal.proto.Append;
+import org.keelfs.journal.proto.AppendReply;
+import org.keelfs.journal.proto.Batch;
+import org.keelfs.journal.proto.Heartbeat;
+import org.keelfs.journal.proto.LogReply;
+import org.keelfs.journal.proto.LogRequest;
+import org.keelfs.journal.proto.NodeReport;
+import org.keelfs.journal.proto.Prepare;
+import org.keelfs.journal.proto.Promise;
+import org.keelfs.journal.proto.Resign;
+import org.keelfs.journal.protocol.Positions;
+import org.keelfs.journal.protocol.Ticks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Handles the requests of the log protocol. Confined to one event loop. */
+final class LogService {
+    private static final Logger LOG = LoggerFactory.getLogger(LogService.class);
+    /** Closes the connections of machines that disappeared without a reset. */
+    private static final int IDLE_TICK_COUNT = 120 * Ticks.PER_ELECTION_TIMEOUT;
+
+    private final LogReplica replica;
+    private final ReadService reads;
+    private final List<Session> sessions = new ArrayList<>();
+    private final WriterMonitor writerMonitor = new WriterMonitor(sessions);
+
+    LogService(LogReplica replica, ReadService reads) {
+        this.replica = replica;
+        this.reads = reads;
+    }
+
+    ConnectionHandler<LogRequest> accept(Connection<LogReply> connection) {
+        Session session = new Session(connection);
+        sessions.add(session);
+        return new ConnectionHandler<>() {
+            @Override
+            public void onMessage(LogRequest request) {
+                handleRequest(session, request);
+            }
+
+            @Override
+            public void onClosed(String reason) {
+                closeSession(session);
+            }
+        };
+    }
+
+    void tick() {
+        if (writerMonitor.tick()) {
+            LOG.info("The writer of epoch {} is silent", replica.getPromisedEpoch());
+            broadcastReport();
+        }
+        sessions.stream()
+                .filter(session -> session.getSilentTickCount() > IDLE_TICK_COUNT)
+                .toList()
+                .forEach(this::closeSession);
+        reads.answerWaitingReads();
+    }
+
+    void closeSessions() {
+        sessions.forEach(Session::close);
+        sessions.forEach(writerMonitor::release);
+        sessions.clear();
+    }
+
+    private void closeSession(Session session) {
+        session.close();
+        sessions.remove(session);
+        releaseWriter(session);
+    }
+
+    private void handleRequest(Session session, LogRequest request) {
+        session.recordMessage();
+        switch (request.getKindCase()) {
+            case HEARTBEAT -> handleHeartbeat(session, request.getHeartbeat());
+            case PREPARE -> handlePrepare(session, request.getPrepare());
+            case APPEND -> handleAppend(session, request.getAppend());
+            case READ -> reads.handleRead(session, request.getRead());
+            case RESIGN -> handleResign(session, request.getResign());
+            case KIND_NOT_SET -> throw new ProtocolViolationException("log request has no known kind");
+        }
+    }
+
+    private void handleHeartbeat(Session session, Heartbeat heartbeat) {
+        session.setHeartbeat(heartbeat);
+        replica.verifyDisk(heartbeat);
+        if (session.isClosed()) {
+            return;
+        }
+        if (heartbeat.getClaimedEpoch() != replica.getPromisedEpoch()) {
+            releaseWriter(session);
+        } else if (heartbeat.getClaimedEpoch() > 0) {
+            writerMonitor.setWriter(session);
+        }
+        session.send(LogReply.newBuilder().setReport(createReport()));
+    }
+
+    private void handlePrepare(Session session, Prepare prepare) {
+        long epoch = prepare.getEpoch();
+        boolean granted = replica.isVoting()
+                && (prepare.getConfirmation()
+                        ? epoch == session.getGrantedEpoch() && epoch == replica.getPromisedEpoch()
+                        : epoch > replica.getPromisedEpoch() && writerMonitor.acceptsCandidate(session));
+        LogReply.Builder reply = LogReply.newBuilder()
+                .setPromise(Promise.newBuilder()
+                        .setEpoch(epoch)
+                        .setConfirmation(prepare.getConfirmation())
+                        .setGranted(granted)
+                        .setLast(replica.getLog().getLast()));
+        if (!granted || prepare.getConfirmation()) {
+            session.send(reply);
+            return;
+        }
+        session.setGrantedEpoch(epoch);
+        writerMonitor.setWriter(session);
+        replica.promise(epoch);
+        replica.flush(() -> session.send(reply));
+        broadcastReport();
+        LOG.info("Promised epoch {} to metadata-{}", epoch, session.getServerIndex());
+    }
+
+    private void handleAppend(Session session, Append append) {
+        for (Batch batch : append.getBatchesList()) {
+            if (!Positions.isWellFormed(batch) || batch.getEpoch() > append.getEpoch()) {
+                throw new ProtocolViolationException("round " + append.getRound() + " has a malformed batch");
+            }
+        }
+        if (append.getEpoch() < replica.getPromisedEpoch()) {
+            sendAppendReply(session, append, false);
+            return;
+        }
+        replica.promise(append.getEpoch());
+        boolean connected = replica.accept(append.getBatchesList());
+        if (append.getAdmit()) {
+            replica.admit();
+        }
+        if (append.getBatchesCount() == 0) {
+            sendAppendReply(session, append, false);
+        } else {
+            replica.flush(() -> sendAppendReply(session, append, !connected));
+        }
+        replica.learnCommit(append.getCommitted());
+    }
+
+    private void sendAppendReply(Session session, Append append, boolean gap) {
+        session.send(LogReply.newBuilder()
+                .setAppend(AppendReply.newBuilder()
+                        .setEpoch(append.getEpoch())
+                        .setRound(append.getRound())
+                        .setPromisedEpoch(replica.getPromisedEpoch())
+                        .setGap(gap)
+                        .setDurable(replica.getLog().getDurable())
+                        .setCommitted(replica.getCommitted())));
+    }
+
+    private void handleResign(Session session, Resign resign) {
+        replica.learnCommit(resign.getCommitted());
+        if (resign.hasSuccessorIndex() && resign.getEpoch() == replica.getPromisedEpoch()) {
+            writerMonitor.setSuccessor(resign.getSuccessorIndex());
+        }
+        releaseWriter(session);
+    }
+
+    private void releaseWriter(Session session) {
+        if (writerMonitor.release(session)) {
+            broadcastReport();
+        }
+    }
+
+    private void broadcastReport() {
+        NodeReport report = createReport();
+        for (Session session : sessions) {
+            if (session.isMetadataServer()) {
+                session.send(LogReply.newBuilder().setReport(report));
+            }
+        }
+    }
+
+    private NodeReport createReport() {
+        NodeReport.Builder report = replica.createReport();
+        writerMonitor.completeReport(report);
+        return report.build();
+    }
+}

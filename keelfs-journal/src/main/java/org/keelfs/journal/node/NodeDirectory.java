@@ -1,0 +1,81 @@
+package org.keelfs.journal.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.journal.disk.MirroredFile;
+import org.keelfs.journal.proto.StoredNodeState;
+
+/** The layout and identity of a journal node's data directory. Every method blocks. */
+final class NodeDirectory {
+    /** What an empty directory may hold: a lock, a mount point's own entry, an interrupted first write. */
+    private static final Set<String> IGNORED_NAMES = Set.of(Disk.LOCK_FILE_NAME, "lost+found", "state.0.tmp");
+
+    private final Disk disk;
+    private final Path path;
+    private final String clusterId;
+    private final int nodeIndex;
+    private final MirroredFile<StoredNodeState> stateFile;
+
+    NodeDirectory(Disk disk, Configuration configuration, int nodeIndex, Path path) {
+        int nodeCount = configuration.get(ClusterSettings.JOURNAL_NODES).size();
+        if (nodeIndex < 0 || nodeIndex >= nodeCount) {
+            throw new IllegalArgumentException("nodeIndex must be from 0 to " + (nodeCount - 1) + ", got " + nodeIndex);
+        }
+        this.disk = disk;
+        this.path = path;
+        this.clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
+        this.nodeIndex = nodeIndex;
+        this.stateFile = new MirroredFile<>(disk, path, "state", StoredNodeState.parser());
+    }
+
+    Path getLogDirectory() {
+        return path.resolve("log");
+    }
+
+    Path getCheckpointDirectory() {
+        return path.resolve("checkpoints");
+    }
+
+    MirroredFile<StoredNodeState> getStateFile() {
+        return stateFile;
+    }
+
+    StoredNodeState.Builder createState(long frameSalt) {
+        return StoredNodeState.newBuilder()
+                .setClusterId(clusterId)
+                .setNodeIndex(nodeIndex)
+                .setFrameSalt(frameSalt);
+    }
+
+    /**
+     * Returns the stored state, or empty if the directory is missing or empty. It changes nothing.
+     *
+     * @throws IOException if the directory holds anything but this node's data
+     */
+    Optional<StoredNodeState> loadState() throws IOException {
+        Optional<StoredNodeState> state = stateFile.load();
+        if (state.isEmpty()) {
+            requireEmpty();
+        } else if (!state.get().getClusterId().equals(clusterId) || state.get().getNodeIndex() != nodeIndex) {
+            throw new IOException(path + " belongs to journal-" + state.get().getNodeIndex() + " of cluster '"
+                    + state.get().getClusterId() + "', expected journal-" + nodeIndex + " of cluster '" + clusterId
+                    + "'");
+        }
+        return state;
+    }
+
+    void requireEmpty() throws IOException {
+        List<String> names = disk.exists(path) ? disk.list(path) : List.of();
+        for (String name : names) {
+            if (!IGNORED_NAMES.contains(name)) {
+                throw new IOException("journal directory " + path + " is not empty: it contains '" + name + "'");
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package org.keelfs.journal.node;
+
+import org.keelfs.core.net.Connection;
+import org.keelfs.journal.proto.Heartbeat;
+import org.keelfs.journal.proto.LogReply;
+import org.keelfs.journal.protocol.Ticks;
+
+/** A journal node's end of one log connection. */
+final class Session {
+    private final Connection<LogReply> connection;
+    private Heartbeat heartbeat = Heartbeat.getDefaultInstance();
+    private int silentTickCount;
+    private long grantedEpoch;
+    private boolean closed;
+
+    Session(Connection<LogReply> connection) {
+        this.connection = connection;
+    }
+
+    void send(LogReply.Builder reply) {
+        connection.send(reply.build());
+    }
+
+    void close() {
+        closed = true;
+        connection.close();
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void tick() {
+        silentTickCount++;
+    }
+
+    void recordMessage() {
+        silentTickCount = 0;
+    }
+
+    int getSilentTickCount() {
+        return silentTickCount;
+    }
+
+    boolean isLive() {
+        return silentTickCount <= Ticks.PER_ELECTION_TIMEOUT;
+    }
+
+    void setHeartbeat(Heartbeat heartbeat) {
+        this.heartbeat = heartbeat;
+    }
+
+    boolean isMetadataServer() {
+        return heartbeat.hasServerIndex();
+    }
+
+    int getServerIndex() {
+        return heartbeat.getServerIndex();
+    }
+
+    int getRank() {
+        return heartbeat.getRank();
+    }
+
+    /** Returns the last epoch that was promised on this connection. */
+    long getGrantedEpoch() {
+        return grantedEpoch;
+    }
+
+    void setGrantedEpoch(long epoch) {
+        grantedEpoch = epoch;
+    }
+}

@@ -1,0 +1,171 @@
+package org.keelfs.journal.protocol;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.journal.proto.Heartbeat;
+import org.keelfs.journal.proto.LogReply;
+import org.keelfs.journal.proto.LogRequest;
+import org.keelfs.journal.proto.NodeReport;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.proto.Read;
+import org.keelfs.journal.proto.ReadReply;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A connection to one journal node that is redialled at every tick, and the node's last report on it. */
+public final class NodeLink implements ConnectionHandler<LogReply> {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeLink.class);
+    private static final int REDIAL_TICK_COUNT = 4 * Ticks.PER_ELECTION_TIMEOUT;
+    private static final ReadReply READ_FAILURE = ReadReply.getDefaultInstance();
+
+    private final int index;
+    private final NodeLinks links;
+    private final LinkObserver observer;
+    private final Function<ConnectionHandler<LogReply>, Connection<LogRequest>> dialer;
+    private final Map<Long, Consumer<ReadReply>> pendingReads = new LinkedHashMap<>();
+    private @Nullable Connection<LogRequest> connection;
+    private NodeReport report = NodeReport.getDefaultInstance();
+    private boolean hasReport;
+    private Position committed = Positions.ORIGIN;
+    private int silentTickCount;
+    private long lastRequestId;
+
+    NodeLink(
+            int index,
+            NodeLinks links,
+            LinkObserver observer,
+            Function<ConnectionHandler<LogReply>, Connection<LogRequest>> dialer) {
+        this.index = index;
+        this.links = links;
+        this.observer = observer;
+        this.dialer = dialer;
+    }
+
+    public int getIndex() {
+        return index;
+    }
+
+    /** Returns the last report of the current connection, or an empty one. */
+    public NodeReport getReport() {
+        return report;
+    }
+
+    /** Returns the node's commit position, which read replies advance between reports. */
+    public Position getCommitted() {
+        return committed;
+    }
+
+    /** Returns whether the node has answered within the election timeout, and does not predate a restore. */
+    public boolean isReachable() {
+        return hasReport
+                && silentTickCount <= Ticks.PER_ELECTION_TIMEOUT
+                && report.getRestoreEpoch() == links.getRestoreEpoch();
+    }
+
+    public boolean isVoting() {
+        return isReachable() && report.getVoting();
+    }
+
+    /** Sends {@code request} on the current connection, if there is one. */
+    public void send(LogRequest request) {
+        if (connection != null) {
+            connection.send(request);
+        }
+    }
+
+    /** Reads from a reachable node. If it stops being reachable, the result is {@code UNAVAILABLE}. */
+    void read(Read read, Consumer<ReadReply> callback) {
+        pendingReads.put(++lastRequestId, callback);
+        send(LogRequest.newBuilder()
+                .setRead(read.toBuilder().setRequestId(lastRequestId))
+                .build());
+    }
+
+    void tick(Heartbeat heartbeat) {
+        silentTickCount++;
+        if (connection != null && silentTickCount > REDIAL_TICK_COUNT) {
+            connection.close();
+            onClosed("no answer for " + REDIAL_TICK_COUNT + " heartbeats");
+        }
+        if (connection == null) {
+            connection = dialer.apply(this);
+            silentTickCount = 0;
+        }
+        send(LogRequest.newBuilder().setHeartbeat(heartbeat).build());
+        if (!isReachable()) {
+            failReads();
+        }
+    }
+
+    void close() {
+        pendingReads.clear();
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+    }
+
+    @Override
+    public void onMessage(LogReply reply) {
+        silentTickCount = 0;
+        switch (reply.getKindCase()) {
+            case REPORT -> handleReport(reply.getReport());
+            case PROMISE -> observer.onPromise(this, reply.getPromise());
+            case APPEND -> observer.onAppendReply(this, reply.getAppend());
+            case READ -> handleReadReply(reply.getRead());
+            case KIND_NOT_SET -> throw new ProtocolViolationException("log reply has no known kind");
+        }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+        if (hasReport) {
+            LOG.info("Lost the connection to journal-{}: {}", index, reason);
+        }
+        connection = null;
+        hasReport = false;
+        report = NodeReport.getDefaultInstance();
+        committed = Positions.ORIGIN;
+        observer.onDisconnected(this);
+        failReads();
+    }
+
+    private void handleReport(NodeReport newReport) {
+        if (newReport.getNodeIndex() != index) {
+            throw new ProtocolViolationException(
+                    "the address of journal-" + index + " is served by journal-" + newReport.getNodeIndex());
+        }
+        report = newReport;
+        hasReport = true;
+        committed = newReport.getCommitted();
+        links.absorbReport(newReport);
+        observer.onReport(this);
+    }
+
+    private void handleReadReply(ReadReply reply) {
+        if (!reply.getBatchesList().stream().allMatch(Positions::isWellFormed)) {
+            throw new ProtocolViolationException("read reply " + reply.getRequestId() + " has a malformed batch");
+        }
+        committed = Positions.max(committed, reply.getCommitted());
+        Consumer<ReadReply> callback = pendingReads.remove(reply.getRequestId());
+        if (callback != null) {
+            callback.accept(reply);
+        }
+    }
+
+    private void failReads() {
+        for (long requestId : List.copyOf(pendingReads.keySet())) {
+            Consumer<ReadReply> callback = pendingReads.remove(requestId);
+            if (callback != null) {
+                callback.accept(READ_FAILURE);
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package org.keelfs.journal.protocol;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.Network;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.journal.proto.Heartbeat;
+import org.keelfs.journal.proto.LogRequest;
+import org.keelfs.journal.proto.NodeReport;
+
+/** The links to all journal nodes, their heartbeats, and the exchange of marks. Confined to one event loop. */
+public final class NodeLinks {
+    private final EventLoop eventLoop;
+    private final Duration tickInterval;
+    private final MarkTable marks;
+    private final LinkObserver observer;
+    private final List<NodeLink> links = new ArrayList<>();
+    private @Nullable Cancellable ticker;
+    private boolean closed;
+    private long restoreEpoch;
+
+    public NodeLinks(
+            Network network, EventLoop eventLoop, Configuration configuration, MarkTable marks, LinkObserver observer) {
+        this.eventLoop = eventLoop;
+        this.tickInterval = Ticks.getInterval(configuration);
+        this.marks = marks;
+        this.observer = observer;
+        for (NodeAddress address : configuration.get(ClusterSettings.JOURNAL_NODES)) {
+            links.add(new NodeLink(
+                    links.size(),
+                    this,
+                    observer,
+                    handler -> network.connect(address, LogProtocol.PROTOCOL, eventLoop, handler)));
+        }
+    }
+
+    public void start() {
+        if (!closed) {
+            ticker = eventLoop.scheduleRepeating(tickInterval, this::tick);
+            tick();
+        }
+    }
+
+    public List<NodeLink> getAll() {
+        return links;
+    }
+
+    public int getMajority() {
+        return links.size() / 2 + 1;
+    }
+
+    public int count(Predicate<NodeLink> condition) {
+        return (int) links.stream().filter(condition).count();
+    }
+
+    public long getHighestPromisedEpoch() {
+        return links.stream()
+                .mapToLong(link -> link.getReport().getPromisedEpoch())
+                .max()
+                .orElseThrow();
+    }
+
+    /** Sends a heartbeat before the next tick, because its contents have changed. */
+    public void sendHeartbeats() {
+        LogRequest request =
+                LogRequest.newBuilder().setHeartbeat(createHeartbeat()).build();
+        links.forEach(link -> link.send(request));
+    }
+
+    public void close() {
+        closed = true;
+        if (ticker != null) {
+            ticker.cancel();
+        }
+        links.forEach(NodeLink::close);
+    }
+
+    /** Returns the highest restore epoch that a node has reported. */
+    public long getRestoreEpoch() {
+        return restoreEpoch;
+    }
+
+    void absorbReport(NodeReport report) {
+        restoreEpoch = Math.max(restoreEpoch, report.getRestoreEpoch());
+        marks.merge(report.getMarks());
+    }
+
+    private void tick() {
+        Heartbeat heartbeat = createHeartbeat();
+        for (NodeLink link : links) {
+            link.tick(heartbeat);
+            if (closed) {
+                close();
+                return;
+            }
+        }
+        observer.onTick();
+    }
+
+    private Heartbeat createHeartbeat() {
+        Heartbeat.Builder heartbeat =
+                Heartbeat.newBuilder().setMarks(marks.getMarks()).setRestoreEpoch(restoreEpoch);
+        observer.completeHeartbeat(heartbeat);
+        return heartbeat.build();
+    }
+}

@@ -1,0 +1,23 @@
+package org.keelfs.journal.protocol;
+
+import java.time.Duration;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.journal.JournalSettings;
+
+/**
+ * The unit of the journal's timeouts. A process counts its own ticks instead of reading a clock, so time in which it
+ * was paused does not count as another node's silence.
+ */
+public final class Ticks {
+    public static final int PER_ELECTION_TIMEOUT = 10;
+
+    private Ticks() {}
+
+    public static Duration getInterval(Configuration configuration) {
+        return configuration.get(JournalSettings.ELECTION_TIMEOUT).dividedBy(PER_ELECTION_TIMEOUT);
+    }
+
+    public static long getAdmissionTickCount(Configuration configuration) {
+        return configuration.get(JournalSettings.ADMISSION_TIMEOUT).dividedBy(getInterval(configuration));
+    }
+}
