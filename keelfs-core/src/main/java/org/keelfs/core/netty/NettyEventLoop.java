@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
@@ -11,12 +14,35 @@ import org.keelfs.core.runtime.EventLoop;
 /**
  * An event loop that also performs its connections' I/O, so that a message reaches its handler with no thread switch.
  *
- * @param guard wraps a task so that its failure halts the process
+ * <p>Netty runs queued tasks for up to a second before it polls its sockets, so a task that resubmits itself would
+ * starve I/O and timers. Tasks therefore pass through a queue of their own: those submitted during one run of the queue
+ * wait for the next poll.
  */
-record NettyEventLoop(io.netty.channel.EventLoop delegate, UnaryOperator<Runnable> guard) implements EventLoop {
+final class NettyEventLoop implements EventLoop {
+    private static final long MAX_RUN_NANOS = 1_000_000;
+
+    private final io.netty.channel.EventLoop delegate;
+    private final UnaryOperator<Runnable> guard;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger taskCount = new AtomicInteger();
+    private final Runnable runTasks = this::runTasks;
+
+    /** Creates a loop on {@code delegate}; {@code guard} wraps a task so that its failure halts the process. */
+    NettyEventLoop(io.netty.channel.EventLoop delegate, UnaryOperator<Runnable> guard) {
+        this.delegate = delegate;
+        this.guard = guard;
+    }
+
+    io.netty.channel.EventLoop delegate() {
+        return delegate;
+    }
+
     @Override
     public void execute(Runnable task) {
-        delegate.execute(guard.apply(task));
+        tasks.add(guard.apply(task));
+        if (taskCount.getAndIncrement() == 0) {
+            delegate.execute(runTasks);
+        }
     }
 
     @Override
@@ -29,6 +55,19 @@ record NettyEventLoop(io.netty.channel.EventLoop delegate, UnaryOperator<Runnabl
         long intervalNanos = interval.toNanos();
         return toCancellable(
                 delegate.scheduleWithFixedDelay(guard.apply(task), intervalNanos, intervalNanos, NANOSECONDS));
+    }
+
+    private void runTasks() {
+        long startNanos = System.nanoTime();
+        int maxRunCount = taskCount.get();
+        int runCount = 0;
+        do {
+            tasks.remove().run();
+            runCount++;
+        } while (runCount < maxRunCount && System.nanoTime() - startNanos < MAX_RUN_NANOS);
+        if (taskCount.addAndGet(-runCount) > 0) {
+            delegate.schedule(runTasks, 0, NANOSECONDS);
+        }
     }
 
     private static Cancellable toCancellable(Future<?> future) {
