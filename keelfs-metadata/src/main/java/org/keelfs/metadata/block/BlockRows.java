@@ -1,0 +1,120 @@
+package org.keelfs.metadata.block;
+
+import org.keelfs.core.BlockId;
+import org.keelfs.metadata.table.RowTable;
+import org.keelfs.metadata.table.TableMemory;
+
+/**
+ * The layout of the block table. A deleted block keeps its id, stamp and length until its slot is reused.
+ *
+ * <pre>
+ * offset  bytes  field
+ *      0      8  stamp &lt;&lt; 8 | declared lost &lt;&lt; 2 | state
+ *      8      8  replication &lt;&lt; 48 | length
+ *     16      4  reuse count
+ *     20      4  next slot: in the file, or in the free list
+ *     24      4  owner: the file's inode slot
+ *     28      4  zero, so that a row never spans cache lines
+ * </pre>
+ */
+final class BlockRows {
+    static final int UNUSED = 0;
+    static final int OPEN = 1;
+    static final int CLOSED = 2;
+    static final int DELETED = 3;
+    static final long MAX_LENGTH = (1L << 48) - 1;
+
+    private static final int ROW_BYTES = 32;
+    private static final long MAX_ROW_COUNT = 2_000_000_000L;
+    private static final int STAMP_OFFSET = 0;
+    private static final int LENGTH_OFFSET = 8;
+    private static final int REUSE_COUNT_OFFSET = 16;
+    private static final int NEXT_SLOT_OFFSET = 20;
+    private static final int OWNER_OFFSET = 24;
+    private static final int STAMP_SHIFT = 8;
+    private static final int REPLICATION_SHIFT = 48;
+    private static final int STATE_MASK = 3;
+    private static final int DECLARED_LOST = 4;
+
+    private final RowTable table;
+
+    BlockRows(TableMemory memory) {
+        table = new RowTable(memory, "blocks", ROW_BYTES, MAX_ROW_COUNT);
+    }
+
+    RowTable getTable() {
+        return table;
+    }
+
+    int getCapacity() {
+        return (int) table.getRowCapacity();
+    }
+
+    int getState(int slot) {
+        return (int) table.getLong(slot, STAMP_OFFSET) & STATE_MASK;
+    }
+
+    /** Returns whether the block counts toward safe mode's threshold: it is closed and not declared lost. */
+    boolean isExpected(int slot) {
+        return (table.getLong(slot, STAMP_OFFSET) & (STATE_MASK | DECLARED_LOST)) == CLOSED;
+    }
+
+    long getBlockId(int slot) {
+        return BlockId.of(slot, getReuseCount(slot));
+    }
+
+    int getReuseCount(int slot) {
+        return table.getInt(slot, REUSE_COUNT_OFFSET);
+    }
+
+    long getStamp(int slot) {
+        return table.getLong(slot, STAMP_OFFSET) >>> STAMP_SHIFT;
+    }
+
+    long getLength(int slot) {
+        return table.getLong(slot, LENGTH_OFFSET) & MAX_LENGTH;
+    }
+
+    int getReplication(int slot) {
+        return (int) (table.getLong(slot, LENGTH_OFFSET) >>> REPLICATION_SHIFT);
+    }
+
+    int getNextSlot(int slot) {
+        return table.getInt(slot, NEXT_SLOT_OFFSET);
+    }
+
+    int getOwner(int slot) {
+        return table.getInt(slot, OWNER_OFFSET);
+    }
+
+    /** Returns whether the slot has been used and has exactly this id, stamp and length. */
+    boolean matches(int slot, long blockId, long stamp, long length) {
+        return getStamp(slot) == stamp && stamp != 0 && getLength(slot) == length && getBlockId(slot) == blockId;
+    }
+
+    /** Also withdraws a declaration of loss. */
+    void setVersion(int slot, int state, long stamp, long length) {
+        table.putLong(slot, STAMP_OFFSET, stamp << STAMP_SHIFT | state);
+        table.putLong(slot, LENGTH_OFFSET, (long) getReplication(slot) << REPLICATION_SHIFT | length);
+    }
+
+    void setDeclaredLost(int slot) {
+        table.putLong(slot, STAMP_OFFSET, table.getLong(slot, STAMP_OFFSET) | DECLARED_LOST);
+    }
+
+    void setReplication(int slot, int replication) {
+        table.putLong(slot, LENGTH_OFFSET, (long) replication << REPLICATION_SHIFT | getLength(slot));
+    }
+
+    void setReuseCount(int slot, int reuseCount) {
+        table.putInt(slot, REUSE_COUNT_OFFSET, reuseCount);
+    }
+
+    void setNextSlot(int slot, int nextSlot) {
+        table.putInt(slot, NEXT_SLOT_OFFSET, nextSlot);
+    }
+
+    void setOwner(int slot, int ownerInodeSlot) {
+        table.putInt(slot, OWNER_OFFSET, ownerInodeSlot);
+    }
+}

@@ -1,0 +1,365 @@
+package org.keelfs.metadata.block;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.keelfs.core.BlockId;
+import org.keelfs.metadata.checkpoint.DurableState;
+import org.keelfs.metadata.proto.BlockTableSection;
+import org.keelfs.metadata.table.RowTable;
+import org.keelfs.metadata.table.TableMemory;
+
+/**
+ * The durable state of every block.
+ *
+ * <p>Mutators are called only while an edit record is applied, and are deterministic. Getters are exact on the apply
+ * thread; on another thread they are safe, but can mix two states of a changing block. A method that takes a {@code
+ * blockId} requires that the block {@link #exists}, unless it says otherwise.
+ */
+public final class BlockTable implements DurableState {
+    /** The id of no block. Slot 0 is never allocated. */
+    public static final long NO_BLOCK = 0;
+
+    /** The largest block length in bytes. */
+    public static final long MAX_LENGTH = BlockRows.MAX_LENGTH;
+
+    /** A reuse count holds the incarnation above this many bits. A slot that exhausts them is retired. */
+    private static final int REUSE_BITS = 24;
+
+    private static final int REUSE_MASK = (1 << REUSE_BITS) - 1;
+
+    /** What only an open block has. */
+    private record Pipeline(long lastIssuedStamp, int[] memberNodeIndexes) {}
+
+    private final BlockRows rows;
+    private final ReplicaMap replicaMap;
+    private final StampCounter stamps = new StampCounter();
+    private final Map<Integer, Pipeline> pipelinesBySlot = new ConcurrentHashMap<>();
+    private final List<BlockListener> listeners = new CopyOnWriteArrayList<>();
+
+    private volatile int slotCount = 1;
+
+    /** The free list is a queue, so that a deleted block's replicas usually go before its slot is reused. */
+    private int firstFreeSlot;
+
+    private int lastFreeSlot;
+    private long blockCount;
+    private long expectedBlockCount;
+
+    public BlockTable(TableMemory memory) {
+        rows = new BlockRows(memory);
+        replicaMap = new ReplicaMap(memory, rows);
+    }
+
+    public void addListener(BlockListener listener) {
+        listeners.add(listener);
+    }
+
+    public void removeListener(BlockListener listener) {
+        listeners.remove(listener);
+    }
+
+    public StampCounter getStampCounter() {
+        return stamps;
+    }
+
+    /** Returns the number of open and closed blocks. */
+    public long getBlockCount() {
+        return blockCount;
+    }
+
+    /** Returns the number of closed blocks that no operator has declared lost. */
+    public long getExpectedBlockCount() {
+        return expectedBlockCount;
+    }
+
+    public int getOpenBlockCount() {
+        return pipelinesBySlot.size();
+    }
+
+    /** Returns an upper bound on the slots in use. It never decreases. */
+    public int getSlotCount() {
+        return slotCount;
+    }
+
+    /** Returns whether {@link #allocate} is possible. */
+    public boolean hasFreeSlot() {
+        return firstFreeSlot != 0 || slotCount < rows.getCapacity();
+    }
+
+    /** Returns the open or closed block in {@code slot}, or {@link #NO_BLOCK}. */
+    public long getBlockIdAt(int slot) {
+        int state = rows.getState(slot);
+        return state == BlockRows.OPEN || state == BlockRows.CLOSED ? rows.getBlockId(slot) : NO_BLOCK;
+    }
+
+    /** Returns whether the block is open or closed. Accepts any value. */
+    public boolean exists(long blockId) {
+        int slot = BlockId.getSlot(blockId);
+        return slot > 0 && slot < slotCount && getBlockIdAt(slot) == blockId;
+    }
+
+    public boolean isOpen(long blockId) {
+        return rows.getState(BlockId.getSlot(blockId)) == BlockRows.OPEN;
+    }
+
+    public boolean isDeclaredLost(long blockId) {
+        return !isOpen(blockId) && !rows.isExpected(BlockId.getSlot(blockId));
+    }
+
+    /** Returns the committed stamp. */
+    public long getStamp(long blockId) {
+        return rows.getStamp(BlockId.getSlot(blockId));
+    }
+
+    /** Returns the highest stamp issued for an open block, or the stamp of a closed one. */
+    public long getLastIssuedStamp(long blockId) {
+        Pipeline pipeline = pipelinesBySlot.get(BlockId.getSlot(blockId));
+        return pipeline == null ? getStamp(blockId) : pipeline.lastIssuedStamp();
+    }
+
+    /** Returns the journaled pipeline members of an open block, in order, or none for a closed one. */
+    public int[] getMembers(long blockId) {
+        Pipeline pipeline = pipelinesBySlot.get(BlockId.getSlot(blockId));
+        return pipeline == null ? new int[0] : pipeline.memberNodeIndexes().clone();
+    }
+
+    public long getLength(long blockId) {
+        return rows.getLength(BlockId.getSlot(blockId));
+    }
+
+    public int getReplication(long blockId) {
+        return rows.getReplication(BlockId.getSlot(blockId));
+    }
+
+    /** Returns the inode slot of the block's file. */
+    public int getOwner(long blockId) {
+        return rows.getOwner(BlockId.getSlot(blockId));
+    }
+
+    /** Returns the block that follows in the file, or {@link #NO_BLOCK}. */
+    public long getNext(long blockId) {
+        int nextSlot = rows.getNextSlot(BlockId.getSlot(blockId));
+        return nextSlot == 0 ? NO_BLOCK : rows.getBlockId(nextSlot);
+    }
+
+    /** Creates an open, empty block with a new stamp, which follows {@code previousBlockId} unless that is none. */
+    public long allocate(int ownerInodeSlot, int replication, long previousBlockId, int[] memberNodeIndexes) {
+        int slot = takeFreeSlot();
+        int reuseCount = rows.getState(slot) == BlockRows.UNUSED ? 0 : rows.getReuseCount(slot) + 1;
+        replicaMap.beginRowChange(slot);
+        long stamp = stamps.issueStamp();
+        rows.setReuseCount(slot, Math.max(reuseCount, stamps.getIncarnation() << REUSE_BITS));
+        rows.setVersion(slot, BlockRows.OPEN, stamp, 0);
+        rows.setReplication(slot, replication);
+        rows.setOwner(slot, ownerInodeSlot);
+        rows.setNextSlot(slot, 0);
+        pipelinesBySlot.put(slot, new Pipeline(stamp, memberNodeIndexes.clone()));
+        replicaMap.endRowChange(slot);
+        blockCount++;
+        long blockId = rows.getBlockId(slot);
+        if (previousBlockId != NO_BLOCK) {
+            link(previousBlockId, blockId);
+        }
+        return blockId;
+    }
+
+    /** Makes {@code nextBlockId}, which may be {@link #NO_BLOCK}, follow {@code blockId} in its file. */
+    public void link(long blockId, long nextBlockId) {
+        rows.setNextSlot(requireSlot(blockId), BlockId.getSlot(nextBlockId));
+    }
+
+    public void setOwner(long blockId, int ownerInodeSlot) {
+        rows.setOwner(requireSlot(blockId), ownerInodeSlot);
+    }
+
+    public void setReplication(long blockId, int replication) {
+        int slot = requireSlot(blockId);
+        int oldReplication = rows.getReplication(slot);
+        if (replication != oldReplication) {
+            rows.setReplication(slot, replication);
+            listeners.forEach(listener -> listener.onReplicationChanged(blockId, oldReplication, replication));
+        }
+    }
+
+    /** Records how much of an open block its writer has flushed. */
+    public void setOpenLength(long blockId, long length) {
+        int slot = requireOpenSlot(blockId);
+        replicaMap.beginRowChange(slot);
+        setVersion(slot, BlockRows.OPEN, rows.getStamp(slot), length);
+        replicaMap.endRowChange(slot);
+    }
+
+    /** Issues a new stamp for an open block, which invalidates no replica. */
+    public long issueStamp(long blockId) {
+        int slot = requireOpenSlot(blockId);
+        replicaMap.beginRowChange(slot);
+        long stamp = stamps.issueStamp();
+        pipelinesBySlot.put(slot, new Pipeline(stamp, getMembers(blockId)));
+        replicaMap.endRowChange(slot);
+        return stamp;
+    }
+
+    /** Commits an issued stamp and new members of an open block. Older replicas become stale. */
+    public void commitPipeline(long blockId, long stamp, long length, int[] memberNodeIndexes) {
+        int slot = requireOpenSlot(blockId);
+        replicaMap.beginRowChange(slot);
+        pipelinesBySlot.put(slot, new Pipeline(getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
+        setVersion(slot, BlockRows.OPEN, stamp, length);
+        replicaMap.endRowChange(slot);
+    }
+
+    /** Closes an open block. From now on, only finalized replicas with this stamp and length are current. */
+    public void close(long blockId, long stamp, long length) {
+        int slot = requireOpenSlot(blockId);
+        int[] memberNodeIndexes = getMembers(blockId);
+        replicaMap.beginRowChange(slot);
+        pipelinesBySlot.remove(slot);
+        setVersion(slot, BlockRows.CLOSED, stamp, length);
+        replicaMap.endRowChange(slot);
+        for (BlockListener listener : listeners) {
+            listener.onBlockClosed(blockId, memberNodeIndexes);
+        }
+    }
+
+    /** Opens a closed block for an append, with its stamp unchanged. */
+    public void reopen(long blockId, int[] memberNodeIndexes) {
+        int slot = requireSlot(blockId);
+        replicaMap.beginRowChange(slot);
+        pipelinesBySlot.put(slot, new Pipeline(getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
+        setVersion(slot, BlockRows.OPEN, rows.getStamp(slot), rows.getLength(slot));
+        replicaMap.endRowChange(slot);
+    }
+
+    /** Deletes a block. The caller reads {@link #getNext} first, and unlinks the block from its predecessor. */
+    public void delete(long blockId) {
+        int slot = requireSlot(blockId);
+        replicaMap.beginRowChange(slot);
+        if (isOpen(blockId)) {
+            pipelinesBySlot.remove(slot);
+        }
+        setVersion(slot, BlockRows.DELETED, rows.getStamp(slot), rows.getLength(slot));
+        replicaMap.endRowChange(slot);
+        blockCount--;
+        rows.setNextSlot(slot, 0);
+        if ((rows.getReuseCount(slot) & REUSE_MASK) != REUSE_MASK) {
+            addFreeSlot(slot);
+        }
+        for (BlockListener listener : listeners) {
+            listener.onBlockDeleted(blockId);
+        }
+    }
+
+    /** Excludes a closed block from safe mode's threshold. Accepts any value, and ignores other blocks. */
+    public void declareLost(long blockId) {
+        int slot = BlockId.getSlot(blockId);
+        if (exists(blockId) && rows.isExpected(slot)) {
+            replicaMap.beginRowChange(slot);
+            rows.setDeclaredLost(slot);
+            replicaMap.endRowChange(slot);
+            expectedBlockCount--;
+        }
+    }
+
+    @Override
+    public String getName() {
+        return "blocks";
+    }
+
+    @Override
+    public List<RowTable> getTables() {
+        return List.of(rows.getTable());
+    }
+
+    @Override
+    public ByteString saveSection() {
+        BlockTableSection.Builder section = BlockTableSection.newBuilder()
+                .setSlotCount(slotCount)
+                .setFirstFreeSlot(firstFreeSlot)
+                .setLastFreeSlot(lastFreeSlot)
+                .setBlockCount(blockCount)
+                .setExpectedBlockCount(expectedBlockCount)
+                .addAllLastStamps(stamps.save());
+        pipelinesBySlot.entrySet().stream()
+                .sorted(Comparator.comparingInt(Map.Entry::getKey))
+                .forEachOrdered(entry -> section.addOpenBlocks(BlockTableSection.OpenBlock.newBuilder()
+                        .setBlockId(rows.getBlockId(entry.getKey()))
+                        .setLastIssuedStamp(entry.getValue().lastIssuedStamp())
+                        .addAllMemberNodeIndexes(
+                                IntArrayList.wrap(entry.getValue().memberNodeIndexes()))));
+        return section.build().toByteString();
+    }
+
+    @Override
+    public void loadSection(ByteString bytes) throws InvalidProtocolBufferException {
+        BlockTableSection section = BlockTableSection.parseFrom(bytes);
+        slotCount = section.getSlotCount();
+        firstFreeSlot = section.getFirstFreeSlot();
+        lastFreeSlot = section.getLastFreeSlot();
+        blockCount = section.getBlockCount();
+        expectedBlockCount = section.getExpectedBlockCount();
+        stamps.load(section.getLastStampsList());
+        for (BlockTableSection.OpenBlock block : section.getOpenBlocksList()) {
+            int[] memberNodeIndexes = new IntArrayList(block.getMemberNodeIndexesList()).toIntArray();
+            pipelinesBySlot.put(
+                    BlockId.getSlot(block.getBlockId()), new Pipeline(block.getLastIssuedStamp(), memberNodeIndexes));
+        }
+    }
+
+    BlockRows getRows() {
+        return rows;
+    }
+
+    ReplicaMap getReplicaMap() {
+        return replicaMap;
+    }
+
+    List<BlockListener> getListeners() {
+        return listeners;
+    }
+
+    private void setVersion(int slot, int state, long stamp, long length) {
+        expectedBlockCount += (state == BlockRows.CLOSED ? 1 : 0) - (rows.isExpected(slot) ? 1 : 0);
+        rows.setVersion(slot, state, stamp, length);
+    }
+
+    private int takeFreeSlot() {
+        int slot = firstFreeSlot;
+        if (slot == 0) {
+            slot = slotCount;
+            slotCount = slot + 1;
+        } else {
+            firstFreeSlot = rows.getNextSlot(slot);
+        }
+        return slot;
+    }
+
+    private void addFreeSlot(int slot) {
+        if (firstFreeSlot == 0) {
+            firstFreeSlot = slot;
+        } else {
+            rows.setNextSlot(lastFreeSlot, slot);
+        }
+        lastFreeSlot = slot;
+    }
+
+    private int requireSlot(long blockId) {
+        if (!exists(blockId)) {
+            throw new IllegalStateException("block " + blockId + " does not exist");
+        }
+        return BlockId.getSlot(blockId);
+    }
+
+    private int requireOpenSlot(long blockId) {
+        int slot = requireSlot(blockId);
+        if (!isOpen(blockId)) {
+            throw new IllegalStateException("block " + blockId + " is not open");
+        }
+        return slot;
+    }
+}

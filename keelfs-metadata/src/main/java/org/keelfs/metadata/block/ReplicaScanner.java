@@ -1,0 +1,120 @@
+package org.keelfs.metadata.block;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.keelfs.core.runtime.NodeRuntime;
+
+/**
+ * Answers the questions that have no index, by a pass over the replica map. Every method is called from a worker pool.
+ * A pass finds whatever is in the map from its start to its end.
+ */
+public final class ReplicaScanner {
+    private static final int SLOTS_PER_TASK = 1 << 20;
+
+    private final NodeRuntime runtime;
+    private final BlockTable blocks;
+    private final ReplicaLocations locations;
+    private final ReplicaMap map;
+
+    public ReplicaScanner(NodeRuntime runtime, BlockTable blocks, ReplicaLocations locations) {
+        this.runtime = runtime;
+        this.blocks = blocks;
+        this.locations = locations;
+        map = blocks.getReplicaMap();
+    }
+
+    /** Returns the ids of the blocks on each of {@code volumeIndexes} that has any. An id can appear twice. */
+    public Int2ObjectMap<LongList> findBlocksOnVolumes(BitSet volumeIndexes) {
+        Int2ObjectMap<LongList> result = new Int2ObjectOpenHashMap<>();
+        // Slots beyond the table come first: a replica leaves them only after the table has grown to include it.
+        visitSlotsBeyondTable(judged -> addIfSelected(judged.replica(), volumeIndexes, result));
+        int slotCount = blocks.getSlotCount();
+        List<Int2ObjectOpenHashMap<LongList>> parts = IntStream.range(0, Math.ceilDiv(slotCount, SLOTS_PER_TASK))
+                .mapToObj(_ -> new Int2ObjectOpenHashMap<LongList>())
+                .toList();
+        runtime.runParallel(parts.size(), taskIndex -> {
+            int fromSlot = taskIndex * SLOTS_PER_TASK;
+            int toSlot = fromSlot + Math.min(SLOTS_PER_TASK, slotCount - fromSlot);
+            for (int slot = fromSlot; slot < toSlot; slot++) {
+                if (mayHoldVolume(map.getWord(slot), volumeIndexes)) {
+                    for (JudgedReplica judged : locations.getReplicasAt(slot)) {
+                        addIfSelected(judged.replica(), volumeIndexes, parts.get(taskIndex));
+                    }
+                }
+            }
+        });
+        for (Int2ObjectMap<LongList> part : parts) {
+            for (Int2ObjectMap.Entry<LongList> entry : part.int2ObjectEntrySet()) {
+                result.computeIfAbsent(entry.getIntKey(), _ -> new LongArrayList())
+                        .addAll(entry.getValue());
+            }
+        }
+        return result;
+    }
+
+    /** Visits the replicas in irregular slots that are not current, on the calling thread. */
+    public void visitReplicasNotCurrent(Consumer<JudgedReplica> visitor) {
+        int slotCount = visitSlotsBeyondTable(visitor);
+        for (int slot = map.findIrregularSlot(0, slotCount);
+                slot >= 0;
+                slot = map.findIrregularSlot(slot + 1, slotCount)) {
+            for (JudgedReplica judged : locations.getReplicasAt(slot)) {
+                if (judged.verdict() != Verdict.CURRENT) {
+                    visitor.accept(judged);
+                }
+            }
+        }
+    }
+
+    /** Returns the first {@code maxBlockCount} blocks that count toward safe mode and have no current replica. */
+    public LongList findUncoveredBlocks(int maxBlockCount) {
+        LongList blockIds = new LongArrayList();
+        BlockRows rows = blocks.getRows();
+        int slotCount = blocks.getSlotCount();
+        for (int slot = 0; slot < slotCount && blockIds.size() < maxBlockCount; slot++) {
+            if (rows.isExpected(slot) && !map.isCovered(slot, map.getWord(slot))) {
+                blockIds.add(rows.getBlockId(slot));
+            }
+        }
+        return blockIds;
+    }
+
+    /** Returns the slot count from which it visited. */
+    private int visitSlotsBeyondTable(Consumer<JudgedReplica> visitor) {
+        int slotCount = blocks.getSlotCount();
+        for (int slot : map.getOverflowSlots()) {
+            if (slot >= slotCount) {
+                for (JudgedReplica judged : locations.getReplicasAt(slot)) {
+                    if (judged.verdict() != Verdict.CURRENT) {
+                        visitor.accept(judged);
+                    }
+                }
+            }
+        }
+        return slotCount;
+    }
+
+    private static boolean mayHoldVolume(long word, BitSet volumeIndexes) {
+        for (int position = 0; position < ReplicaMap.INLINE_COUNT; position++) {
+            int volumeIndex = ReplicaMap.getInlineVolume(word, position);
+            if (volumeIndex >= 0 && volumeIndexes.get(volumeIndex)) {
+                return true;
+            }
+        }
+        return (word & ReplicaMap.OVERFLOW) != 0;
+    }
+
+    private static void addIfSelected(Replica replica, BitSet volumeIndexes, Int2ObjectMap<LongList> blockIdsByVolume) {
+        if (volumeIndexes.get(replica.volumeIndex())) {
+            blockIdsByVolume
+                    .computeIfAbsent(replica.volumeIndex(), _ -> new LongArrayList())
+                    .add(replica.blockId());
+        }
+    }
+}

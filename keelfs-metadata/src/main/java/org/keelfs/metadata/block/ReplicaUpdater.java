@@ -1,0 +1,160 @@
+package org.keelfs.metadata.block;
+
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.keelfs.core.report.ReplicaBatch;
+import org.keelfs.core.report.ReplicaDigest;
+import org.keelfs.core.report.proto.ReplicaStatus;
+
+/**
+ * Applies reports to the replica map. Thread-safe, provided that one volume's updates are serialized. The {@code
+ * volumeDigest} of each method is the digest of what the map holds for that volume, which the method keeps in step.
+ */
+public final class ReplicaUpdater {
+    /** The most volumes that the map can tell apart. */
+    public static final int MAX_VOLUME_COUNT = ReplicaMap.VOLUME_MASK;
+
+    /** The number of entries whose cache misses overlap. */
+    private static final int PREFETCH_COUNT = 64;
+
+    private final BlockTable blocks;
+    private final BlockRows rows;
+    private final ReplicaMap map;
+    private final ReplicaLocations locations;
+    private final AtomicLong highestReportedStamp = new AtomicLong();
+
+    /** Written only so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchedSum;
+
+    public ReplicaUpdater(BlockTable blocks, ReplicaLocations locations) {
+        this.blocks = blocks;
+        this.locations = locations;
+        rows = blocks.getRows();
+        map = blocks.getReplicaMap();
+    }
+
+    /** Returns a reported stamp that exceeds the counter if any has. */
+    public long getHighestReportedStamp() {
+        return highestReportedStamp.get();
+    }
+
+    /**
+     * Adds or replaces the entries of a snapshot chunk, except those in {@code skippedBlockIds}.
+     *
+     * @return the digest of all entries of the chunk
+     */
+    public ReplicaDigest applyBatch(
+            int volumeIndex, ReplicaBatch batch, LongSet skippedBlockIds, ReplicaDigest volumeDigest) {
+        ReplicaDigest batchDigest = new ReplicaDigest();
+        batch.addTo(batchDigest);
+        volumeDigest.addAll(batchDigest);
+        boolean skipsBlocks = !skippedBlockIds.isEmpty();
+        long loadedSum = 0;
+        int coveredCount = 0;
+        for (int start = 0; start < batch.size(); start += PREFETCH_COUNT) {
+            int end = Math.min(start + PREFETCH_COUNT, batch.size());
+            loadedSum += prefetchSlots(batch, start, end);
+            for (int index = start; index < end; index++) {
+                if (skipsBlocks && skippedBlockIds.contains(batch.getBlockId(index))) {
+                    createReplica(volumeIndex, batch, index).removeFrom(volumeDigest);
+                } else {
+                    coveredCount += applyEntry(volumeIndex, batch, index, volumeDigest);
+                }
+            }
+        }
+        prefetchedSum = loadedSum;
+        map.addCoveredBlocks(coveredCount);
+        return batchDigest;
+    }
+
+    /** Adds, replaces or, if its status says so, removes the replica that one volume holds of one block. */
+    public void applyChange(Replica replica, ReplicaDigest volumeDigest) {
+        if (replica.status() != ReplicaStatus.REPLICA_STATUS_REMOVED) {
+            replica.addTo(volumeDigest);
+        }
+        int slot = locations.getMapSlot(replica.blockId());
+        replaceAndUnlock(slot, map.lock(slot), replica, volumeDigest);
+    }
+
+    /**
+     * Loads the row and the word of each entry. Nearly every entry misses the cache twice; the processor overlaps these
+     * independent loads, but not loads that an atomic instruction separates.
+     */
+    private long prefetchSlots(ReplicaBatch batch, int start, int end) {
+        long sum = 0;
+        for (int index = start; index < end; index++) {
+            int slot = locations.getMapSlot(batch.getBlockId(index));
+            sum += rows.getStamp(slot) + map.getWord(slot);
+        }
+        return sum;
+    }
+
+    /** Returns the number of newly covered blocks that the caller has to count. */
+    private int applyEntry(int volumeIndex, ReplicaBatch batch, int index, ReplicaDigest volumeDigest) {
+        long blockId = batch.getBlockId(index);
+        int slot = locations.getMapSlot(blockId);
+        long word = map.lock(slot);
+        // The common case: a new, current replica of a closed block, with room in the word.
+        if (word >>> 2 * ReplicaMap.VOLUME_BITS == 0
+                && ReplicaMap.getInlineVolume(word, 0) != volumeIndex
+                && ReplicaMap.getInlineVolume(word, 1) != volumeIndex
+                && batch.getStatus(index) == ReplicaStatus.REPLICA_STATUS_FINALIZED
+                && rows.isExpected(slot)
+                && rows.matches(slot, blockId, batch.getStamp(index), batch.getLength(index))) {
+            map.unlock(slot, word << ReplicaMap.VOLUME_BITS | (volumeIndex + 1));
+            return word == 0 ? 1 : 0;
+        }
+        replaceAndUnlock(slot, word, createReplica(volumeIndex, batch, index), volumeDigest);
+        return 0;
+    }
+
+    private void replaceAndUnlock(int slot, long word, Replica replica, ReplicaDigest volumeDigest) {
+        List<Replica> replicas = map.readReplicas(slot, word);
+        boolean removed = replica.status() == ReplicaStatus.REPLICA_STATUS_REMOVED;
+        boolean lost = false;
+        for (int index = 0; index < replicas.size(); index++) {
+            Replica previous = replicas.get(index);
+            if (previous.volumeIndex() == replica.volumeIndex() && previous.blockId() == replica.blockId()) {
+                replicas.remove(index);
+                previous.removeFrom(volumeDigest);
+                lost = locations.judgeReplica(slot, previous) == Verdict.CURRENT
+                        && (removed || isUnusable(slot, replica));
+                break;
+            }
+        }
+        if (!removed) {
+            replicas.add(replica);
+            recordStamp(replica.stamp());
+        }
+        map.writeReplicasAndUnlock(slot, replicas, map.isCovered(slot, word));
+        if (lost) {
+            for (BlockListener listener : blocks.getListeners()) {
+                listener.onCurrentReplicaLost(replica.blockId(), replica.volumeIndex());
+            }
+        }
+    }
+
+    /** An unknown stamp is no loss: it is how an append looks to a standby that has not replayed it yet. */
+    private boolean isUnusable(int slot, Replica replica) {
+        Verdict verdict = locations.judgeReplica(slot, replica);
+        return verdict == Verdict.STALE || verdict == Verdict.CORRUPT;
+    }
+
+    private void recordStamp(long stamp) {
+        if (stamp > blocks.getStampCounter().getLastStamp()
+                && StampCounter.getIncarnation(stamp) < StampCounter.MAX_INCARNATION) {
+            highestReportedStamp.accumulateAndGet(stamp, Math::max);
+        }
+    }
+
+    private static Replica createReplica(int volumeIndex, ReplicaBatch batch, int index) {
+        return new Replica(
+                volumeIndex,
+                batch.getBlockId(index),
+                batch.getStamp(index),
+                batch.getLength(index),
+                batch.getStatus(index));
+    }
+}

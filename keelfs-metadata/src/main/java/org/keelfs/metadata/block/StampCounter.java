@@ -1,0 +1,76 @@
+package org.keelfs.metadata.block;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * Issues generation stamps, whose bits above 48 are the incarnation. Each accepted restore of old metadata starts a new
+ * incarnation, so the stamps of the discarded history are never issued again and stay recognizable. The apply thread
+ * writes; any thread reads.
+ */
+public final class StampCounter {
+    public static final int MAX_INCARNATION = 127;
+
+    private static final int INCARNATION_SHIFT = 48;
+
+    /** For each earlier incarnation, its last valid stamp. */
+    private volatile long[] finalStamps = {};
+
+    private volatile long lastStamp;
+
+    StampCounter() {}
+
+    /** Returns the incarnation of {@code stamp}, which exceeds {@link #MAX_INCARNATION} if no server can issue it. */
+    public static int getIncarnation(long stamp) {
+        return (int) (stamp >>> INCARNATION_SHIFT);
+    }
+
+    public int getIncarnation() {
+        return getIncarnation(lastStamp);
+    }
+
+    public long getLastStamp() {
+        return lastStamp;
+    }
+
+    /** Returns whether a record that this server has applied issued {@code stamp}. */
+    public boolean isIssued(long stamp) {
+        long currentLastStamp = lastStamp;
+        long[] currentFinalStamps = finalStamps;
+        int incarnation = getIncarnation(stamp);
+        return stamp > 0
+                && stamp
+                        <= (incarnation < currentFinalStamps.length
+                                ? currentFinalStamps[incarnation]
+                                : currentLastStamp);
+    }
+
+    /** Ends the current incarnation at its last stamp. Called while an edit record is applied. */
+    public void startIncarnation(int incarnation) {
+        long[] newFinalStamps = Arrays.copyOf(finalStamps, incarnation);
+        newFinalStamps[getIncarnation()] = lastStamp;
+        finalStamps = newFinalStamps;
+        lastStamp = (long) incarnation << INCARNATION_SHIFT;
+    }
+
+    long issueStamp() {
+        long stamp = lastStamp + 1;
+        lastStamp = stamp;
+        return stamp;
+    }
+
+    List<Long> save() {
+        return LongStream.concat(Arrays.stream(finalStamps), LongStream.of(lastStamp))
+                .boxed()
+                .toList();
+    }
+
+    void load(List<Long> lastStamps) {
+        finalStamps = lastStamps.stream()
+                .limit(lastStamps.size() - 1L)
+                .mapToLong(Long::longValue)
+                .toArray();
+        lastStamp = lastStamps.getLast();
+    }
+}

@@ -1,0 +1,84 @@
+package org.keelfs.metadata.membership;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.report.proto.Heartbeat;
+
+/**
+ * What heartbeats say about each node. The heartbeat thread writes, and any thread reads without a lock (I12).
+ *
+ * <p>Silence is measured in listening time, which stands still while this server is paused or not yet listening.
+ */
+public final class Liveness {
+    private final Roster roster;
+    private final Duration silenceTimeout;
+    private final long silenceTimeoutNanos;
+    private final Map<String, NodeHeartbeat> heartbeatsByName = new ConcurrentHashMap<>();
+
+    private volatile long listeningNanos;
+
+    public Liveness(Configuration configuration, Roster roster) {
+        this.roster = roster;
+        silenceTimeout = configuration.get(MembershipSettings.SILENCE_TIMEOUT);
+        silenceTimeoutNanos = silenceTimeout.toNanos();
+    }
+
+    /** Returns the time for which this server has been running and listening to heartbeats. */
+    public long getListeningNanos() {
+        return listeningNanos;
+    }
+
+    /** Returns null if this server has not heard from the node. */
+    public @Nullable NodeHeartbeat findHeartbeat(int nodeIndex) {
+        return heartbeatsByName.get(roster.getNode(nodeIndex).name());
+    }
+
+    /** Returns whether this server has listened for the silence timeout without hearing from the node. */
+    public boolean isSilent(int nodeIndex) {
+        return isOverdue(findHeartbeat(nodeIndex));
+    }
+
+    /**
+     * Returns whether the node is heartbeating on an open connection. Only such a node gets new blocks, and it is listed
+     * before the others. A killed node stops being responsive at once, long before it is silent.
+     */
+    public boolean isResponsive(int nodeIndex) {
+        NodeHeartbeat heartbeat = findHeartbeat(nodeIndex);
+        return heartbeat != null && heartbeat.connected() && !isOverdue(heartbeat);
+    }
+
+    /** Records a heartbeat. Called on the heartbeat thread. */
+    public void recordHeartbeat(Heartbeat heartbeat) {
+        heartbeatsByName.put(heartbeat.getNodeName(), NodeHeartbeat.of(heartbeat, listeningNanos, true));
+    }
+
+    /** Records that the connection closed on which {@code lastHeartbeat} arrived, unless a later one has replaced it. */
+    void recordDisconnection(Heartbeat lastHeartbeat) {
+        heartbeatsByName.computeIfPresent(
+                lastHeartbeat.getNodeName(),
+                (_, heartbeat) -> heartbeat.message() == lastHeartbeat
+                        ? NodeHeartbeat.of(lastHeartbeat, heartbeat.receivedNanos(), false)
+                        : heartbeat);
+    }
+
+    Duration getSilenceTimeout() {
+        return silenceTimeout;
+    }
+
+    Collection<NodeHeartbeat> getHeartbeats() {
+        return Collections.unmodifiableCollection(heartbeatsByName.values());
+    }
+
+    void setListeningNanos(long listeningNanos) {
+        this.listeningNanos = listeningNanos;
+    }
+
+    private boolean isOverdue(@Nullable NodeHeartbeat heartbeat) {
+        return listeningNanos - (heartbeat == null ? 0 : heartbeat.receivedNanos()) >= silenceTimeoutNanos;
+    }
+}

@@ -1,0 +1,46 @@
+package org.keelfs.metadata.membership;
+
+import org.keelfs.core.report.proto.Heartbeat;
+import org.keelfs.core.report.proto.VolumeHealth;
+import org.keelfs.core.report.proto.VolumeStatus;
+
+/**
+ * A node's latest heartbeat, with totals over its ready volumes.
+ *
+ * @param receivedNanos the value of {@link Liveness#getListeningNanos} when it arrived
+ * @param connected whether the connection that carried it is still open
+ * @param largestAvailableBytes the available bytes of the emptiest volume, which bound the size of a new replica
+ */
+public record NodeHeartbeat(
+        Heartbeat message,
+        long receivedNanos,
+        boolean connected,
+        long capacityBytes,
+        long usedBytes,
+        long availableBytes,
+        long largestAvailableBytes) {
+
+    static NodeHeartbeat of(Heartbeat message, long receivedNanos, boolean connected) {
+        long capacityBytes = 0;
+        long usedBytes = 0;
+        long availableBytes = 0;
+        long largestAvailableBytes = 0;
+        for (VolumeStatus volume : message.getVolumesList()) {
+            if (volume.getHealth() == VolumeHealth.VOLUME_HEALTH_READY) {
+                capacityBytes += volume.getCapacityBytes();
+                usedBytes += volume.getUsedBytes();
+                availableBytes += volume.getAvailableBytes();
+                largestAvailableBytes = Math.max(largestAvailableBytes, volume.getAvailableBytes());
+            }
+        }
+        return new NodeHeartbeat(
+                message, receivedNanos, connected, capacityBytes, usedBytes, availableBytes, largestAvailableBytes);
+    }
+
+    /** Returns whether the node has the volume, scanning or ready. */
+    boolean hasWorkingVolume(String volumeId) {
+        return message.getVolumesList().stream()
+                .anyMatch(volume -> volume.getVolumeId().equals(volumeId)
+                        && volume.getHealth() != VolumeHealth.VOLUME_HEALTH_FAILED);
+    }
+}

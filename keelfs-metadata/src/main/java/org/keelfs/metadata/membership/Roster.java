@@ -1,0 +1,304 @@
+package org.keelfs.metadata.membership;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.metadata.checkpoint.DurableState;
+import org.keelfs.metadata.membership.RosterVolume.Presence;
+import org.keelfs.metadata.proto.NodeRegistration;
+import org.keelfs.metadata.proto.RosterEdit;
+import org.keelfs.metadata.proto.RosterSection;
+import org.keelfs.metadata.proto.ServiceState;
+import org.keelfs.metadata.proto.ServiceStateChange;
+import org.keelfs.metadata.proto.VolumeSet;
+
+/**
+ * The durable list of every storage node and volume, which is how a server knows what it has not heard from. The apply
+ * thread writes by copying, so any thread may read.
+ */
+public final class Roster implements DurableState {
+    private final Map<String, Integer> nodeIndexesByName = new ConcurrentHashMap<>();
+    private final Map<String, Integer> rackIndexesByName = new HashMap<>();
+    private final List<RosterListener> listeners = new CopyOnWriteArrayList<>();
+
+    private volatile RosterNode[] nodes = {};
+    private volatile RosterVolume[] volumes = {};
+    private volatile int rackCount;
+    private volatile long namespaceId;
+    private volatile long clockMillis;
+
+    public void addListener(RosterListener listener) {
+        listeners.add(listener);
+    }
+
+    public void removeListener(RosterListener listener) {
+        listeners.remove(listener);
+    }
+
+    /** Returns the random, positive id of this file system, or 0 until the first active server has journaled it. */
+    public long getNamespaceId() {
+        return namespaceId;
+    }
+
+    /** Returns the journaled time for which active servers have listened to heartbeats. Absences are measured in it. */
+    public long getClockMillis() {
+        return clockMillis;
+    }
+
+    public int getNodeCount() {
+        return nodes.length;
+    }
+
+    /** Returns an upper bound on {@link RosterNode#rackIndex}. */
+    public int getRackCount() {
+        return rackCount;
+    }
+
+    public int getVolumeCount() {
+        return volumes.length;
+    }
+
+    /** Returns the nodes at this moment, in index order. */
+    public List<RosterNode> getNodes() {
+        return Collections.unmodifiableList(Arrays.asList(nodes));
+    }
+
+    public RosterNode getNode(int nodeIndex) {
+        return nodes[nodeIndex];
+    }
+
+    public @Nullable RosterNode findNode(String name) {
+        Integer nodeIndex = nodeIndexesByName.get(name);
+        return nodeIndex == null ? null : nodes[nodeIndex];
+    }
+
+    public RosterVolume getVolume(int volumeIndex) {
+        return volumes[volumeIndex];
+    }
+
+    public int getNodeIndexOfVolume(int volumeIndex) {
+        return volumes[volumeIndex].nodeIndex();
+    }
+
+    public Stream<RosterVolume> streamVolumes(RosterNode node) {
+        return node.volumeIndexes().intStream().mapToObj(this::getVolume);
+    }
+
+    public @Nullable RosterVolume findVolume(RosterNode node, String volumeId) {
+        return streamVolumes(node)
+                .filter(volume -> volume.id().equals(volumeId))
+                .findAny()
+                .orElse(null);
+    }
+
+    /** Returns whether every volume of the node is declared lost. */
+    public boolean isLost(int nodeIndex) {
+        IntList volumeIndexes = nodes[nodeIndex].volumeIndexes();
+        for (int position = 0; position < volumeIndexes.size(); position++) {
+            if (!volumes[volumeIndexes.getInt(position)].isLost()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether every volume of the node is absent or lost, and at least one is not lost. */
+    public boolean isAbsent(int nodeIndex) {
+        return !isLost(nodeIndex)
+                && streamVolumes(nodes[nodeIndex]).noneMatch(volume -> volume.presence() == Presence.PRESENT);
+    }
+
+    /** Returns the edit that declares every volume of these nodes lost. A volume returns with a complete snapshot. */
+    public RosterEdit createLossEdit(List<RosterNode> lostNodes) {
+        VolumeSet.Builder volumeSet = VolumeSet.newBuilder();
+        lostNodes.forEach(node -> volumeSet.addAllVolumeIndexes(node.volumeIndexes()));
+        return RosterEdit.newBuilder().setLost(volumeSet).build();
+    }
+
+    /** Returns the edit that changes these nodes' state. {@code maintenanceEndMillis} is a wall time, or 0. */
+    public RosterEdit createServiceStateEdit(
+            List<RosterNode> changedNodes, ServiceState state, long maintenanceEndMillis) {
+        return RosterEdit.newBuilder()
+                .setServiceState(ServiceStateChange.newBuilder()
+                        .addAllNodeIndexes(
+                                changedNodes.stream().map(RosterNode::index).toList())
+                        .setState(state)
+                        .setMaintenanceEndMillis(maintenanceEndMillis))
+                .build();
+    }
+
+    public void apply(RosterEdit edit) {
+        clockMillis = Math.max(clockMillis, edit.getClockMillis());
+        switch (edit.getChangeCase()) {
+            case NAMESPACE_ID -> namespaceId = edit.getNamespaceId();
+            case REGISTRATION -> registerNode(edit.getRegistration());
+            case ABSENT ->
+                setPresence(edit.getAbsent(), Presence.ABSENT, volume -> volume.presence() == Presence.PRESENT);
+            case CORRELATED -> setPresence(edit.getCorrelated(), Presence.ABSENT_CORRELATED, RosterVolume::isAbsent);
+            case LOST ->
+                setPresence(edit.getLost(), Presence.LOST, volume -> !volume.isLost())
+                        .forEach(volume -> listeners.forEach(listener -> listener.onVolumeLost(volume)));
+            case RETURNED -> setPresence(edit.getReturned(), Presence.PRESENT, _ -> true);
+            case SERVICE_STATE -> setServiceState(edit.getServiceState());
+            case CHANGE_NOT_SET -> {
+                return;
+            }
+        }
+        listeners.forEach(RosterListener::onRosterChanged);
+    }
+
+    @Override
+    public String getName() {
+        return "roster";
+    }
+
+    @Override
+    public ByteString saveSection() {
+        RosterSection.Builder section =
+                RosterSection.newBuilder().setNamespaceId(namespaceId).setClockMillis(clockMillis);
+        for (RosterNode node : nodes) {
+            section.addNodes(RosterSection.Node.newBuilder()
+                    .setName(node.name())
+                    .setRack(node.rack())
+                    .setHost(node.address().host())
+                    .setPort(node.address().port())
+                    .setState(node.serviceState())
+                    .setMaintenanceEndMillis(node.maintenanceEndMillis()));
+        }
+        for (RosterVolume volume : volumes) {
+            section.addVolumes(RosterSection.Volume.newBuilder()
+                    .setId(volume.id())
+                    .setNodeIndex(volume.nodeIndex())
+                    .setPresence(volume.presence().ordinal())
+                    .setAbsenceStartMillis(volume.absenceStartMillis()));
+        }
+        return section.build().toByteString();
+    }
+
+    @Override
+    public void loadSection(ByteString bytes) throws InvalidProtocolBufferException {
+        RosterSection section = RosterSection.parseFrom(bytes);
+        List<IntArrayList> volumeIndexesByNode = Stream.generate(IntArrayList::new)
+                .limit(section.getNodesCount())
+                .toList();
+        RosterVolume[] loadedVolumes = new RosterVolume[section.getVolumesCount()];
+        Presence[] presences = Presence.values();
+        for (int index = 0; index < loadedVolumes.length; index++) {
+            RosterSection.Volume volume = section.getVolumes(index);
+            volumeIndexesByNode.get(volume.getNodeIndex()).add(index);
+            loadedVolumes[index] = new RosterVolume(
+                    index,
+                    volume.getId(),
+                    volume.getNodeIndex(),
+                    presences[volume.getPresence()],
+                    volume.getAbsenceStartMillis());
+        }
+        RosterNode[] loadedNodes = new RosterNode[section.getNodesCount()];
+        for (int index = 0; index < loadedNodes.length; index++) {
+            RosterSection.Node node = section.getNodes(index);
+            loadedNodes[index] = new RosterNode(
+                    index,
+                    node.getName(),
+                    node.getRack(),
+                    assignRackIndex(node.getRack()),
+                    new NodeAddress(node.getHost(), node.getPort()),
+                    node.getState(),
+                    node.getMaintenanceEndMillis(),
+                    new IntImmutableList(volumeIndexesByNode.get(index)));
+        }
+        namespaceId = section.getNamespaceId();
+        clockMillis = section.getClockMillis();
+        volumes = loadedVolumes;
+        nodes = loadedNodes;
+        for (RosterNode node : loadedNodes) {
+            nodeIndexesByName.put(node.name(), node.index());
+        }
+        listeners.forEach(RosterListener::onRosterChanged);
+    }
+
+    private void registerNode(NodeRegistration registration) {
+        RosterNode previous = findNode(registration.getName());
+        int nodeIndex = previous == null ? nodes.length : previous.index();
+        List<String> newVolumeIds = registration.getVolumeIdsList().stream()
+                .distinct()
+                .filter(volumeId -> previous == null || findVolume(previous, volumeId) == null)
+                .toList();
+        IntList volumeIndexes = new IntArrayList(previous == null ? IntList.of() : previous.volumeIndexes());
+        int volumeIndex = volumes.length;
+        RosterVolume[] newVolumes = Arrays.copyOf(volumes, volumeIndex + newVolumeIds.size());
+        for (String volumeId : newVolumeIds) {
+            newVolumes[volumeIndex] = new RosterVolume(volumeIndex, volumeId, nodeIndex, Presence.PRESENT, 0);
+            volumeIndexes.add(volumeIndex++);
+        }
+        RosterNode node = new RosterNode(
+                nodeIndex,
+                registration.getName(),
+                registration.getRack(),
+                assignRackIndex(registration.getRack()),
+                new NodeAddress(registration.getHost(), registration.getPort()),
+                previous == null ? ServiceState.IN_SERVICE : previous.serviceState(),
+                previous == null ? 0 : previous.maintenanceEndMillis(),
+                new IntImmutableList(volumeIndexes));
+        RosterNode[] newNodes = Arrays.copyOf(nodes, Math.max(nodes.length, nodeIndex + 1));
+        newNodes[nodeIndex] = node;
+        // In this order, a reader that finds the name also finds the node and its volumes.
+        volumes = newVolumes;
+        nodes = newNodes;
+        nodeIndexesByName.put(node.name(), nodeIndex);
+        listeners.forEach(listener -> listener.onNodeRegistered(node));
+    }
+
+    /** Changes the volumes that are {@code eligible}, and returns them. */
+    private List<RosterVolume> setPresence(VolumeSet volumeSet, Presence presence, Predicate<RosterVolume> eligible) {
+        List<RosterVolume> changedVolumes = volumeSet.getVolumeIndexesList().stream()
+                .map(this::getVolume)
+                .filter(eligible)
+                .map(volume -> new RosterVolume(
+                        volume.index(),
+                        volume.id(),
+                        volume.nodeIndex(),
+                        presence,
+                        presence == Presence.ABSENT ? clockMillis : volume.absenceStartMillis()))
+                .toList();
+        RosterVolume[] newVolumes = volumes.clone();
+        changedVolumes.forEach(volume -> newVolumes[volume.index()] = volume);
+        volumes = newVolumes;
+        return changedVolumes;
+    }
+
+    private void setServiceState(ServiceStateChange change) {
+        RosterNode[] newNodes = nodes.clone();
+        for (int nodeIndex : change.getNodeIndexesList()) {
+            RosterNode node = newNodes[nodeIndex];
+            newNodes[nodeIndex] = new RosterNode(
+                    nodeIndex,
+                    node.name(),
+                    node.rack(),
+                    node.rackIndex(),
+                    node.address(),
+                    change.getState(),
+                    change.getMaintenanceEndMillis(),
+                    node.volumeIndexes());
+        }
+        nodes = newNodes;
+    }
+
+    private int assignRackIndex(String rack) {
+        rackIndexesByName.putIfAbsent(rack, rackIndexesByName.size());
+        rackCount = rackIndexesByName.size();
+        return rackIndexesByName.getOrDefault(rack, 0);
+    }
+}

@@ -1,0 +1,12 @@
+package org.keelfs.metadata.membership;
+
+/** Observes the roster on every server, while a record is applied. A call must not append an edit record. */
+public interface RosterListener {
+    /** Called after each change, and after the more specific calls for it. */
+    default void onRosterChanged() {}
+
+    /** The node is new, or has a new address, rack or volume. */
+    default void onNodeRegistered(RosterNode node) {}
+
+    default void onVolumeLost(RosterVolume volume) {}
+}

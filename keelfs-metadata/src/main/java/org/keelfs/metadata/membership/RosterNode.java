@@ -1,0 +1,23 @@
+package org.keelfs.metadata.membership;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.metadata.proto.ServiceState;
+
+/**
+ * The durable facts about a storage node. A change replaces the instance.
+ *
+ * @param index dense, permanent, and equal on every server
+ * @param rackIndex dense, and valid in this process only
+ * @param maintenanceEndMillis the wall time at which a maintenance window ends
+ * @param volumeIndexes every volume that the node has ever had, including lost ones; immutable
+ */
+public record RosterNode(
+        int index,
+        String name,
+        String rack,
+        int rackIndex,
+        NodeAddress address,
+        ServiceState serviceState,
+        long maintenanceEndMillis,
+        IntList volumeIndexes) {}

@@ -1,0 +1,26 @@
+package org.keelfs.metadata.membership;
+
+/**
+ * The durable facts about a volume. A change replaces the instance.
+ *
+ * @param index dense, permanent, and equal on every server
+ * @param absenceStartMillis the roster clock when the absence was journaled
+ */
+public record RosterVolume(int index, String id, int nodeIndex, Presence presence, long absenceStartMillis) {
+    /** Checkpoints store the ordinal. */
+    public enum Presence {
+        PRESENT,
+        ABSENT,
+        /** Absent together with many others, which makes a return likelier than a loss. */
+        ABSENT_CORRELATED,
+        LOST
+    }
+
+    public boolean isAbsent() {
+        return presence == Presence.ABSENT || presence == Presence.ABSENT_CORRELATED;
+    }
+
+    public boolean isLost() {
+        return presence == Presence.LOST;
+    }
+}

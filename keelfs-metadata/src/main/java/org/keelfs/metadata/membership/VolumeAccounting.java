@@ -1,0 +1,105 @@
+package org.keelfs.metadata.membership;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * Which rostered volumes this server has a complete snapshot of. A volume is accounted for when it has, or when its
+ * loss is journaled; any other volume may hold a replica of any block (I8). Used on the apply thread only.
+ */
+public final class VolumeAccounting {
+    /** How much this server knows about a volume's replicas. */
+    public enum ReportState {
+        UNREPORTED,
+        /** A snapshot was complete, but the stream of changes has broken since. The replicas still count. */
+        INTERRUPTED,
+        /** A snapshot is complete, and the changes keep coming. */
+        STREAMING
+    }
+
+    private final Roster roster;
+    private final BitSet reportedVolumes = new BitSet();
+    private final BitSet streamingVolumes = new BitSet();
+    private final BitSet unaccountedNodes = new BitSet();
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+    private boolean unaccountedNodesOutdated = true;
+
+    public VolumeAccounting(Roster roster) {
+        this.roster = roster;
+        roster.addListener(new RosterListener() {
+            @Override
+            public void onVolumeLost(RosterVolume volume) {
+                reportedVolumes.clear(volume.index());
+                streamingVolumes.clear(volume.index());
+            }
+
+            @Override
+            public void onRosterChanged() {
+                unaccountedNodesOutdated = true;
+                listeners.forEach(Runnable::run);
+            }
+        });
+    }
+
+    /** Adds a listener for every change of the roster or of a report state. It must not append an edit record. */
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    public void removeListener(Runnable listener) {
+        listeners.remove(listener);
+    }
+
+    public ReportState getReportState(int volumeIndex) {
+        if (streamingVolumes.get(volumeIndex)) {
+            return ReportState.STREAMING;
+        }
+        return reportedVolumes.get(volumeIndex) ? ReportState.INTERRUPTED : ReportState.UNREPORTED;
+    }
+
+    public void setReportState(int volumeIndex, ReportState state) {
+        if (state != getReportState(volumeIndex)) {
+            reportedVolumes.set(volumeIndex, state != ReportState.UNREPORTED);
+            streamingVolumes.set(volumeIndex, state == ReportState.STREAMING);
+            updateNode(roster.getNode(roster.getNodeIndexOfVolume(volumeIndex)));
+            listeners.forEach(Runnable::run);
+        }
+    }
+
+    public boolean isVolumeAccounted(int volumeIndex) {
+        return reportedVolumes.get(volumeIndex) || roster.getVolume(volumeIndex).isLost();
+    }
+
+    /** Returns whether every volume of the node is accounted for. */
+    public boolean isNodeAccounted(int nodeIndex) {
+        return !refreshUnaccountedNodes().get(nodeIndex);
+    }
+
+    public boolean hasUnaccountedVolume() {
+        return !refreshUnaccountedNodes().isEmpty();
+    }
+
+    /** Returns the number of nodes with an unaccounted volume. */
+    public int getUnaccountedNodeCount() {
+        return refreshUnaccountedNodes().cardinality();
+    }
+
+    /** Returns the nodes with an unaccounted volume, in index order. */
+    public List<RosterNode> getUnaccountedNodes() {
+        return refreshUnaccountedNodes().stream().mapToObj(roster::getNode).toList();
+    }
+
+    private BitSet refreshUnaccountedNodes() {
+        if (unaccountedNodesOutdated) {
+            unaccountedNodesOutdated = false;
+            roster.getNodes().forEach(this::updateNode);
+        }
+        return unaccountedNodes;
+    }
+
+    private void updateNode(RosterNode node) {
+        unaccountedNodes.set(node.index(), !node.volumeIndexes().intStream().allMatch(this::isVolumeAccounted));
+    }
+}

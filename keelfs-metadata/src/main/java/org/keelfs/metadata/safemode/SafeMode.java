@@ -1,0 +1,232 @@
+package org.keelfs.metadata.safemode;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.Clock;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.block.ReplicaLocations;
+import org.keelfs.metadata.checkpoint.DurableState;
+import org.keelfs.metadata.proto.ManualSafeModeChange;
+import org.keelfs.metadata.proto.RollbackDetected;
+import org.keelfs.metadata.proto.SafeModeEdit;
+import org.keelfs.metadata.proto.SafeModeSection;
+import org.keelfs.metadata.safemode.SafeModeStatus.StartupPhase;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this server accepts changes (P2). The startup rule runs once in each process, active or standby; a
+ * manual entry and a detected rollback are durable. Used on the apply thread only.
+ */
+public final class SafeMode implements DurableState, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SafeMode.class);
+    private static final Duration COVERAGE_CHECK_INTERVAL = Duration.ofMillis(20);
+
+    private final Clock clock;
+    private final EventLoop applyLoop;
+    private final BlockTable blocks;
+    private final ReplicaLocations locations;
+    private final double threshold;
+    private final Duration gracePeriod;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+    private StartupPhase startupPhase = StartupPhase.LOADING;
+    private long graceStartNanos;
+    private Cancellable coverageTimer = () -> {};
+    private @Nullable ManualSafeModeChange manualEntry;
+    private @Nullable String journaledRollbackEvidence;
+    private Supplier<@Nullable String> rollbackEvidenceSource = () -> null;
+
+    public SafeMode(
+            Configuration configuration,
+            Clock clock,
+            EventLoop applyLoop,
+            BlockTable blocks,
+            ReplicaLocations locations) {
+        this.clock = clock;
+        this.applyLoop = applyLoop;
+        this.blocks = blocks;
+        this.locations = locations;
+        threshold = configuration.get(SafeModeSettings.THRESHOLD);
+        gracePeriod = configuration.get(SafeModeSettings.GRACE_PERIOD);
+    }
+
+    /** Adds a listener for each new startup phase and each applied edit. It must not append an edit record. */
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    public void removeListener(Runnable listener) {
+        listeners.remove(listener);
+    }
+
+    /** Starts the startup rule, once this server has replayed the log that existed when it started. Idempotent. */
+    public void onCaughtUp() {
+        if (startupPhase == StartupPhase.LOADING) {
+            coverageTimer = applyLoop.scheduleRepeating(COVERAGE_CHECK_INTERVAL, this::checkCoverage);
+            enterPhase(StartupPhase.AWAITING_REPORTS);
+            checkCoverage();
+        }
+    }
+
+    /** Returns whether changes, lease expiry and orders are suspended. */
+    public boolean isOn() {
+        return startupPhase != StartupPhase.FINISHED || manualEntry != null || findRollbackEvidence() != null;
+    }
+
+    public StartupPhase getStartupPhase() {
+        return startupPhase;
+    }
+
+    public SafeModeStatus getStatus() {
+        return new SafeModeStatus(
+                startupPhase,
+                getCoveredBlockCount(),
+                blocks.getExpectedBlockCount(),
+                getRequiredBlockCount(),
+                getRemainingGracePeriod(),
+                manualEntry,
+                findRollbackEvidence());
+    }
+
+    /** Returns the edit by which {@code user} enters safe mode, until a manual leave. */
+    public SafeModeEdit createEnterEdit(String user, String reason) {
+        return SafeModeEdit.newBuilder()
+                .setEnter(createManualChange(user, reason))
+                .build();
+    }
+
+    /** Returns the edit that ends a manual entry and the startup rule of the running servers, but no rollback hold. */
+    public SafeModeEdit createLeaveEdit(String user, String reason) {
+        return SafeModeEdit.newBuilder()
+                .setLeave(createManualChange(user, reason))
+                .build();
+    }
+
+    public void apply(SafeModeEdit edit) {
+        switch (edit.getChangeCase()) {
+            case ENTER -> manualEntry = edit.getEnter();
+            case LEAVE -> {
+                manualEntry = null;
+                // A leave that is replayed during loading was meant for the servers that were running then.
+                if (startupPhase != StartupPhase.LOADING && startupPhase != StartupPhase.FINISHED) {
+                    enterPhase(StartupPhase.FINISHED);
+                }
+            }
+            case ROLLBACK_DETECTED ->
+                journaledRollbackEvidence = edit.getRollbackDetected().getEvidence();
+            case ROLLBACK_OVERRIDE -> {
+                blocks.getStampCounter()
+                        .startIncarnation(edit.getRollbackOverride().getIncarnation());
+                journaledRollbackEvidence = null;
+            }
+            case BLOCKS_DECLARED_LOST ->
+                edit.getBlocksDeclaredLost().getBlockIdsList().forEach(blocks::declareLost);
+            case CHANGE_NOT_SET -> throw new IllegalStateException("safe mode edit has no known change: " + edit);
+        }
+        listeners.forEach(Runnable::run);
+    }
+
+    @Override
+    public String getName() {
+        return "safemode";
+    }
+
+    @Override
+    public ByteString saveSection() {
+        SafeModeSection.Builder section = SafeModeSection.newBuilder();
+        if (manualEntry != null) {
+            section.setManualEntry(manualEntry);
+        }
+        if (journaledRollbackEvidence != null) {
+            section.setRollback(RollbackDetected.newBuilder().setEvidence(journaledRollbackEvidence));
+        }
+        return section.build().toByteString();
+    }
+
+    @Override
+    public void loadSection(ByteString bytes) throws InvalidProtocolBufferException {
+        SafeModeSection section = SafeModeSection.parseFrom(bytes);
+        manualEntry = section.hasManualEntry() ? section.getManualEntry() : null;
+        journaledRollbackEvidence =
+                section.hasRollback() ? section.getRollback().getEvidence() : null;
+    }
+
+    @Override
+    public void close() {
+        coverageTimer.cancel();
+    }
+
+    boolean isRollbackJournaled() {
+        return journaledRollbackEvidence != null;
+    }
+
+    /** Sets where evidence comes from that is not journaled yet, so that no change slips in before it is. */
+    void setRollbackEvidenceSource(Supplier<@Nullable String> source) {
+        rollbackEvidenceSource = source;
+    }
+
+    private @Nullable String findRollbackEvidence() {
+        return journaledRollbackEvidence != null ? journaledRollbackEvidence : rollbackEvidenceSource.get();
+    }
+
+    /**
+     * The threshold must hold when the grace period starts and when it ends. A dip in between does not restart it: on a
+     * small, busy cluster each block whose receipts are on their way causes one.
+     */
+    private void checkCoverage() {
+        if (getCoveredBlockCount() < getRequiredBlockCount()) {
+            return;
+        }
+        if (startupPhase == StartupPhase.AWAITING_REPORTS) {
+            graceStartNanos = clock.nowNanos();
+            enterPhase(StartupPhase.GRACE_PERIOD);
+        }
+        if (getRemainingGracePeriod().isZero()) {
+            enterPhase(StartupPhase.FINISHED);
+        }
+    }
+
+    private void enterPhase(StartupPhase phase) {
+        startupPhase = phase;
+        if (phase == StartupPhase.FINISHED) {
+            coverageTimer.cancel();
+        }
+        LOGGER.info("{}", getStatus().describe());
+        listeners.forEach(Runnable::run);
+    }
+
+    /** Report threads publish their counts a chunk at a time, so the sum can be briefly out of range. */
+    private long getCoveredBlockCount() {
+        return Math.clamp(locations.getCoveredBlockCount(), 0, blocks.getExpectedBlockCount());
+    }
+
+    private long getRequiredBlockCount() {
+        return (long) Math.ceil(threshold * blocks.getExpectedBlockCount());
+    }
+
+    private Duration getRemainingGracePeriod() {
+        return switch (startupPhase) {
+            case LOADING, AWAITING_REPORTS -> gracePeriod;
+            case GRACE_PERIOD ->
+                Duration.ofNanos(Math.max(0, gracePeriod.toNanos() - (clock.nowNanos() - graceStartNanos)));
+            case FINISHED -> Duration.ZERO;
+        };
+    }
+
+    private ManualSafeModeChange createManualChange(String user, String reason) {
+        return ManualSafeModeChange.newBuilder()
+                .setUser(user)
+                .setReason(reason)
+                .setCoverage(getStatus().getCoverage())
+                .build();
+    }
+}
