@@ -34,7 +34,7 @@ final class ReplicaMap {
     static final long OVERFLOW = 1L << 62;
     static final long LOCKED = 1L << 63;
 
-    private static final long INLINE_MASK = (1L << INLINE_COUNT * VOLUME_BITS) - 1;
+    private static final long INLINE_MASK = (1L << (INLINE_COUNT * VOLUME_BITS)) - 1;
     private static final VarHandle WORD = JAVA_LONG.arrayElementVarHandle().withInvokeExactBehavior();
 
     private final BlockRows rows;
@@ -59,7 +59,7 @@ final class ReplicaMap {
 
     /** Returns the volume index at {@code position} of a word's inline replicas, or -1. */
     static int getInlineVolume(long word, int position) {
-        return ((int) (word >>> position * VOLUME_BITS) & VOLUME_MASK) - 1;
+        return ((int) (word >>> (position * VOLUME_BITS)) & VOLUME_MASK) - 1;
     }
 
     /** Returns the number of expected blocks that have a current replica. */
@@ -137,7 +137,7 @@ final class ReplicaMap {
             if (inlineCount < INLINE_COUNT
                     && replica.isFinalized()
                     && rows.matches(slot, replica.blockId(), replica.stamp(), replica.length())) {
-                word |= (replica.volumeIndex() + 1L) << inlineCount++ * VOLUME_BITS;
+                word |= (replica.volumeIndex() + 1L) << (inlineCount++ * VOLUME_BITS);
             } else {
                 overflow.add(replica);
             }

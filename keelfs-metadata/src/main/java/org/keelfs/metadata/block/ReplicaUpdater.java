@@ -97,7 +97,7 @@ public final class ReplicaUpdater {
         int slot = locations.getMapSlot(blockId);
         long word = map.lock(slot);
         // The common case: a new, current replica of a closed block, with room in the word.
-        if (word >>> 2 * ReplicaMap.VOLUME_BITS == 0
+        if (word >>> (2 * ReplicaMap.VOLUME_BITS) == 0
                 && ReplicaMap.getInlineVolume(word, 0) != volumeIndex
                 && ReplicaMap.getInlineVolume(word, 1) != volumeIndex
                 && batch.getStatus(index) == ReplicaStatus.REPLICA_STATUS_FINALIZED
