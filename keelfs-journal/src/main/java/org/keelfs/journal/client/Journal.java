@@ -13,6 +13,12 @@ public interface Journal extends AutoCloseable {
     /** The largest record that {@link #append} accepts. */
     int MAX_RECORD_BYTES = 16 << 20;
 
+    /**
+     * Starts passing the listener the records after {@code appliedTransactionId}, which is 0 or that of a checkpoint.
+     * Call it once. Until then the client only watches the journal nodes.
+     */
+    void startTailing(long appliedTransactionId);
+
     /** Sets this server's rank in elections. It starts as {@link Readiness#NOT_ELIGIBLE}. */
     void setReadiness(Readiness readiness);
 

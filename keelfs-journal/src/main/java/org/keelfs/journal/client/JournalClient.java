@@ -43,7 +43,7 @@ public final class JournalClient implements Journal {
     private final LogReader reader;
     private final Tailer tailer;
     private final CandidacyPolicy candidacy;
-    private Role role = new Standby();
+    private Role role = new Inactive();
     private Readiness readiness = Readiness.NOT_ELIGIBLE;
     private boolean caughtUp;
     private long tickCount;
@@ -54,7 +54,6 @@ public final class JournalClient implements Journal {
             Configuration configuration,
             int serverIndex,
             Path stateDirectory,
-            long appliedTransactionId,
             JournalListener listener) {
         this.eventLoop = eventLoop;
         this.serverIndex = serverIndex;
@@ -65,12 +64,12 @@ public final class JournalClient implements Journal {
         markStore = new MarkStore(runtime, eventLoop, stateDirectory, marks);
         links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new EventDispatcher());
         reader = new LogReader(links);
-        tailer = new Tailer(eventLoop, reader, listener, appliedTransactionId, this::advanceRole, this::requireReload);
+        tailer = new Tailer(eventLoop, reader, listener, this::advanceRole, this::requireReload);
         candidacy = new CandidacyPolicy(links, serverIndex, runtime.createRandom());
     }
 
     /**
-     * Starts tailing after {@code appliedTransactionId}, which is 0 or that of a checkpoint.
+     * Connects to the journal nodes. Call {@link #startTailing} once the state is loaded.
      *
      * @param stateDirectory where the high-water marks are kept; its loss is tolerated
      */
@@ -80,12 +79,18 @@ public final class JournalClient implements Journal {
             Configuration configuration,
             int serverIndex,
             Path stateDirectory,
-            long appliedTransactionId,
             JournalListener listener) {
-        JournalClient client = new JournalClient(
-                runtime, eventLoop, configuration, serverIndex, stateDirectory, appliedTransactionId, listener);
+        JournalClient client =
+                new JournalClient(runtime, eventLoop, configuration, serverIndex, stateDirectory, listener);
         client.markStore.load(client.links::start);
         return client;
+    }
+
+    @Override
+    public void startTailing(long appliedTransactionId) {
+        tailer.startAfter(appliedTransactionId);
+        role = new Standby();
+        links.sendHeartbeats();
     }
 
     @Override
@@ -166,7 +171,7 @@ public final class JournalClient implements Journal {
         if (role instanceof Writing writing) {
             writing.writer.close();
         }
-        role = new Role() {};
+        role = new Inactive();
         tailer.close();
         links.close();
     }
@@ -215,6 +220,9 @@ public final class JournalClient implements Journal {
     private interface Role extends LinkObserver {
         default void advance() {}
     }
+
+    /** Before tailing starts, and after closing. */
+    private static final class Inactive implements Role {}
 
     private final class Standby implements Role {
         @Override

@@ -41,14 +41,12 @@ final class Tailer {
             EventLoop eventLoop,
             LogReader reader,
             JournalListener listener,
-            long appliedId,
             Runnable progressCallback,
             Consumer<String> failureCallback) {
         this.eventLoop = eventLoop;
         this.reader = reader;
         this.listener = listener;
-        this.appliedId = appliedId;
-        this.fetchedId = appliedId;
+
         this.progressCallback = progressCallback;
         this.failureCallback = failureCallback;
     }
@@ -76,7 +74,7 @@ final class Tailer {
     }
 
     /** Reads the next batches, unless it is suspended or has enough. */
-    void fetch() {
+    private void fetch() {
         if (suspended || reading || closed || queuedBytes > MAX_QUEUED_BYTES) {
             return;
         }
@@ -99,6 +97,10 @@ final class Tailer {
     void resume() {
         suspended = false;
         fetch();
+    }
+
+    void startAfter(long transactionId) {
+        skipTo(Positions.of(UNKNOWN_EPOCH, transactionId));
     }
 
     /** Continues after {@code position}, up to which this server has applied its own records. */

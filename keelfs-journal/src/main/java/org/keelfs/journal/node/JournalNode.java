@@ -157,6 +157,7 @@ public final class JournalNode implements AutoCloseable {
         SegmentedLog log = replica.getLog();
         return new JournalNodeStatus(
                 replica.isVoting(),
+                replica.isAdmitted(),
                 replica.getPromisedEpoch(),
                 log.getBase().getTransactionId() + 1,
                 log.getDurable().getTransactionId(),

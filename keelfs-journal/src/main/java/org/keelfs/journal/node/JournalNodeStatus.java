@@ -4,10 +4,12 @@ package org.keelfs.journal.node;
  * A journal node's state, at most one tick old.
  *
  * @param voting false while the node catches up from an empty, old or damaged disk
+ * @param admitted whether a writer has verified, since the node started, that it has all that it acknowledged
  * @param checkpointTransactionId that of the newest stored checkpoint, or 0
  */
 public record JournalNodeStatus(
         boolean voting,
+        boolean admitted,
         long promisedEpoch,
         long firstTransactionId,
         long lastTransactionId,

@@ -97,6 +97,10 @@ final class LogReplica {
         return !state.getRecovering() && !hasUncommittedDamage();
     }
 
+    boolean isAdmitted() {
+        return admitted;
+    }
+
     NodeReport.Builder createReport() {
         marks.raise(
                 state.getNodeIndex(),
