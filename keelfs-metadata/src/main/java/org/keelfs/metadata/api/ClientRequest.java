@@ -17,6 +17,12 @@ public sealed interface ClientRequest<R> {
     /** A call that may change durable state. Safe mode refuses it. */
     sealed interface Change<R> extends ClientRequest<R> {}
 
+    /** A change that returns no value. */
+    sealed interface VoidChange extends Change<Done> {}
+
+    /** A change that returns true whenever it changed something. */
+    sealed interface BooleanChange extends Change<Boolean> {}
+
     /** Returns empty if the path does not exist. Also serves {@code getLocatedFileInfo}. */
     record GetFileInfo(String path, boolean needLocations, boolean needTokens) implements Query<Optional<FileStatus>> {}
 
@@ -70,7 +76,7 @@ public sealed interface ClientRequest<R> {
             @Nullable BlockVersion previous,
             List<String> excludedNodes) implements Change<LocatedBlock> {}
 
-    record AbandonBlock(String path, long fileId, String clientName, BlockVersion block) implements Change<Done> {}
+    record AbandonBlock(String path, long fileId, String clientName, BlockVersion block) implements VoidChange {}
 
     /** Returns {@code existingNodes} followed by up to {@code additionalCount} new nodes. */
     record GetAdditionalNodes(
@@ -87,51 +93,50 @@ public sealed interface ClientRequest<R> {
     record UpdateBlockForPipeline(String clientName, BlockVersion block) implements Change<LocatedBlock> {}
 
     record UpdatePipeline(String clientName, BlockVersion oldBlock, BlockVersion newBlock, List<String> newNodes)
-            implements Change<Done> {}
+            implements VoidChange {}
 
     /** {@code lastBlockLength} is negative if the client does not ask to update the length. */
-    record Fsync(String path, long fileId, String clientName, long lastBlockLength) implements Change<Done> {}
+    record Fsync(String path, long fileId, String clientName, long lastBlockLength) implements VoidChange {}
 
-    /** Returns false if the replica receipts did not arrive in time; the client then repeats the call. */
+    /** Returns true, once the replica receipts have arrived. */
     record Complete(
             String path,
             long fileId,
             String clientName,
-            @Nullable BlockVersion last) implements Change<Boolean> {}
+            @Nullable BlockVersion last) implements BooleanChange {}
 
     /** Returns whether the file is closed. */
     record RecoverLease(String path, String clientName) implements Change<Boolean> {}
 
     /** Returns true: the file is closed and has its new length when the call returns. */
-    record Truncate(String path, long newLength, String clientName) implements Change<Boolean> {}
+    record Truncate(String path, long newLength, String clientName) implements BooleanChange {}
 
-    record Concat(String targetPath, List<String> sourcePaths) implements Change<Done> {}
+    record Concat(String targetPath, List<String> sourcePaths) implements VoidChange {}
 
-    record Mkdirs(String path, int permission, boolean createParent) implements Change<Boolean> {}
+    record Mkdirs(String path, int permission, boolean createParent) implements BooleanChange {}
 
     /** The rename of {@code FileSystem}: moves into an existing directory, and returns false on most errors. */
-    record Rename(String sourcePath, String targetPath) implements Change<Boolean> {}
+    record Rename(String sourcePath, String targetPath) implements BooleanChange {}
 
     /** The rename of {@code FileContext}. {@code toTrash} asks for the permission checks of a delete. */
-    record Rename2(String sourcePath, String targetPath, boolean overwrite, boolean toTrash) implements Change<Done> {}
+    record Rename2(String sourcePath, String targetPath, boolean overwrite, boolean toTrash) implements VoidChange {}
 
-    record Delete(String path, boolean recursive) implements Change<Boolean> {}
+    record Delete(String path, boolean recursive) implements BooleanChange {}
 
-    record SetPermission(String path, int permission) implements Change<Done> {}
+    record SetPermission(String path, int permission) implements VoidChange {}
 
     /** A null {@code owner} or {@code group} stays unchanged. */
     record SetOwner(
-            String path, @Nullable String owner, @Nullable String group) implements Change<Done> {}
+            String path, @Nullable String owner, @Nullable String group) implements VoidChange {}
 
     /** A negative time stays unchanged. */
-    record SetTimes(String path, long modificationTime, long accessTime) implements Change<Done> {}
+    record SetTimes(String path, long modificationTime, long accessTime) implements VoidChange {}
 
     /** Returns false if the path is not a file. */
-    record SetReplication(String path, int replication) implements Change<Boolean> {}
+    record SetReplication(String path, int replication) implements BooleanChange {}
 
     /** {@code create} and {@code replace} are the flags that allow a missing and an existing attribute. */
-    record SetXAttr(String path, ExtendedAttribute attribute, boolean create, boolean replace)
-            implements Change<Done> {}
+    record SetXAttr(String path, ExtendedAttribute attribute, boolean create, boolean replace) implements VoidChange {}
 
-    record RemoveXAttr(String path, ExtendedAttribute attribute) implements Change<Done> {}
+    record RemoveXAttr(String path, ExtendedAttribute attribute) implements VoidChange {}
 }

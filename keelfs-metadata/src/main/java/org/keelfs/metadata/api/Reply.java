@@ -5,4 +5,9 @@ public interface Reply<R> {
     void succeed(R result);
 
     void fail(ClientException error);
+
+    /** Returns whether the client can no longer receive the reply, so that a call that has not started need not run. */
+    default boolean isAbandoned() {
+        return false;
+    }
 }

@@ -1,0 +1,268 @@
+package org.keelfs.metadata.namespace;
+
+import static org.keelfs.metadata.block.BlockTable.NO_BLOCK;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import org.keelfs.core.BlockId;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.namespace.tree.Usage;
+
+/**
+ * Keeps each file's inode consistent with its chain of blocks in the block table. Only a file's last block can be open,
+ * and no closed block is empty. Block id 0 means no block. The mutators run only while an edit is applied.
+ */
+public final class FileBlocks {
+    private final InodeTable inodes;
+    private final BlockTable blocks;
+
+    /** Open blocks that are in no file's chain: the targets of prefix copies. */
+    private final LongList reservedBlockIds = new LongArrayList();
+
+    FileBlocks(InodeTable inodes, BlockTable blocks) {
+        this.inodes = inodes;
+        this.blocks = blocks;
+    }
+
+    public long getFirstBlock(int file) {
+        return getBlockInSlot(inodes.getFirstBlockSlot(file));
+    }
+
+    public long getLastBlock(int file) {
+        return getBlockInSlot(inodes.getLastBlockSlot(file));
+    }
+
+    /** Returns the totals of a file, or of a directory and everything below it. An open block counts as full. */
+    public Usage getUsage(int inode) {
+        if (inodes.isDirectory(inode)) {
+            return inodes.getUsageBelow(inode).plus(Usage.EMPTY_DIRECTORY);
+        }
+        long length = inodes.getLength(inode);
+        long reservedLength =
+                findOpenBlock(inode) == NO_BLOCK ? length : getLastBlockOffset(inode) + getBlockSize(inode);
+        return new Usage(length, reservedLength * inodes.getReplication(inode), 1, 0);
+    }
+
+    /** Returns the replicas that a block of {@code file} needs before it counts as saved (I5). */
+    int getMinReplicaCount(int file) {
+        return inodes.getReplication(file) >= 3 ? 2 : 1;
+    }
+
+    long getBlockSize(int file) {
+        return inodes.getBlockSize(file);
+    }
+
+    long getNextBlock(long blockId) {
+        return blocks.getNext(blockId);
+    }
+
+    /** Returns the block at {@code index}, which is at most the file's block count. */
+    long getBlockAt(int file, int index) {
+        long blockId = getFirstBlock(file);
+        for (int step = 0; step < index; step++) {
+            blockId = blocks.getNext(blockId);
+        }
+        return blockId;
+    }
+
+    long getLastBlockOffset(int file) {
+        return inodes.getLength(file) - getLength(getLastBlock(file));
+    }
+
+    long findOpenBlock(int file) {
+        long blockId = getLastBlock(file);
+        return blockId != NO_BLOCK && isOpen(blockId) ? blockId : NO_BLOCK;
+    }
+
+    /** Returns the inode that {@code blockId}, which may be any value, belongs to, or 0. */
+    int findOwner(long blockId) {
+        return blocks.exists(blockId) && !reservedBlockIds.contains(blockId) ? blocks.getOwner(blockId) : 0;
+    }
+
+    /** Returns the file whose open block is {@code blockId}, which may be any value, or 0. */
+    int findWrittenFile(long blockId) {
+        int file = findOwner(blockId);
+        return file != 0 && isOpen(blockId) ? file : 0;
+    }
+
+    boolean isOpen(long blockId) {
+        return blocks.isOpen(blockId);
+    }
+
+    long getLength(long blockId) {
+        return blocks.getLength(blockId);
+    }
+
+    BlockVersion getVersion(long blockId) {
+        return new BlockVersion(blockId, blocks.getStamp(blockId), blocks.getLength(blockId));
+    }
+
+    /** Returns whether a client's {@code block} has the id {@code blockId} and that block's committed stamp. */
+    boolean isVersionOf(BlockVersion block, long blockId) {
+        return blockId != NO_BLOCK && block.blockId() == blockId && block.generation() == blocks.getStamp(blockId);
+    }
+
+    long getLastIssuedGeneration(long blockId) {
+        return blocks.getLastIssuedStamp(blockId);
+    }
+
+    int[] getMembers(long blockId) {
+        return blocks.getMembers(blockId);
+    }
+
+    /** Returns a copy of the list of reserved blocks. */
+    LongList getReservedBlocks() {
+        return new LongArrayList(reservedBlockIds);
+    }
+
+    void checkCapacity() throws ClientException {
+        if (!blocks.hasFreeSlot()) {
+            throw new ClientException(ErrorKind.IO, "The block table is full");
+        }
+    }
+
+    void restoreReservedBlocks(List<Long> blockIds) {
+        reservedBlockIds.addAll(blockIds);
+    }
+
+    void appendOpenBlock(int file, int[] members) {
+        long blockId = blocks.allocate(file, inodes.getReplication(file), NO_BLOCK, members);
+        appendChain(file, blockId, blockId, 1, 0);
+    }
+
+    void reopenLastBlock(int file, int[] members) {
+        blocks.reopen(getLastBlock(file), members);
+    }
+
+    long issueGeneration(long blockId) {
+        return blocks.issueStamp(blockId);
+    }
+
+    void setOpenBlockLength(int file, long length) {
+        inodes.setLength(file, getLastBlockOffset(file) + length);
+        blocks.setOpenLength(getLastBlock(file), length);
+    }
+
+    void commitPipeline(int file, long generation, long length, int[] members) {
+        inodes.setLength(file, getLastBlockOffset(file) + length);
+        blocks.commitPipeline(getLastBlock(file), generation, length, members);
+    }
+
+    /** Closes the file's open block, if it has one, at {@code length}. An empty block is deleted instead. */
+    void closeOpenBlock(int file, long length) {
+        long blockId = findOpenBlock(file);
+        if (blockId == NO_BLOCK) {
+            return;
+        }
+        if (length == 0) {
+            deleteBlocksBeyond(file, getLastBlockOffset(file));
+        } else {
+            inodes.setLength(file, getLastBlockOffset(file) + length);
+            blocks.close(blockId, blocks.getStamp(blockId), length);
+        }
+    }
+
+    long reserveBlock(int file, int[] members) {
+        long blockId = blocks.allocate(file, inodes.getReplication(file), NO_BLOCK, members);
+        reservedBlockIds.add(blockId);
+        return blockId;
+    }
+
+    void releaseReservedBlock(long blockId) {
+        reservedBlockIds.rem(blockId);
+        blocks.delete(blockId);
+    }
+
+    /** Cuts a closed file. If the cut is inside a block, the reserved block on {@code holders} replaces that block. */
+    void truncateFile(int file, long newLength, long reservedBlockId, int[] holders) {
+        deleteBlocksBeyond(file, newLength);
+        if (reservedBlockId != NO_BLOCK) {
+            long prefixLength = newLength - inodes.getLength(file);
+            long generation = blocks.getStamp(reservedBlockId);
+            reservedBlockIds.rem(reservedBlockId);
+            adoptChain(file, reservedBlockId);
+            blocks.commitPipeline(reservedBlockId, generation, prefixLength, holders);
+            blocks.close(reservedBlockId, generation, prefixLength);
+            appendChain(file, reservedBlockId, reservedBlockId, 1, prefixLength);
+        }
+    }
+
+    /** Moves all blocks of {@code source}, which has some, to the end of {@code target}. */
+    void moveBlocks(int source, int target) {
+        adoptChain(target, getFirstBlock(source));
+        appendChain(
+                target,
+                getFirstBlock(source),
+                getLastBlock(source),
+                inodes.getBlockCount(source),
+                inodes.getLength(source));
+        inodes.setBlocks(source, 0, 0, 0);
+        inodes.setLength(source, 0);
+    }
+
+    void setReplication(int file, int replication) {
+        inodes.setReplication(file, replication);
+        adoptChain(file, getFirstBlock(file));
+    }
+
+    /** Deletes the first block of a discarded file, whose length no longer matters. */
+    void deleteFirstBlock(int file) {
+        long blockId = getFirstBlock(file);
+        long nextBlockId = blocks.getNext(blockId);
+        blocks.delete(blockId);
+        int lastSlot = nextBlockId == NO_BLOCK ? 0 : inodes.getLastBlockSlot(file);
+        inodes.setBlocks(file, inodes.getBlockCount(file) - 1, BlockId.getSlot(nextBlockId), lastSlot);
+    }
+
+    /** Keeps only the closed blocks that end at or before {@code maxLength}. */
+    private void deleteBlocksBeyond(int file, long maxLength) {
+        int keptCount = 0;
+        long keptLength = 0;
+        long lastKeptId = NO_BLOCK;
+        long blockId = getFirstBlock(file);
+        while (blockId != NO_BLOCK && !isOpen(blockId) && keptLength + getLength(blockId) <= maxLength) {
+            keptCount++;
+            keptLength += getLength(blockId);
+            lastKeptId = blockId;
+            blockId = blocks.getNext(blockId);
+        }
+        while (blockId != NO_BLOCK) {
+            long nextBlockId = blocks.getNext(blockId);
+            blocks.delete(blockId);
+            blockId = nextBlockId;
+        }
+        if (keptCount > 0) {
+            blocks.link(lastKeptId, NO_BLOCK);
+        }
+        inodes.setBlocks(
+                file, keptCount, keptCount > 0 ? inodes.getFirstBlockSlot(file) : 0, BlockId.getSlot(lastKeptId));
+        inodes.setLength(file, keptLength);
+    }
+
+    /** Gives the blocks from {@code firstBlockId} on the owner {@code file} and its replication. */
+    private void adoptChain(int file, long firstBlockId) {
+        for (long blockId = firstBlockId; blockId != NO_BLOCK; blockId = blocks.getNext(blockId)) {
+            blocks.setOwner(blockId, file);
+            blocks.setReplication(blockId, inodes.getReplication(file));
+        }
+    }
+
+    private void appendChain(int file, long firstBlockId, long lastBlockId, int blockCount, long length) {
+        int oldCount = inodes.getBlockCount(file);
+        if (oldCount > 0) {
+            blocks.link(getLastBlock(file), firstBlockId);
+        }
+        int firstSlot = oldCount > 0 ? inodes.getFirstBlockSlot(file) : BlockId.getSlot(firstBlockId);
+        inodes.setBlocks(file, oldCount + blockCount, firstSlot, BlockId.getSlot(lastBlockId));
+        inodes.setLength(file, inodes.getLength(file) + length);
+    }
+
+    private long getBlockInSlot(int slot) {
+        return slot == 0 ? NO_BLOCK : blocks.getBlockIdAt(slot);
+    }
+}

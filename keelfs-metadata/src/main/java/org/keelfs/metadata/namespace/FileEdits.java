@@ -1,0 +1,187 @@
+package org.keelfs.metadata.namespace;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.List;
+import org.keelfs.metadata.lease.LeaseTable;
+import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.namespace.proto.AbandonBlockEdit;
+import org.keelfs.metadata.namespace.proto.AddBlockEdit;
+import org.keelfs.metadata.namespace.proto.AppendEdit;
+import org.keelfs.metadata.namespace.proto.BeginRecoveryEdit;
+import org.keelfs.metadata.namespace.proto.CloseEdit;
+import org.keelfs.metadata.namespace.proto.ConcatEdit;
+import org.keelfs.metadata.namespace.proto.CreateEdit;
+import org.keelfs.metadata.namespace.proto.FinishRecoveryEdit;
+import org.keelfs.metadata.namespace.proto.FsyncEdit;
+import org.keelfs.metadata.namespace.proto.ReserveBlockEdit;
+import org.keelfs.metadata.namespace.proto.SetReplicationEdit;
+import org.keelfs.metadata.namespace.proto.TruncateEdit;
+import org.keelfs.metadata.namespace.proto.UpdatePipelineEdit;
+import org.keelfs.metadata.namespace.tree.DirectoryTree;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.namespace.tree.Usage;
+
+/** Applies the edits that change a file's blocks or its lease. */
+final class FileEdits {
+    private final DirectoryTree tree;
+    private final InodeTable inodes;
+    private final FileBlocks blocks;
+    private final LeaseTable leases;
+    private final TreeEdits treeEdits;
+
+    FileEdits(DirectoryTree tree, FileBlocks blocks, LeaseTable leases, TreeEdits treeEdits) {
+        this.tree = tree;
+        this.inodes = tree.getInodes();
+        this.blocks = blocks;
+        this.leases = leases;
+        this.treeEdits = treeEdits;
+    }
+
+    /** Returns the new file. */
+    int create(CreateEdit edit, long timeMillis) {
+        if (edit.getReplacedInode() != 0) {
+            treeEdits.deleteInode(edit.getReplacedInode(), timeMillis);
+        }
+        int file = treeEdits.createPath(edit.getPath(), false, timeMillis);
+        inodes.setReplication(file, edit.getReplication());
+        inodes.setBlockSize(file, edit.getBlockSize());
+        leases.putLease(
+                createLease(file, edit.getClientName(), edit.getClientHost()).build());
+        return file;
+    }
+
+    void append(AppendEdit edit) {
+        int file = edit.getInode();
+        Lease.Builder lease = createLease(file, edit.getClientName(), edit.getClientHost());
+        if (edit.getMembersCount() > 0) {
+            changeFile(file, () -> blocks.reopenLastBlock(file, toArray(edit.getMembersList())));
+            lease.setFirstWrittenBlockIndex(inodes.getBlockCount(file) - 1)
+                    .setSavedBlockLength(blocks.getLength(blocks.getLastBlock(file)));
+        }
+        leases.putLease(lease.build());
+    }
+
+    /** Returns the new block's id. */
+    long addBlock(AddBlockEdit edit) {
+        int file = edit.getInode();
+        changeFile(file, () -> {
+            blocks.closeOpenBlock(file, edit.getPreviousLength());
+            blocks.appendOpenBlock(file, toArray(edit.getMembersList()));
+        });
+        setSavedBlockLength(file, 0);
+        return blocks.getLastBlock(file);
+    }
+
+    void abandonBlock(AbandonBlockEdit edit) {
+        changeFile(edit.getInode(), () -> blocks.closeOpenBlock(edit.getInode(), 0));
+    }
+
+    void fsync(FsyncEdit edit) {
+        changeFile(edit.getInode(), () -> blocks.setOpenBlockLength(edit.getInode(), edit.getLastLength()));
+    }
+
+    void updatePipeline(UpdatePipelineEdit edit) {
+        commitPipeline(edit.getInode(), edit.getGeneration(), edit.getLastLength(), edit.getMembersList());
+        setSavedBlockLength(edit.getInode(), edit.getLastLength());
+    }
+
+    void close(CloseEdit edit, long timeMillis) {
+        closeFile(edit.getInode(), edit.getLastLength(), timeMillis);
+    }
+
+    /** Returns the generation stamp for the recovery. */
+    long beginRecovery(BeginRecoveryEdit edit) {
+        leases.putLease(
+                getLease(edit.getInode()).toBuilder().setRecovering(true).build());
+        return blocks.issueGeneration(blocks.getLastBlock(edit.getInode()));
+    }
+
+    void finishRecovery(FinishRecoveryEdit edit, long timeMillis) {
+        if (edit.getLastLength() > 0) {
+            commitPipeline(edit.getInode(), edit.getGeneration(), edit.getLastLength(), edit.getMembersList());
+        }
+        closeFile(edit.getInode(), edit.getLastLength(), timeMillis);
+    }
+
+    /** Returns the reserved block's id. */
+    long reserveBlock(ReserveBlockEdit edit) {
+        return blocks.reserveBlock(edit.getInode(), toArray(edit.getMembersList()));
+    }
+
+    void truncate(TruncateEdit edit, long timeMillis) {
+        int file = edit.getInode();
+        changeFile(
+                file,
+                () -> blocks.truncateFile(
+                        file, edit.getNewLength(), edit.getReservedBlockId(), toArray(edit.getMembersList())));
+        inodes.setModificationTime(file, timeMillis);
+    }
+
+    void concat(ConcatEdit edit, long timeMillis) {
+        int file = edit.getInode();
+        for (int source : edit.getSourcesList()) {
+            changeFile(file, () -> changeFile(source, () -> blocks.moveBlocks(source, file)));
+            treeEdits.deleteInode(source, timeMillis);
+        }
+        inodes.setModificationTime(file, timeMillis);
+    }
+
+    void setReplication(SetReplicationEdit edit) {
+        int file = edit.getInode();
+        changeFile(file, () -> blocks.setReplication(file, edit.getReplication()));
+        Lease lease = leases.findLease(file);
+        int minReplicaCount = blocks.getMinReplicaCount(file);
+        if (lease != null && lease.getMinReplicaCount() > minReplicaCount) {
+            leases.putLease(
+                    lease.toBuilder().setMinReplicaCount(minReplicaCount).build());
+        }
+    }
+
+    private void commitPipeline(int file, long generation, long length, List<Integer> members) {
+        changeFile(file, () -> blocks.commitPipeline(file, generation, length, toArray(members)));
+    }
+
+    private void closeFile(int file, long lastLength, long timeMillis) {
+        changeFile(file, () -> blocks.closeOpenBlock(file, lastLength));
+        leases.removeLease(file);
+        inodes.setModificationTime(file, timeMillis);
+    }
+
+    /** Runs {@code change}, and adds its effect on the file's size to the totals of the file's ancestors. */
+    private void changeFile(int file, Runnable change) {
+        Usage before = blocks.getUsage(file);
+        change.run();
+        Usage delta = blocks.getUsage(file).plus(before.negate());
+        if (!delta.equals(Usage.ZERO)) {
+            tree.addToAncestorUsage(file, delta);
+        }
+    }
+
+    private Lease.Builder createLease(int file, String clientName, String clientHost) {
+        return Lease.newBuilder()
+                .setInode(file)
+                .setClientName(clientName)
+                .setClientHost(clientHost)
+                .setFirstWrittenBlockIndex(inodes.getBlockCount(file))
+                .setMinReplicaCount(blocks.getMinReplicaCount(file));
+    }
+
+    private void setSavedBlockLength(int file, long length) {
+        Lease lease = getLease(file);
+        if (lease.getSavedBlockLength() != length) {
+            leases.putLease(lease.toBuilder().setSavedBlockLength(length).build());
+        }
+    }
+
+    private Lease getLease(int file) {
+        return requireNonNull(leases.findLease(file), "the edited file has no lease");
+    }
+
+    private static int[] toArray(List<Integer> nodeIndexes) {
+        int[] array = new int[nodeIndexes.size()];
+        Arrays.setAll(array, nodeIndexes::get);
+        return array;
+    }
+}

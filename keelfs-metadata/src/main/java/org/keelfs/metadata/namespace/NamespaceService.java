@@ -1,0 +1,290 @@
+package org.keelfs.metadata.namespace;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.Clock;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.token.BlockTokens;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
+import org.keelfs.metadata.api.ClientRequest.AddBlock;
+import org.keelfs.metadata.api.ClientRequest.Append;
+import org.keelfs.metadata.api.ClientRequest.BooleanChange;
+import org.keelfs.metadata.api.ClientRequest.Change;
+import org.keelfs.metadata.api.ClientRequest.CheckAccess;
+import org.keelfs.metadata.api.ClientRequest.Complete;
+import org.keelfs.metadata.api.ClientRequest.Concat;
+import org.keelfs.metadata.api.ClientRequest.Create;
+import org.keelfs.metadata.api.ClientRequest.Delete;
+import org.keelfs.metadata.api.ClientRequest.Fsync;
+import org.keelfs.metadata.api.ClientRequest.GetAdditionalNodes;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
+import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
+import org.keelfs.metadata.api.ClientRequest.GetListing;
+import org.keelfs.metadata.api.ClientRequest.GetPreferredBlockSize;
+import org.keelfs.metadata.api.ClientRequest.GetXAttrs;
+import org.keelfs.metadata.api.ClientRequest.IsFileClosed;
+import org.keelfs.metadata.api.ClientRequest.ListOpenFiles;
+import org.keelfs.metadata.api.ClientRequest.Mkdirs;
+import org.keelfs.metadata.api.ClientRequest.Query;
+import org.keelfs.metadata.api.ClientRequest.RecoverLease;
+import org.keelfs.metadata.api.ClientRequest.RemoveXAttr;
+import org.keelfs.metadata.api.ClientRequest.Rename;
+import org.keelfs.metadata.api.ClientRequest.Rename2;
+import org.keelfs.metadata.api.ClientRequest.RenewLease;
+import org.keelfs.metadata.api.ClientRequest.ReportBadBlocks;
+import org.keelfs.metadata.api.ClientRequest.SetOwner;
+import org.keelfs.metadata.api.ClientRequest.SetPermission;
+import org.keelfs.metadata.api.ClientRequest.SetReplication;
+import org.keelfs.metadata.api.ClientRequest.SetTimes;
+import org.keelfs.metadata.api.ClientRequest.SetXAttr;
+import org.keelfs.metadata.api.ClientRequest.Truncate;
+import org.keelfs.metadata.api.ClientRequest.UpdateBlockForPipeline;
+import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
+import org.keelfs.metadata.api.ClientRequest.VoidChange;
+import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.namespace.proto.FormatEdit;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.proto.ReclaimEdit;
+import org.keelfs.metadata.retry.CallOutcome;
+
+/**
+ * Serves client calls while the server is active. Every change passes the retry cache (I4) and then the safe mode check
+ * (P2) before its handler sees it. Replies expose uncommitted state, so the caller must pass them through the edit log's
+ * commit gate (I1).
+ */
+public final class NamespaceService implements AutoCloseable {
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+
+    /** The pause between reclaim slices, which leaves most of the apply thread to client calls. */
+    private static final Duration RECLAIM_INTERVAL = Duration.ofMillis(1);
+
+    private final NamespaceState state;
+    private final StorageCluster cluster;
+    private final EventLoop loop;
+    private final UserDirectory users;
+    private final EditWriter edits;
+    private final BlockLocator locator;
+    private final LeaseManager leaseManager;
+    private final QueryCalls queries;
+    private final DirectoryCalls directories;
+    private final RenameCalls renames;
+    private final AttributeCalls attributes;
+    private final XAttrCalls xattrs;
+    private final OpenFileCalls openFiles;
+    private final PipelineCalls pipelines;
+    private final CompleteCalls completions;
+    private final TruncateCalls truncations;
+    private final ConcatCalls concatenations;
+    private final Cancellable maintenanceTask;
+    private boolean reclaimScheduled;
+    private boolean closed;
+
+    /** Starts serving on {@code loop}, the apply thread. On a new file system it appends the edit that creates the root. */
+    public NamespaceService(
+            Configuration configuration,
+            NamespaceState state,
+            StorageCluster cluster,
+            BlockTokens tokens,
+            EditLog editLog,
+            EventLoop loop,
+            Clock clock) {
+        this.state = state;
+        this.cluster = cluster;
+        this.loop = loop;
+        users = new UserDirectory(configuration);
+        edits = new EditWriter(state, editLog);
+        locator = new BlockLocator(state, cluster, tokens, clock);
+        Permissions permissions = new Permissions(state);
+        PathResolver resolver = new PathResolver(state.getTree(), permissions);
+        CallSupport support = new CallSupport(configuration, state, cluster, permissions, resolver, locator, edits);
+        SubtreeChecks subtreeChecks = new SubtreeChecks(state, permissions, loop);
+        leaseManager = new LeaseManager(support, clock);
+        queries = new QueryCalls(support, subtreeChecks);
+        directories = new DirectoryCalls(support, subtreeChecks);
+        renames = new RenameCalls(support, subtreeChecks);
+        attributes = new AttributeCalls(support);
+        xattrs = new XAttrCalls(support);
+        openFiles = new OpenFileCalls(support, leaseManager);
+        pipelines = new PipelineCalls(support, leaseManager);
+        completions = new CompleteCalls(support, leaseManager, loop, clock);
+        truncations = new TruncateCalls(support, leaseManager);
+        concatenations = new ConcatCalls(support);
+        state.setAccessChangeListener(subtreeChecks::noteAccessChange);
+        if (state.getInodes().getInodeCount() == 0) {
+            edits.appendServerEdit(NamespaceEdit.newBuilder()
+                    .setFormat(FormatEdit.newBuilder()
+                            .setOwner(users.getRootOwnership().owner())
+                            .setGroup(users.getRootOwnership().group())
+                            .setRetryCacheCapacity(configuration.get(NamespaceSettings.RETRY_CACHE_CAPACITY))));
+        }
+        maintenanceTask = loop.scheduleRepeating(MAINTENANCE_INTERVAL, this::runMaintenance);
+    }
+
+    /** Runs a call. {@code reply} is called once, now or later; a call still held at {@link #close} gets none. */
+    public <R> void handle(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+        runCall(new Call(context, users.getUser(context.user()), request, reply, this::runCall));
+    }
+
+    /** Resumes the closes that wait for a replica of {@code blockId}. It may append edits. */
+    public void onReceipt(long blockId) {
+        completions.onReceipt(blockId);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        maintenanceTask.cancel();
+        state.setAccessChangeListener(_ -> {});
+    }
+
+    private void runCall(Call call) {
+        if (closed) {
+            return;
+        }
+        try {
+            switch (call.getRequest()) {
+                case Query<?> query -> runQuery(call, query);
+                case Change<?> change -> runChange(call, change);
+            }
+        } catch (ClientException error) {
+            if (error.getKind() != ErrorKind.RETRIABLE) {
+                fenceEarlierAttempts(call);
+            }
+            call.fail(error);
+        }
+    }
+
+    private void runQuery(Call call, Query<?> query) throws ClientException {
+        User user = call.getUser();
+        switch (query) {
+            case GetBlockLocations request -> answer(call, request, queries.getBlockLocations(call, request));
+            case GetFileInfo request -> answer(call, request, queries.getFileInfo(call, request));
+            case GetListing request -> answer(call, request, queries.getListing(call, request));
+            case RenewLease request -> answer(call, request, leaseManager.renewLeases(request.clientName()));
+            case GetContentSummary request -> answer(call, request, queries.getContentSummary(call, request));
+            case GetPreferredBlockSize request -> answer(call, request, queries.getPreferredBlockSize(user, request));
+            case IsFileClosed request -> answer(call, request, queries.isFileClosed(user, request));
+            case CheckAccess request -> answer(call, request, queries.checkAccess(user, request));
+            case GetXAttrs request -> answer(call, request, xattrs.getXAttrs(user, request));
+            case ListOpenFiles request -> answer(call, request, queries.listOpenFiles(user, request));
+            case ReportBadBlocks request -> answer(call, request, locator.verifyReplicas(request));
+        }
+    }
+
+    private void runChange(Call call, Change<?> change) throws ClientException {
+        CallOutcome outcome = edits.findEarlierOutcome(call);
+        if (outcome != null) {
+            repeatReply(call, change, outcome);
+            return;
+        }
+        String safeModeReason = cluster.findSafeModeReason();
+        if (safeModeReason != null) {
+            throw new ClientException(ErrorKind.RETRIABLE, "The metadata server is in safe mode: " + safeModeReason);
+        }
+        switch (change) {
+            case Create request -> answer(call, request, openFiles.create(call, request));
+            case AddBlock request -> answer(call, request, pipelines.addBlock(call, request));
+            case Complete request -> answer(call, request, completions.complete(call, request));
+            case Rename request -> answer(call, request, renames.rename(call, request));
+            case Rename2 request -> answer(call, request, renames.rename2(call, request));
+            case Delete request -> answer(call, request, directories.delete(call, request));
+            case Mkdirs request -> answer(call, request, directories.mkdirs(call, request));
+            case Fsync request -> answer(call, request, pipelines.fsync(call, request));
+            case SetPermission request -> answer(call, request, attributes.setPermission(call, request));
+            case SetOwner request -> answer(call, request, attributes.setOwner(call, request));
+            case SetTimes request -> answer(call, request, attributes.setTimes(call, request));
+            case SetReplication request -> answer(call, request, attributes.setReplication(call, request));
+            case Append request -> answer(call, request, openFiles.append(call, request));
+            case AbandonBlock request -> answer(call, request, pipelines.abandonBlock(call, request));
+            case GetAdditionalNodes request -> answer(call, request, pipelines.getAdditionalNodes(call, request));
+            case UpdateBlockForPipeline request ->
+                answer(call, request, pipelines.updateBlockForPipeline(call, request));
+            case UpdatePipeline request -> answer(call, request, pipelines.updatePipeline(call, request));
+            case RecoverLease request -> answer(call, request, leaseManager.recoverLease(call, request));
+            case Truncate request -> answer(call, request, truncations.truncate(call, request));
+            case Concat request -> answer(call, request, concatenations.concat(call, request));
+            case SetXAttr request -> answer(call, request, xattrs.setXAttr(call, request));
+            case RemoveXAttr request -> answer(call, request, xattrs.removeXAttr(call, request));
+        }
+        scheduleReclaim();
+    }
+
+    /** Answers a retry of a change that took effect. */
+    private void repeatReply(Call call, Change<?> change, CallOutcome outcome) throws ClientException {
+        switch (change) {
+            case Create request ->
+                call.succeed(
+                        request,
+                        openFiles.createReply(request, requireType(outcome, NamespaceEdit.CREATE_FIELD_NUMBER)));
+            case Append request ->
+                call.succeed(
+                        request,
+                        openFiles.createReply(request, requireType(outcome, NamespaceEdit.APPEND_FIELD_NUMBER)));
+            case AddBlock request ->
+                call.succeed(
+                        request,
+                        pipelines.createReply(request, requireType(outcome, NamespaceEdit.ADD_BLOCK_FIELD_NUMBER)));
+            case UpdateBlockForPipeline request ->
+                call.succeed(
+                        request,
+                        pipelines.createReply(
+                                request, requireType(outcome, NamespaceEdit.ISSUE_GENERATION_FIELD_NUMBER)));
+            case GetAdditionalNodes request -> call.succeed(request, pipelines.getAdditionalNodes(call, request));
+            case RecoverLease request -> call.succeed(request, outcome.editType() == NamespaceEdit.CLOSE_FIELD_NUMBER);
+            case BooleanChange request -> call.succeed(request, true);
+            case VoidChange request -> call.succeed(request, Done.INSTANCE);
+        }
+    }
+
+    private static CallOutcome requireType(CallOutcome outcome, int editType) throws ClientException {
+        if (outcome.editType() != editType) {
+            throw new ClientException(ErrorKind.IO, "The client has already used this call id for a different method");
+        }
+        return outcome;
+    }
+
+    /** Answers {@code call}, unless {@code result} is null because its handler holds it. */
+    private <R> void answer(Call call, ClientRequest<R> request, @Nullable R result) {
+        if (result != null) {
+            fenceEarlierAttempts(call);
+            call.succeed(request, result);
+        }
+    }
+
+    private void fenceEarlierAttempts(Call call) {
+        if (call.getContext().retryCount() > 0 && call.getRequest() instanceof Change) {
+            edits.fenceEarlierAttempts(call);
+        }
+    }
+
+    private void runMaintenance() {
+        if (cluster.findSafeModeReason() == null) {
+            leaseManager.checkLeases();
+            truncations.releaseUnusedBlocks();
+            scheduleReclaim();
+        }
+    }
+
+    private void scheduleReclaim() {
+        if (reclaimScheduled || state.getTree().getNextDiscarded() == 0) {
+            return;
+        }
+        reclaimScheduled = true;
+        loop.schedule(RECLAIM_INTERVAL, () -> {
+            reclaimScheduled = false;
+            if (!closed && cluster.findSafeModeReason() == null) {
+                edits.appendServerEdit(NamespaceEdit.newBuilder().setReclaim(ReclaimEdit.getDefaultInstance()));
+                scheduleReclaim();
+            }
+        });
+    }
+}

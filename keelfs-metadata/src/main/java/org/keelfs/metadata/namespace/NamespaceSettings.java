@@ -1,0 +1,76 @@
+package org.keelfs.metadata.namespace;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.keelfs.core.config.ConfigKey;
+import org.keelfs.metadata.retry.RetryCache;
+
+/** The settings of the namespace, its leases and its permission checks. */
+public final class NamespaceSettings {
+    public static final ConfigKey<String> SUPERUSER = ConfigKey.ofString(
+            "security.superuser",
+            null,
+            "The user who passes every permission check. If unset, the user who runs the metadata server.");
+
+    public static final ConfigKey<String> SUPERGROUP = ConfigKey.ofString(
+            "security.supergroup", "supergroup", "The group whose members are superusers, and the root's first group.");
+
+    public static final ConfigKey<List<Map.Entry<String, String>>> GROUP_MEMBERSHIPS = ConfigKey.ofList(
+            "security.group-memberships",
+            "",
+            "The groups that users belong to, such as alice:lab, alice:admins, bob:lab.",
+            "user:group",
+            NamespaceSettings::parseMembership);
+
+    public static final ConfigKey<Integer> MAX_BLOCKS_PER_FILE = ConfigKey.ofInt(
+            "namespace.max-blocks-per-file",
+            10_000,
+            1,
+            100_000,
+            "The most blocks in one file. Opening a file returns all of its blocks, in one reply.");
+
+    public static final ConfigKey<Integer> LISTING_PAGE_SIZE = ConfigKey.ofInt(
+            "namespace.listing-page-size", 1000, 1, 10_000, "The most entries in one page of a directory listing.");
+
+    public static final ConfigKey<Integer> RETRY_CACHE_CAPACITY = ConfigKey.ofInt(
+            "namespace.retry-cache-capacity",
+            4_000_000,
+            1,
+            RetryCache.MAX_CAPACITY,
+            "The number of changes whose results are kept for retries, at 52 bytes each. It is fixed when the file"
+                    + " system first starts.");
+
+    public static final ConfigKey<Duration> COMPLETE_TIMEOUT = ConfigKey.ofPositiveDuration(
+            "namespace.complete-timeout", "30s", "How long a close waits for replica receipts before it fails.");
+
+    public static final ConfigKey<Duration> LEASE_SOFT_LIMIT = ConfigKey.ofPositiveDuration(
+            "lease.soft-limit",
+            "60s",
+            "How long after a writer's last renewal another client may take its file over. Hadoop clients renew"
+                    + " every 30 s.");
+
+    public static final ConfigKey<Duration> LEASE_HARD_LIMIT = ConfigKey.ofPositiveDuration(
+            "lease.hard-limit", "20m", "How long after a writer's last renewal the server closes its files.");
+
+    public static final List<ConfigKey<?>> KEYS = List.of(
+            SUPERUSER,
+            SUPERGROUP,
+            GROUP_MEMBERSHIPS,
+            MAX_BLOCKS_PER_FILE,
+            LISTING_PAGE_SIZE,
+            RETRY_CACHE_CAPACITY,
+            COMPLETE_TIMEOUT,
+            LEASE_SOFT_LIMIT,
+            LEASE_HARD_LIMIT);
+
+    private NamespaceSettings() {}
+
+    private static Map.Entry<String, String> parseMembership(String text) {
+        String[] names = text.split(":", -1);
+        if (names.length != 2 || names[0].isBlank() || names[1].isBlank()) {
+            throw new IllegalArgumentException("expected user:group, got '" + text + "'");
+        }
+        return Map.entry(names[0].strip(), names[1].strip());
+    }
+}

@@ -1,0 +1,190 @@
+package org.keelfs.metadata.namespace;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.checkpoint.DurableState;
+import org.keelfs.metadata.lease.LeaseTable;
+import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.proto.NamespaceSection;
+import org.keelfs.metadata.namespace.proto.StoredOwnership;
+import org.keelfs.metadata.namespace.tree.DirectoryTree;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.proto.CallIdentity;
+import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.retry.CallOutcome;
+import org.keelfs.metadata.retry.RetryCache;
+import org.keelfs.metadata.table.RowTable;
+import org.keelfs.metadata.table.TableMemory;
+
+/** The durable namespace: the tree, the leases and the retry cache. Only {@link #apply} changes it (I3). */
+public final class NamespaceState implements DurableState {
+    private final DirectoryTree tree;
+    private final FileBlocks fileBlocks;
+    private final RetryCache retryCache;
+    private final OwnershipTable ownerships = new OwnershipTable();
+    private final LeaseTable leases = new LeaseTable();
+    private final TreeEdits treeEdits;
+    private final FileEdits fileEdits;
+    private CallOutcome lastOutcome = new CallOutcome(0, 0, 0, 0);
+
+    public NamespaceState(TableMemory memory, BlockTable blocks) {
+        tree = new DirectoryTree(memory);
+        fileBlocks = new FileBlocks(tree.getInodes(), blocks);
+        retryCache = new RetryCache(memory);
+        treeEdits = new TreeEdits(tree, fileBlocks, ownerships, leases);
+        fileEdits = new FileEdits(tree, fileBlocks, leases, treeEdits);
+    }
+
+    /** Applies a record that holds a namespace edit. */
+    public void apply(EditRecord record) {
+        lastOutcome = applyEdit(record.getNamespace(), record.getTimeMillis());
+        if (record.hasCall()) {
+            CallIdentity call = record.getCall();
+            retryCache.putOutcome(call.getClientIdHigh(), call.getClientIdLow(), call.getCallId(), lastOutcome);
+        }
+    }
+
+    /**
+     * Returns the outcome of the last edit applied. Its {@code id} is the file id after {@code mkdirs} and {@code
+     * create}, and the block id after {@code add_block}.
+     */
+    public CallOutcome getLastOutcome() {
+        return lastOutcome;
+    }
+
+    /** Returns the tree, for reading only. It has no root until a server has been active. */
+    public DirectoryTree getTree() {
+        return tree;
+    }
+
+    /** Returns the inodes, for reading only. */
+    public InodeTable getInodes() {
+        return tree.getInodes();
+    }
+
+    public FileBlocks getFileBlocks() {
+        return fileBlocks;
+    }
+
+    public int getOpenFileCount() {
+        return leases.getLeaseCount();
+    }
+
+    @Override
+    public String getName() {
+        return "namespace";
+    }
+
+    @Override
+    public List<RowTable> getTables() {
+        List<RowTable> tables = new ArrayList<>(tree.getTables());
+        tables.addAll(retryCache.getTables());
+        return tables;
+    }
+
+    @Override
+    public ByteString saveSection() {
+        NamespaceSection.Builder section = NamespaceSection.newBuilder();
+        for (Ownership ownership : ownerships.getOwnerships()) {
+            section.addOwnerships(
+                    StoredOwnership.newBuilder().setOwner(ownership.owner()).setGroup(ownership.group()));
+        }
+        leases.getLeases().stream()
+                .sorted(Comparator.comparingInt(Lease::getInode))
+                .forEach(section::addLeases);
+        return section.addAllReservedBlockIds(fileBlocks.getReservedBlocks())
+                .build()
+                .toByteString();
+    }
+
+    @Override
+    public void loadSection(ByteString encodedSection) throws InvalidProtocolBufferException {
+        NamespaceSection section = NamespaceSection.parseFrom(encodedSection);
+        for (StoredOwnership stored : section.getOwnershipsList()) {
+            ownerships.internOwnership(new Ownership(stored.getOwner(), stored.getGroup()));
+        }
+        section.getLeasesList().forEach(leases::putLease);
+        fileBlocks.restoreReservedBlocks(section.getReservedBlockIdsList());
+    }
+
+    OwnershipTable getOwnerships() {
+        return ownerships;
+    }
+
+    Ownership getOwnership(int inode) {
+        return ownerships.getOwnership(getInodes().getOwnershipId(inode));
+    }
+
+    LeaseTable getLeases() {
+        return leases;
+    }
+
+    RetryCache getRetryCache() {
+        return retryCache;
+    }
+
+    /** Sets what is told of each inode that is linked or whose owner or mode changes. It must not append an edit. */
+    void setAccessChangeListener(IntConsumer listener) {
+        treeEdits.setAccessChangeListener(listener);
+    }
+
+    private CallOutcome applyEdit(NamespaceEdit edit, long timeMillis) {
+        int type = edit.getChangeCase().getNumber();
+        long id = 0;
+        long value = 0;
+        int detail = 0;
+        switch (edit.getChangeCase()) {
+            case FORMAT -> {
+                treeEdits.format(edit.getFormat(), timeMillis);
+                retryCache.setCapacity(edit.getFormat().getRetryCacheCapacity());
+            }
+            case MKDIRS ->
+                id = getInodes().getFileId(treeEdits.createPath(edit.getMkdirs().getPath(), true, timeMillis));
+            case CREATE -> {
+                int file = fileEdits.create(edit.getCreate(), timeMillis);
+                id = getInodes().getFileId(file);
+                value = timeMillis;
+                detail = getInodes().getOwnershipId(file);
+            }
+            case APPEND -> {
+                fileEdits.append(edit.getAppend());
+                id = getInodes().getFileId(edit.getAppend().getInode());
+            }
+            case ADD_BLOCK -> id = fileEdits.addBlock(edit.getAddBlock());
+            case ISSUE_GENERATION -> {
+                id = fileBlocks.getLastBlock(edit.getIssueGeneration().getInode());
+                value = fileBlocks.issueGeneration(id);
+            }
+            case BEGIN_RECOVERY -> value = fileEdits.beginRecovery(edit.getBeginRecovery());
+            case RESERVE_BLOCK -> id = fileEdits.reserveBlock(edit.getReserveBlock());
+            case FENCE_CALL -> detail = edit.getFenceCall().getRetryCount();
+            case CLOSE -> fileEdits.close(edit.getClose(), timeMillis);
+            case ABANDON_BLOCK -> fileEdits.abandonBlock(edit.getAbandonBlock());
+            case FSYNC -> fileEdits.fsync(edit.getFsync());
+            case UPDATE_PIPELINE -> fileEdits.updatePipeline(edit.getUpdatePipeline());
+            case FINISH_RECOVERY -> fileEdits.finishRecovery(edit.getFinishRecovery(), timeMillis);
+            case RELEASE_BLOCK ->
+                fileBlocks.releaseReservedBlock(edit.getReleaseBlock().getBlockId());
+            case TRUNCATE -> fileEdits.truncate(edit.getTruncate(), timeMillis);
+            case CONCAT -> fileEdits.concat(edit.getConcat(), timeMillis);
+            case SET_REPLICATION -> fileEdits.setReplication(edit.getSetReplication());
+            case DELETE -> treeEdits.deleteInode(edit.getDelete().getInode(), timeMillis);
+            case RENAME -> treeEdits.rename(edit.getRename(), timeMillis);
+            case RECLAIM -> treeEdits.reclaimSlice(0);
+            case SET_ATTRIBUTES -> treeEdits.setAttributes(edit.getSetAttributes());
+            case SET_XATTRS ->
+                getInodes()
+                        .setXAttrs(
+                                edit.getSetXattrs().getInode(),
+                                edit.getSetXattrs().getAttributes().toByteArray());
+            case CHANGE_NOT_SET -> throw new IllegalArgumentException("unknown namespace edit " + edit);
+        }
+        return new CallOutcome(type, id, value, detail);
+    }
+}

@@ -1,0 +1,195 @@
+package org.keelfs.metadata.namespace;
+
+import static org.keelfs.metadata.namespace.Permissions.EXECUTE;
+import static org.keelfs.metadata.namespace.Permissions.READ;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.CheckAccess;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
+import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
+import org.keelfs.metadata.api.ClientRequest.GetListing;
+import org.keelfs.metadata.api.ClientRequest.GetPreferredBlockSize;
+import org.keelfs.metadata.api.ClientRequest.IsFileClosed;
+import org.keelfs.metadata.api.ClientRequest.ListOpenFiles;
+import org.keelfs.metadata.api.ContentSummary;
+import org.keelfs.metadata.api.DirectoryListing;
+import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.LocatedBlocks;
+import org.keelfs.metadata.api.OpenFileListing;
+import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.namespace.tree.DirectoryTree;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.namespace.tree.Usage;
+
+/** The calls that only read. None of them updates an access time. */
+final class QueryCalls {
+    /** Hadoop's client opens a file by asking for this many times its own block size setting, from offset 0. */
+    private static final int OPEN_PREFETCH_BLOCK_COUNT = 10;
+
+    private final NamespaceState state;
+    private final DirectoryTree tree;
+    private final InodeTable inodes;
+    private final PathResolver resolver;
+    private final Permissions permissions;
+    private final BlockLocator locator;
+    private final SubtreeChecks subtreeChecks;
+    private final int pageSize;
+
+    QueryCalls(CallSupport support, SubtreeChecks subtreeChecks) {
+        this.state = support.state();
+        this.tree = state.getTree();
+        this.inodes = state.getInodes();
+        this.resolver = support.resolver();
+        this.permissions = support.permissions();
+        this.locator = support.locator();
+        this.subtreeChecks = subtreeChecks;
+        this.pageSize = support.configuration().get(NamespaceSettings.LISTING_PAGE_SIZE);
+    }
+
+    LocatedBlocks getBlockLocations(Call call, GetBlockLocations request) throws ClientException {
+        Limits.checkRange(ErrorKind.ILLEGAL_ARGUMENT, "The offset", request.offset(), 0, Long.MAX_VALUE);
+        Limits.checkRange(ErrorKind.ILLEGAL_ARGUMENT, "The length", request.length(), 0, Long.MAX_VALUE);
+        ResolvedPath path = resolver.walkPath(call.getUser(), request.path());
+        resolver.checkAncestorIsDirectory(path, ErrorKind.ACCESS_DENIED);
+        int file = resolver.requireFile(path);
+        resolver.checkSearchable(call.getUser(), path);
+        permissions.checkAccess(call.getUser(), file, READ);
+        // A stream fetches further locations by path, and would continue in a file that has replaced the one it opened.
+        // So it gets all of them at once: see journal/0022-streams-across-overwrite.md.
+        long length = isStreamOpening(request) ? Long.MAX_VALUE : request.length();
+        long endOffset = request.offset() + Math.min(length, Long.MAX_VALUE - request.offset());
+        return locator.locateForReading(
+                file, request.offset(), endOffset, call.getContext().clientHost());
+    }
+
+    Optional<FileStatus> getFileInfo(Call call, GetFileInfo request) throws ClientException {
+        User user = call.getUser();
+        ResolvedPath path =
+                user.superuser() ? resolver.walkPath(user, request.path()) : resolver.resolvePath(user, request.path());
+        int inode = path.getInode();
+        if (inode == 0) {
+            return Optional.empty();
+        }
+        if (request.needLocations() && request.needTokens() && !inodes.isDirectory(inode)) {
+            permissions.checkAccess(user, inode, READ);
+            LocatedBlocks locations = locator.locateForReading(
+                    inode, 0, Long.MAX_VALUE, call.getContext().clientHost());
+            return Optional.of(createStatus(state, inode, ByteString.EMPTY, locations));
+        }
+        return Optional.of(createEntry(call, inode, ByteString.EMPTY, request.needLocations()));
+    }
+
+    Optional<DirectoryListing> getListing(Call call, GetListing request) throws ClientException {
+        int inode = resolver.resolvePath(call.getUser(), request.path()).getInode();
+        if (inode == 0) {
+            return Optional.empty();
+        }
+        if (!inodes.isDirectory(inode)) {
+            FileStatus entry = createEntry(call, inode, ByteString.EMPTY, request.needLocations());
+            return Optional.of(new DirectoryListing(List.of(entry), 0));
+        }
+        permissions.checkAccess(call.getUser(), inode, READ | EXECUTE);
+        IntList children = tree.listChildren(inode, request.startAfter().toByteArray(), pageSize + 1);
+        List<FileStatus> entries = new ArrayList<>(children.size());
+        int blockBudget = pageSize;
+        while (entries.size() < Math.min(children.size(), pageSize) && blockBudget > 0) {
+            int child = children.getInt(entries.size());
+            entries.add(createEntry(
+                    call, child, UnsafeByteOperations.unsafeWrap(inodes.getName(child)), request.needLocations()));
+            if (request.needLocations() && !inodes.isDirectory(child)) {
+                blockBudget -= inodes.getBlockCount(child);
+            }
+        }
+        int remainingCount = entries.size() < children.size() ? inodes.getChildCount(inode) - entries.size() : 0;
+        return Optional.of(new DirectoryListing(entries, remainingCount));
+    }
+
+    /** Returns null while the call is held. */
+    @Nullable
+    ContentSummary getContentSummary(Call call, GetContentSummary request) throws ClientException {
+        int inode = resolver.resolveInode(call.getUser(), request.path(), 0);
+        if (!subtreeChecks.checkSubtree(call, SubtreeCheck.Purpose.SUMMARIZE, inode)) {
+            return null;
+        }
+        Usage usage = state.getFileBlocks().getUsage(inode);
+        return new ContentSummary(usage.length(), usage.fileCount(), usage.directoryCount(), usage.replicatedBytes());
+    }
+
+    long getPreferredBlockSize(User user, GetPreferredBlockSize request) throws ClientException {
+        return inodes.getBlockSize(resolver.resolveFile(user, request.path(), 0));
+    }
+
+    boolean isFileClosed(User user, IsFileClosed request) throws ClientException {
+        return state.getLeases().findLease(resolver.resolveFile(user, request.path(), 0)) == null;
+    }
+
+    Done checkAccess(User user, CheckAccess request) throws ClientException {
+        resolver.resolveInode(user, request.path(), request.access());
+        return Done.INSTANCE;
+    }
+
+    OpenFileListing listOpenFiles(User user, ListOpenFiles request) throws ClientException {
+        if (!user.superuser()) {
+            throw new ClientException(ErrorKind.ACCESS_DENIED, "User " + user.name() + " is not a superuser");
+        }
+        int ancestor = resolver.walkPath(user, request.pathPrefix()).getInode();
+        List<OpenFileListing.Entry> entries = state.getLeases().getLeases().stream()
+                .filter(lease ->
+                        getFileId(lease) > request.previousFileId() && tree.isWithin(lease.getInode(), ancestor))
+                .sorted(Comparator.comparingLong(this::getFileId))
+                .limit(pageSize)
+                .map(lease -> new OpenFileListing.Entry(
+                        getFileId(lease), tree.getPath(lease.getInode()), lease.getClientName(), lease.getClientHost()))
+                .toList();
+        return new OpenFileListing(entries, entries.size() == pageSize);
+    }
+
+    static FileStatus createStatus(
+            NamespaceState state, int inode, ByteString name, @Nullable LocatedBlocks locations) {
+        InodeTable inodes = state.getInodes();
+        boolean directory = inodes.isDirectory(inode);
+        Ownership ownership = state.getOwnership(inode);
+        return new FileStatus(
+                inodes.getFileId(inode),
+                name,
+                directory,
+                directory ? 0 : inodes.getLength(inode),
+                directory ? 0 : inodes.getReplication(inode),
+                directory ? 0 : inodes.getBlockSize(inode),
+                inodes.getModificationTime(inode),
+                inodes.getAccessTime(inode),
+                inodes.getPermission(inode),
+                ownership.owner(),
+                ownership.group(),
+                directory ? inodes.getChildCount(inode) : 0,
+                locations);
+    }
+
+    private FileStatus createEntry(Call call, int inode, ByteString name, boolean needLocations) {
+        LocatedBlocks locations = needLocations && !inodes.isDirectory(inode)
+                ? locator.locateForScheduling(inode, call.getContext().clientHost())
+                : null;
+        return createStatus(state, inode, name, locations);
+    }
+
+    private long getFileId(Lease lease) {
+        return inodes.getFileId(lease.getInode());
+    }
+
+    private static boolean isStreamOpening(GetBlockLocations request) {
+        return request.offset() == 0
+                && request.length() > 0
+                && request.length() % (OPEN_PREFETCH_BLOCK_COUNT * Limits.MIN_BLOCK_SIZE) == 0;
+    }
+}

@@ -1,0 +1,130 @@
+package org.keelfs.metadata.namespace;
+
+import java.util.function.IntConsumer;
+import org.keelfs.metadata.lease.LeaseTable;
+import org.keelfs.metadata.namespace.proto.FormatEdit;
+import org.keelfs.metadata.namespace.proto.NewPath;
+import org.keelfs.metadata.namespace.proto.RenameEdit;
+import org.keelfs.metadata.namespace.proto.SetAttributesEdit;
+import org.keelfs.metadata.namespace.tree.DirectoryTree;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.namespace.tree.Usage;
+
+/** Applies the edits that change the shape of the tree or the attributes of an inode. */
+final class TreeEdits {
+    private static final int ROOT_PERMISSION = 0755;
+
+    /** The most inodes and blocks that one edit frees. It is part of the log format: replay must free the same ones. */
+    private static final int RECLAIM_STEP_COUNT = 512;
+
+    private final DirectoryTree tree;
+    private final InodeTable inodes;
+    private final FileBlocks fileBlocks;
+    private final OwnershipTable ownerships;
+    private final LeaseTable leases;
+    private IntConsumer accessChangeListener = _ -> {};
+
+    TreeEdits(DirectoryTree tree, FileBlocks fileBlocks, OwnershipTable ownerships, LeaseTable leases) {
+        this.tree = tree;
+        this.inodes = tree.getInodes();
+        this.fileBlocks = fileBlocks;
+        this.ownerships = ownerships;
+        this.leases = leases;
+    }
+
+    void setAccessChangeListener(IntConsumer listener) {
+        accessChangeListener = listener;
+    }
+
+    void format(FormatEdit edit, long timeMillis) {
+        int ownershipId = ownerships.internOwnership(new Ownership(edit.getOwner(), edit.getGroup()));
+        createInode(true, ownershipId, ROOT_PERMISSION, timeMillis);
+    }
+
+    /** Creates the inodes of {@code path}, and returns the last one. */
+    int createPath(NewPath path, boolean endsInDirectory, long timeMillis) {
+        int parent = path.getParent();
+        String group = ownerships.getOwnership(inodes.getOwnershipId(parent)).group();
+        int ownershipId = ownerships.internOwnership(new Ownership(path.getOwner(), group));
+        for (int index = 0; index < path.getNamesCount(); index++) {
+            boolean last = index == path.getNamesCount() - 1;
+            int permission = last ? path.getPermission() : path.getAncestorPermission();
+            int inode = createInode(!last || endsInDirectory, ownershipId, permission, timeMillis);
+            attachInode(inode, parent, path.getNames(index).toByteArray(), timeMillis);
+            parent = inode;
+        }
+        return parent;
+    }
+
+    /** Unlinks {@code inode}, and frees it and its descendants as far as one slice reaches. */
+    void deleteInode(int inode, long timeMillis) {
+        int earlierDiscarded = tree.getNextDiscarded();
+        detachInode(inode, timeMillis);
+        tree.discardInode(inode);
+        reclaimSlice(earlierDiscarded);
+    }
+
+    void rename(RenameEdit edit, long timeMillis) {
+        if (edit.getReplacedInode() != 0) {
+            deleteInode(edit.getReplacedInode(), timeMillis);
+        }
+        detachInode(edit.getInode(), timeMillis);
+        attachInode(edit.getInode(), edit.getNewParent(), edit.getNewName().toByteArray(), timeMillis);
+    }
+
+    /** Frees discarded inodes and their blocks, until the slice is used up or {@code stopInode} is next. */
+    void reclaimSlice(int stopInode) {
+        for (int step = 0; step < RECLAIM_STEP_COUNT && tree.getNextDiscarded() != stopInode; step++) {
+            int inode = tree.getNextDiscarded();
+            if (inodes.isDirectory(inode)) {
+                tree.reclaimNextDiscarded();
+            } else if (inodes.getBlockCount(inode) > 0) {
+                fileBlocks.deleteFirstBlock(inode);
+            } else {
+                leases.removeLease(inode);
+                tree.reclaimNextDiscarded();
+            }
+        }
+    }
+
+    void setAttributes(SetAttributesEdit edit) {
+        int inode = edit.getInode();
+        if (edit.hasPermission()) {
+            inodes.setPermission(inode, edit.getPermission());
+            accessChangeListener.accept(inode);
+        }
+        if (edit.hasOwner()) {
+            inodes.setOwnershipId(inode, ownerships.internOwnership(new Ownership(edit.getOwner(), edit.getGroup())));
+            accessChangeListener.accept(inode);
+        }
+        if (edit.hasModificationTime()) {
+            inodes.setModificationTime(inode, edit.getModificationTime());
+        }
+        if (edit.hasAccessTime()) {
+            inodes.setAccessTime(inode, edit.getAccessTime());
+        }
+    }
+
+    private int createInode(boolean directory, int ownershipId, int permission, long timeMillis) {
+        int inode = tree.createInode(directory);
+        inodes.setOwnershipId(inode, ownershipId);
+        inodes.setPermission(inode, permission);
+        inodes.setModificationTime(inode, timeMillis);
+        inodes.setAccessTime(inode, directory ? 0 : timeMillis);
+        return inode;
+    }
+
+    private void attachInode(int inode, int directory, byte[] name, long timeMillis) {
+        tree.linkInode(inode, directory, name);
+        tree.addToAncestorUsage(inode, fileBlocks.getUsage(inode));
+        inodes.advanceModificationTime(directory, timeMillis);
+        accessChangeListener.accept(inode);
+    }
+
+    private void detachInode(int inode, long timeMillis) {
+        Usage usage = fileBlocks.getUsage(inode);
+        tree.addToAncestorUsage(inode, usage.negate());
+        inodes.advanceModificationTime(inodes.getParent(inode), timeMillis);
+        tree.unlinkInode(inode);
+    }
+}

@@ -1,0 +1,133 @@
+package org.keelfs.metadata.namespace;
+
+import static org.keelfs.metadata.namespace.Permissions.WRITE;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.Truncate;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.proto.ReleaseBlockEdit;
+import org.keelfs.metadata.namespace.proto.ReserveBlockEdit;
+import org.keelfs.metadata.namespace.proto.TruncateEdit;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+
+/**
+ * Truncates files. Saved bytes of a block never change (I6), so a cut inside a block holds the call while the holders
+ * copy the prefix to a reserved block, and one record then swaps the blocks. Until then the file is unchanged and
+ * unlocked: the call is validated again when the copy ends.
+ */
+final class TruncateCalls {
+    /** The first {@code length} bytes of a block, which are the same under every generation stamp. */
+    private record Prefix(long blockId, long length) {}
+
+    /** A copy of a prefix, shared by every call that needs it. */
+    private static final class PrefixCopy {
+        final long reservedBlockId;
+        final List<Call> heldCalls = new ArrayList<>();
+        int @Nullable [] holders;
+
+        PrefixCopy(long reservedBlockId) {
+            this.reservedBlockId = reservedBlockId;
+        }
+    }
+
+    private final InodeTable inodes;
+    private final FileBlocks blocks;
+    private final StorageCluster cluster;
+    private final PathResolver resolver;
+    private final BlockLocator locator;
+    private final LeaseManager leaseManager;
+    private final EditWriter edits;
+    private final Map<Prefix, PrefixCopy> copiesByPrefix = new HashMap<>();
+
+    TruncateCalls(CallSupport support, LeaseManager leaseManager) {
+        this.inodes = support.state().getInodes();
+        this.blocks = support.state().getFileBlocks();
+        this.cluster = support.cluster();
+        this.resolver = support.resolver();
+        this.locator = support.locator();
+        this.leaseManager = leaseManager;
+        this.edits = support.edits();
+    }
+
+    /** Returns null while the call is held. */
+    @Nullable
+    Boolean truncate(Call call, Truncate request) throws ClientException {
+        long newLength = request.newLength();
+        Limits.checkRange(ErrorKind.INVALID_ARGUMENT, "The new length", newLength, 0, Long.MAX_VALUE);
+        int file = resolver.resolveFile(call.getUser(), request.path(), WRITE);
+        leaseManager.ensureClosed(file, request.clientName());
+        Limits.checkRange(ErrorKind.INVALID_ARGUMENT, "The new length", newLength, 0, inodes.getLength(file));
+        if (newLength == inodes.getLength(file)) {
+            return true;
+        }
+        TruncateEdit.Builder edit = TruncateEdit.newBuilder().setInode(file).setNewLength(newLength);
+        Prefix prefix = findPrefix(file, newLength);
+        if (prefix.length() > 0) {
+            PrefixCopy copy = copiesByPrefix.get(prefix);
+            if (copy == null) {
+                copy = startCopy(file, prefix);
+            }
+            if (copy.holders == null) {
+                copy.heldCalls.add(call);
+                return null;
+            }
+            if (copy.holders.length < blocks.getMinReplicaCount(file)) {
+                throw new ClientException(
+                        ErrorKind.IO,
+                        "Cannot truncate " + request.path() + ": only " + copy.holders.length
+                                + " storage nodes copied the start of block " + prefix.blockId());
+            }
+            edit.setReservedBlockId(copy.reservedBlockId).addAllMembers(IntList.of(copy.holders));
+        }
+        edits.appendCallEdit(call, NamespaceEdit.newBuilder().setTruncate(edit));
+        return true;
+    }
+
+    /** Deletes the reserved blocks of copies that failed, were not needed, or were started by an earlier server. */
+    void releaseUnusedBlocks() {
+        for (long blockId : blocks.getReservedBlocks()) {
+            if (copiesByPrefix.values().stream().noneMatch(copy -> copy.reservedBlockId == blockId)) {
+                edits.appendServerEdit(NamespaceEdit.newBuilder()
+                        .setReleaseBlock(ReleaseBlockEdit.newBuilder().setBlockId(blockId)));
+            }
+        }
+    }
+
+    /** Returns the part before {@code newLength} of the first block that does not survive whole. */
+    private Prefix findPrefix(int file, long newLength) {
+        long blockId = blocks.getFirstBlock(file);
+        long remainingLength = newLength;
+        while (blocks.getLength(blockId) <= remainingLength) {
+            remainingLength -= blocks.getLength(blockId);
+            blockId = blocks.getNextBlock(blockId);
+        }
+        return new Prefix(blockId, remainingLength);
+    }
+
+    private PrefixCopy startCopy(int file, Prefix prefix) throws ClientException {
+        blocks.checkCapacity();
+        int[] holders = locator.getHoldersForChange(prefix.blockId(), blocks.getMinReplicaCount(file));
+        ReserveBlockEdit.Builder edit =
+                ReserveBlockEdit.newBuilder().setInode(file).addAllMembers(IntList.of(holders));
+        long reservedBlockId = edits.appendServerEdit(NamespaceEdit.newBuilder().setReserveBlock(edit))
+                .id();
+        PrefixCopy copy = new PrefixCopy(reservedBlockId);
+        copiesByPrefix.put(prefix, copy);
+        BlockVersion target = new BlockVersion(
+                reservedBlockId, blocks.getVersion(reservedBlockId).generation(), prefix.length());
+        cluster.copyPrefix(blocks.getVersion(prefix.blockId()), target, holders, copiedNodes -> {
+            copy.holders = copiedNodes;
+            copy.heldCalls.forEach(Call::resume);
+            copiesByPrefix.remove(prefix);
+        });
+        return copy;
+    }
+}

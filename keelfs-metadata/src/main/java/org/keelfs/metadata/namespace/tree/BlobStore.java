@@ -1,0 +1,75 @@
+package org.keelfs.metadata.namespace.tree;
+
+import org.keelfs.metadata.table.RowTable;
+import org.keelfs.metadata.table.TableMemory;
+
+/**
+ * Stores byte strings as chains of 32-byte cells, so freed space never fragments. A cell holds the next cell (4 bytes),
+ * its own byte count (1) and up to 27 bytes of data. A blob is named by its first cell, and 0 is the empty blob.
+ */
+final class BlobStore {
+    private static final int NEXT = 0;
+    private static final int BYTE_COUNT = 4;
+    private static final int DATA = 5;
+    private static final int CELL_BYTES = 32;
+    private static final int DATA_BYTES = CELL_BYTES - DATA;
+
+    private final RowTable cells;
+    private final RowAllocator allocator;
+
+    BlobStore(TableMemory memory, String name) {
+        cells = new RowTable(memory, name, CELL_BYTES, Integer.MAX_VALUE);
+        allocator = new RowAllocator(cells);
+    }
+
+    RowTable getTable() {
+        return cells;
+    }
+
+    /** Returns whether {@code blobCount} blobs of {@code byteCount} bytes each fit. */
+    boolean hasCapacity(int blobCount, int byteCount) {
+        return allocator.getAvailableCount() >= (long) blobCount * Math.ceilDiv(byteCount, DATA_BYTES);
+    }
+
+    int addBlob(byte[] source, int offset, int byteCount) {
+        int firstCell = 0;
+        for (int cellIndex = Math.ceilDiv(byteCount, DATA_BYTES) - 1; cellIndex >= 0; cellIndex--) {
+            int position = cellIndex * DATA_BYTES;
+            int cellByteCount = Math.min(DATA_BYTES, byteCount - position);
+            int cell = allocator.allocateRow();
+            cells.putInt(cell, NEXT, firstCell);
+            cells.putByte(cell, BYTE_COUNT, (byte) cellByteCount);
+            cells.putBytes(cell, DATA, source, offset + position, cellByteCount);
+            firstCell = cell;
+        }
+        return firstCell;
+    }
+
+    void copyBlob(int blob, byte[] target, int offset) {
+        int position = offset;
+        for (int cell = blob; cell != 0; cell = cells.getInt(cell, NEXT)) {
+            int cellByteCount = cells.getByte(cell, BYTE_COUNT);
+            cells.getBytes(cell, DATA, target, position, cellByteCount);
+            position += cellByteCount;
+        }
+    }
+
+    byte[] readBlob(int blob) {
+        int byteCount = 0;
+        for (int cell = blob; cell != 0; cell = cells.getInt(cell, NEXT)) {
+            byteCount += cells.getByte(cell, BYTE_COUNT);
+        }
+        byte[] contents = new byte[byteCount];
+        copyBlob(blob, contents, 0);
+        return contents;
+    }
+
+    void freeBlob(int blob) {
+        int cell = blob;
+        while (cell != 0) {
+            int nextCell = cells.getInt(cell, NEXT);
+            allocator.freeRow(cell);
+            cell = nextCell;
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package org.keelfs.metadata.namespace.tree;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+
+/**
+ * Keeps each directory's children in unsigned byte order of their names, as a treap threaded through their inode rows.
+ * A node's priority is a hash of its row number, so the expected depth is logarithmic for any names, and every server
+ * builds the same tree.
+ */
+final class ChildOrder {
+    private static final int SMALLER = 0;
+    private static final int LARGER = 1;
+
+    private final InodeTable inodes;
+    private final byte[] nameBuffer = new byte[InodeTable.MAX_NAME_BYTES];
+
+    ChildOrder(InodeTable inodes) {
+        this.inodes = inodes;
+    }
+
+    void addChild(int directory, int child, byte[] name) {
+        inodes.setSibling(child, SMALLER, 0);
+        inodes.setSibling(child, LARGER, 0);
+        inodes.setChildRoot(directory, insertNode(inodes.getChildRoot(directory), child, name));
+    }
+
+    void removeChild(int directory, int child) {
+        inodes.setChildRoot(directory, removeNode(inodes.getChildRoot(directory), child, inodes.getName(child)));
+    }
+
+    /** Returns up to {@code maxCount} children whose names sort after {@code startAfter}, in order. */
+    IntList listChildren(int directory, byte[] startAfter, int maxCount) {
+        IntArrayList pendingNodes = new IntArrayList();
+        int node = inodes.getChildRoot(directory);
+        while (node != 0) {
+            int side = getSide(node, startAfter);
+            if (side == SMALLER) {
+                pendingNodes.push(node);
+            }
+            node = inodes.getSibling(node, side);
+        }
+        IntArrayList children = new IntArrayList(Math.min(maxCount, inodes.getChildCount(directory)));
+        while (!pendingNodes.isEmpty() && children.size() < maxCount) {
+            int child = pendingNodes.popInt();
+            children.add(child);
+            for (node = inodes.getSibling(child, LARGER); node != 0; node = inodes.getSibling(node, SMALLER)) {
+                pendingNodes.push(node);
+            }
+        }
+        return children;
+    }
+
+    /** Inserts {@code child} below {@code root}, and returns the subtree's new root. */
+    private int insertNode(int root, int child, byte[] name) {
+        if (root == 0) {
+            return child;
+        }
+        int side = getSide(root, name);
+        int subtree = insertNode(inodes.getSibling(root, side), child, name);
+        if (getPriority(subtree) < getPriority(root)) {
+            updateSibling(root, side, subtree);
+            return root;
+        }
+        inodes.setSibling(root, side, inodes.getSibling(subtree, 1 - side));
+        inodes.setSibling(subtree, 1 - side, root);
+        return subtree;
+    }
+
+    private int removeNode(int root, int child, byte[] name) {
+        if (root == child) {
+            return mergeSubtrees(inodes.getSibling(child, SMALLER), inodes.getSibling(child, LARGER));
+        }
+        int side = getSide(root, name);
+        updateSibling(root, side, removeNode(inodes.getSibling(root, side), child, name));
+        return root;
+    }
+
+    private int mergeSubtrees(int smaller, int larger) {
+        if (smaller == 0 || larger == 0) {
+            return smaller | larger;
+        }
+        if (getPriority(smaller) > getPriority(larger)) {
+            updateSibling(smaller, LARGER, mergeSubtrees(inodes.getSibling(smaller, LARGER), larger));
+            return smaller;
+        }
+        updateSibling(larger, SMALLER, mergeSubtrees(smaller, inodes.getSibling(larger, SMALLER)));
+        return larger;
+    }
+
+    /** Skips a write that changes nothing, so that the row's chunk stays out of the next checkpoint. */
+    private void updateSibling(int node, int side, int sibling) {
+        if (inodes.getSibling(node, side) != sibling) {
+            inodes.setSibling(node, side, sibling);
+        }
+    }
+
+    /** Returns the side of {@code node} that {@code name} belongs to; an equal name counts as larger. */
+    private int getSide(int node, byte[] name) {
+        int nameLength = inodes.copyName(node, nameBuffer);
+        return Arrays.compareUnsigned(name, 0, name.length, nameBuffer, 0, nameLength) < 0 ? SMALLER : LARGER;
+    }
+
+    private static int getPriority(int node) {
+        return HashCommon.murmurHash3(node);
+    }
+}

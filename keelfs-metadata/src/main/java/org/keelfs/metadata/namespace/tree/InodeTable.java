@@ -1,0 +1,318 @@
+package org.keelfs.metadata.namespace.tree;
+
+import java.util.List;
+import org.keelfs.metadata.table.RowTable;
+import org.keelfs.metadata.table.TableMemory;
+
+/**
+ * The fields of every file and directory, in one 128-byte row each. An inode is named by its row number; 0 means none.
+ * A file id is the row number (low 32 bits) and the row's reuse count, so it is never issued twice.
+ *
+ * <pre>
+ * offset bytes  field
+ *    0     4    parent; 0 for the root and for an unlinked inode
+ *    4     4    next inode in the name index's bucket, or in the stack of unlinked inodes
+ *    8     4    ownership id
+ *   12     2    permission
+ *   14     1    name length
+ *   15     1    flags: 1 file, 2 directory, 4 has extended attributes; 0 in a free row
+ *   16   4+4    smaller and larger sibling in the parent's search tree
+ *   24     4    reuse count
+ *   28     4    file: block count             directory: child count
+ *   32   8+8    modification and access time
+ *   48     8    file: length                  directory: length of all files below
+ *   56     8    file: block size              directory: replicated bytes below
+ *   64     4    file: slot of the first block directory: root of the children's search tree
+ *   68     4    file: slot of the last block  directory: files below
+ *   72     4    file: replication             directory: directories below
+ *   76    52    name; a longer name keeps 48 bytes here, followed by the blob with the rest
+ * </pre>
+ */
+public final class InodeTable {
+    public static final int MAX_NAME_BYTES = 255;
+
+    static final int NEXT = 4;
+
+    private static final int MAX_INODE_COUNT = 1 << 30;
+    private static final int ROW_BYTES = 128;
+    private static final int PARENT = 0;
+    private static final int OWNERSHIP = 8;
+    private static final int PERMISSION = 12;
+    private static final int NAME_LENGTH = 14;
+    private static final int FLAGS = 15;
+    private static final int SIBLINGS = 16;
+    private static final int REUSE_COUNT = 24;
+    private static final int BLOCK_COUNT = 28;
+    private static final int CHILD_COUNT = 28;
+    private static final int MODIFICATION_TIME = 32;
+    private static final int ACCESS_TIME = 40;
+    private static final int LENGTH = 48;
+    private static final int BLOCK_SIZE = 56;
+    private static final int REPLICATED_BYTES = 56;
+    private static final int FIRST_BLOCK = 64;
+    private static final int CHILD_ROOT = 64;
+    private static final int LAST_BLOCK = 68;
+    private static final int FILE_COUNT = 68;
+    private static final int REPLICATION = 72;
+    private static final int DIRECTORY_COUNT = 72;
+    private static final int NAME = 76;
+    private static final int NAME_TAIL = ROW_BYTES - Integer.BYTES;
+    private static final int INLINE_NAME_BYTES = ROW_BYTES - NAME;
+    private static final int NAME_HEAD_BYTES = NAME_TAIL - NAME;
+    private static final int FILE_FLAG = 1;
+    private static final int DIRECTORY_FLAG = 2;
+    private static final int XATTRS_FLAG = 4;
+
+    private final RowTable rows;
+    private final RowAllocator allocator;
+    private final BlobStore blobs;
+
+    /** For each inode with {@link #XATTRS_FLAG}, the blob that holds its extended attributes. */
+    private final RowTable xattrBlobs;
+
+    InodeTable(TableMemory memory) {
+        rows = new RowTable(memory, "inodes", ROW_BYTES, MAX_INODE_COUNT);
+        allocator = new RowAllocator(rows);
+        blobs = new BlobStore(memory, "inode-blobs");
+        xattrBlobs = new RowTable(memory, "inode-xattrs", Integer.BYTES, rows.getRowCapacity());
+    }
+
+    /** Returns the number of inodes, including unlinked ones that are not reclaimed yet. */
+    public int getInodeCount() {
+        return allocator.getUsedCount();
+    }
+
+    /** Returns whether {@code inodeCount} more inodes fit, whatever their names. */
+    public boolean hasInodeCapacity(int inodeCount) {
+        return allocator.getAvailableCount() >= inodeCount && blobs.hasCapacity(inodeCount, MAX_NAME_BYTES);
+    }
+
+    public boolean hasXAttrCapacity(int byteCount) {
+        return blobs.hasCapacity(1, byteCount);
+    }
+
+    public long getFileId(int inode) {
+        return (long) rows.getInt(inode, REUSE_COUNT) << Integer.SIZE | inode;
+    }
+
+    /** Returns the inode with {@code fileId}, which may be unlinked, or 0. */
+    public int findInode(long fileId) {
+        int inode = (int) fileId;
+        boolean allocated = inode > 0 && inode <= allocator.getHighestRow() && rows.getByte(inode, FLAGS) != 0;
+        return allocated && getFileId(inode) == fileId ? inode : 0;
+    }
+
+    public boolean isDirectory(int inode) {
+        return (rows.getByte(inode, FLAGS) & DIRECTORY_FLAG) != 0;
+    }
+
+    public int getParent(int inode) {
+        return rows.getInt(inode, PARENT);
+    }
+
+    public byte[] getName(int inode) {
+        byte[] name = new byte[getNameLength(inode)];
+        copyName(inode, name);
+        return name;
+    }
+
+    public int getOwnershipId(int inode) {
+        return rows.getInt(inode, OWNERSHIP);
+    }
+
+    public void setOwnershipId(int inode, int ownershipId) {
+        rows.putInt(inode, OWNERSHIP, ownershipId);
+    }
+
+    public int getPermission(int inode) {
+        return rows.getShort(inode, PERMISSION);
+    }
+
+    public void setPermission(int inode, int permission) {
+        rows.putShort(inode, PERMISSION, (short) permission);
+    }
+
+    public long getModificationTime(int inode) {
+        return rows.getLong(inode, MODIFICATION_TIME);
+    }
+
+    public void setModificationTime(int inode, long timeMillis) {
+        rows.putLong(inode, MODIFICATION_TIME, timeMillis);
+    }
+
+    /** Raises the modification time to {@code timeMillis}, unless it is later already. */
+    public void advanceModificationTime(int inode, long timeMillis) {
+        setModificationTime(inode, Math.max(timeMillis, getModificationTime(inode)));
+    }
+
+    public long getAccessTime(int inode) {
+        return rows.getLong(inode, ACCESS_TIME);
+    }
+
+    public void setAccessTime(int inode, long timeMillis) {
+        rows.putLong(inode, ACCESS_TIME, timeMillis);
+    }
+
+    /** Returns the encoded extended attributes, which are empty if there are none. */
+    public byte[] getXAttrs(int inode) {
+        return blobs.readBlob(getXAttrBlob(inode));
+    }
+
+    public void setXAttrs(int inode, byte[] encodedAttributes) {
+        blobs.freeBlob(getXAttrBlob(inode));
+        xattrBlobs.putInt(inode, 0, blobs.addBlob(encodedAttributes, 0, encodedAttributes.length));
+        rows.putByte(inode, FLAGS, (byte) (rows.getByte(inode, FLAGS) | XATTRS_FLAG));
+    }
+
+    public int getChildCount(int directory) {
+        return rows.getInt(directory, CHILD_COUNT);
+    }
+
+    /** Returns a file's length, or the length of all files below a directory. */
+    public long getLength(int inode) {
+        return rows.getLong(inode, LENGTH);
+    }
+
+    public long getBlockSize(int file) {
+        return rows.getLong(file, BLOCK_SIZE);
+    }
+
+    public int getReplication(int file) {
+        return rows.getInt(file, REPLICATION);
+    }
+
+    public int getBlockCount(int file) {
+        return rows.getInt(file, BLOCK_COUNT);
+    }
+
+    /** Returns the block table slot of the first block, or 0. */
+    public int getFirstBlockSlot(int file) {
+        return rows.getInt(file, FIRST_BLOCK);
+    }
+
+    /** Returns the block table slot of the last block, or 0. */
+    public int getLastBlockSlot(int file) {
+        return rows.getInt(file, LAST_BLOCK);
+    }
+
+    public void setLength(int file, long length) {
+        rows.putLong(file, LENGTH, length);
+    }
+
+    public void setBlockSize(int file, long blockSize) {
+        rows.putLong(file, BLOCK_SIZE, blockSize);
+    }
+
+    public void setReplication(int file, int replication) {
+        rows.putInt(file, REPLICATION, replication);
+    }
+
+    public void setBlocks(int file, int blockCount, int firstBlockSlot, int lastBlockSlot) {
+        rows.putInt(file, BLOCK_COUNT, blockCount);
+        rows.putInt(file, FIRST_BLOCK, firstBlockSlot);
+        rows.putInt(file, LAST_BLOCK, lastBlockSlot);
+    }
+
+    /** Returns the totals over everything below {@code directory}. */
+    public Usage getUsageBelow(int directory) {
+        return new Usage(
+                getLength(directory),
+                rows.getLong(directory, REPLICATED_BYTES),
+                rows.getInt(directory, FILE_COUNT),
+                rows.getInt(directory, DIRECTORY_COUNT));
+    }
+
+    void setUsageBelow(int directory, Usage usage) {
+        rows.putLong(directory, LENGTH, usage.length());
+        rows.putLong(directory, REPLICATED_BYTES, usage.replicatedBytes());
+        rows.putInt(directory, FILE_COUNT, usage.fileCount());
+        rows.putInt(directory, DIRECTORY_COUNT, usage.directoryCount());
+    }
+
+    RowTable getRows() {
+        return rows;
+    }
+
+    List<RowTable> getTables() {
+        return List.of(rows, blobs.getTable(), xattrBlobs);
+    }
+
+    int allocateInode(boolean directory) {
+        int inode = allocator.allocateRow();
+        setParent(inode, 0);
+        rows.putByte(inode, FLAGS, (byte) (directory ? DIRECTORY_FLAG : FILE_FLAG));
+        return inode;
+    }
+
+    void freeInode(int inode) {
+        blobs.freeBlob(getNameTail(inode));
+        blobs.freeBlob(getXAttrBlob(inode));
+        int reuseCount = rows.getInt(inode, REUSE_COUNT);
+        rows.clearRows(inode, 1);
+        // A row whose file ids are exhausted is never used again.
+        if (reuseCount < Integer.MAX_VALUE) {
+            rows.putInt(inode, REUSE_COUNT, reuseCount + 1);
+            allocator.freeRow(inode);
+        }
+    }
+
+    void setParent(int inode, int parent) {
+        rows.putInt(inode, PARENT, parent);
+    }
+
+    int getNameLength(int inode) {
+        return Byte.toUnsignedInt(rows.getByte(inode, NAME_LENGTH));
+    }
+
+    /** Copies the name to the start of {@code target}, and returns its length. */
+    int copyName(int inode, byte[] target) {
+        int nameLength = getNameLength(inode);
+        if (nameLength <= INLINE_NAME_BYTES) {
+            rows.getBytes(inode, NAME, target, 0, nameLength);
+        } else {
+            rows.getBytes(inode, NAME, target, 0, NAME_HEAD_BYTES);
+            blobs.copyBlob(rows.getInt(inode, NAME_TAIL), target, NAME_HEAD_BYTES);
+        }
+        return nameLength;
+    }
+
+    void setName(int inode, byte[] name) {
+        blobs.freeBlob(getNameTail(inode));
+        rows.putByte(inode, NAME_LENGTH, (byte) name.length);
+        if (name.length <= INLINE_NAME_BYTES) {
+            rows.putBytes(inode, NAME, name, 0, name.length);
+        } else {
+            rows.putBytes(inode, NAME, name, 0, NAME_HEAD_BYTES);
+            rows.putInt(inode, NAME_TAIL, blobs.addBlob(name, NAME_HEAD_BYTES, name.length - NAME_HEAD_BYTES));
+        }
+    }
+
+    /** Returns the root of the subtree of siblings on one side: 0 for smaller names, 1 for larger. */
+    int getSibling(int inode, int side) {
+        return rows.getInt(inode, SIBLINGS + side * Integer.BYTES);
+    }
+
+    void setSibling(int inode, int side, int sibling) {
+        rows.putInt(inode, SIBLINGS + side * Integer.BYTES, sibling);
+    }
+
+    int getChildRoot(int directory) {
+        return rows.getInt(directory, CHILD_ROOT);
+    }
+
+    void setChildRoot(int directory, int child) {
+        rows.putInt(directory, CHILD_ROOT, child);
+    }
+
+    void addChildCount(int directory, int delta) {
+        rows.putInt(directory, CHILD_COUNT, getChildCount(directory) + delta);
+    }
+
+    private int getNameTail(int inode) {
+        return getNameLength(inode) > INLINE_NAME_BYTES ? rows.getInt(inode, NAME_TAIL) : 0;
+    }
+
+    private int getXAttrBlob(int inode) {
+        return (rows.getByte(inode, FLAGS) & XATTRS_FLAG) != 0 ? xattrBlobs.getInt(inode, 0) : 0;
+    }
+}

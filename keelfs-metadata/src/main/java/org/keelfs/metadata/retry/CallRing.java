@@ -1,0 +1,78 @@
+package org.keelfs.metadata.retry;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
+import org.keelfs.metadata.table.HashIndex;
+import org.keelfs.metadata.table.RowTable;
+import org.keelfs.metadata.table.TableMemory;
+
+/**
+ * A ring of rows with a hash index on their key: a client id (16 bytes) and a call id (4). The index's chain field (4)
+ * and the owner's payload follow. Row 0 holds the number of rows ever added.
+ */
+final class CallRing {
+    static final int CLIENT_ID_HIGH = 0;
+    static final int CLIENT_ID_LOW = 8;
+    static final int CALL_ID = 16;
+    static final int PAYLOAD = 24;
+
+    private static final int NEXT = 20;
+
+    private final RowTable rows;
+    private final HashIndex index;
+
+    CallRing(TableMemory memory, String name, int payloadBytes) {
+        rows = new RowTable(memory, name, PAYLOAD + payloadBytes, RetryCache.MAX_CAPACITY + 1L);
+        index = new HashIndex(memory, rows, NEXT, this::hashRow);
+    }
+
+    RowTable getRows() {
+        return rows;
+    }
+
+    List<RowTable> getTables() {
+        return List.of(rows, index.getTable());
+    }
+
+    /** Returns the row with this key, or 0. */
+    int findRow(long clientIdHigh, long clientIdLow, int callId) {
+        int row = index.getFirstCandidate(hashKey(clientIdHigh, clientIdLow, callId));
+        while (row != 0
+                && (rows.getInt(row, CALL_ID) != callId
+                        || rows.getLong(row, CLIENT_ID_HIGH) != clientIdHigh
+                        || rows.getLong(row, CLIENT_ID_LOW) != clientIdLow)) {
+            row = index.getNextCandidate(row);
+        }
+        return row;
+    }
+
+    /** Returns the row that the next addition overwrites, or 0 while the ring is not full. */
+    int getEvictionCandidate(int capacity) {
+        long addedCount = rows.getLong(0, 0);
+        return addedCount < capacity ? 0 : (int) (addedCount % capacity) + 1;
+    }
+
+    /** Adds a key, evicting the oldest one if the ring is full, and returns its row. */
+    int addRow(int capacity, long clientIdHigh, long clientIdLow, int callId) {
+        long addedCount = rows.getLong(0, 0);
+        int row = (int) (addedCount % capacity) + 1;
+        if (addedCount >= capacity) {
+            index.removeRow(row);
+        }
+        rows.putLong(0, 0, addedCount + 1);
+        rows.putLong(row, CLIENT_ID_HIGH, clientIdHigh);
+        rows.putLong(row, CLIENT_ID_LOW, clientIdLow);
+        rows.putInt(row, CALL_ID, callId);
+        index.addRow(row);
+        return row;
+    }
+
+    private int hashRow(int row) {
+        return hashKey(rows.getLong(row, CLIENT_ID_HIGH), rows.getLong(row, CLIENT_ID_LOW), rows.getInt(row, CALL_ID));
+    }
+
+    private static int hashKey(long clientIdHigh, long clientIdLow, int callId) {
+        return (int) HashCommon.murmurHash3(
+                HashCommon.murmurHash3(clientIdHigh + HashCommon.murmurHash3(clientIdLow)) + callId);
+    }
+}
