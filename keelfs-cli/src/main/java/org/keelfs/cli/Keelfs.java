@@ -15,6 +15,9 @@ import org.keelfs.cli.client.AdminException;
 import org.keelfs.cli.cluster.ClusterCommand;
 import org.keelfs.cli.config.ClientConfCommand;
 import org.keelfs.cli.config.SettingsCommand;
+import org.keelfs.cli.demo.DemoCommand;
+import org.keelfs.cli.node.FormatCommand;
+import org.keelfs.cli.node.JournalNodeCommand;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.WaitTimeoutException;
 import org.keelfs.core.config.ConfigKey;
@@ -53,7 +56,14 @@ public final class Keelfs {
 
     /** The subcommands, in the order of the help text. */
     private static final List<Class<?>> SUBCOMMANDS = List.of(
-            ClusterCommand.class, FsCommand.class, AdminCommand.class, ClientConfCommand.class, SettingsCommand.class);
+            DemoCommand.class,
+            ClusterCommand.class,
+            FormatCommand.class,
+            JournalNodeCommand.class,
+            FsCommand.class,
+            AdminCommand.class,
+            ClientConfCommand.class,
+            SettingsCommand.class);
 
     private Keelfs() {}
 

@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.keelfs.cli.client.AdminClient;
 import org.keelfs.cli.support.ExitCode;
+import org.keelfs.cli.support.StatusText;
 import org.keelfs.cli.support.Text;
 import org.keelfs.metadata.admin.AdminOperation;
-import org.keelfs.metadata.admin.proto.AuditEntry;
 import org.keelfs.metadata.admin.proto.AuditLog;
 import picocli.CommandLine.Command;
 
@@ -26,14 +26,7 @@ final class AuditCommand extends AdminSubcommand {
     private static String formatLog(AuditLog log) {
         List<List<String>> rows = new ArrayList<>();
         rows.add(List.of("TIME", "USER", "COVERAGE", "ACTION", "REASON"));
-        for (AuditEntry entry : log.getEntriesList()) {
-            rows.add(List.of(
-                    Text.formatTime(entry.getTimeMillis()),
-                    entry.getUser(),
-                    Text.formatPercent(entry.getCoverage()),
-                    entry.getAction(),
-                    entry.getReason()));
-        }
+        log.getEntriesList().forEach(entry -> rows.add(StatusText.createAuditRow(entry)));
         long omittedCount = log.getTotalCount() - log.getEntriesCount();
         return Text.formatTable(rows)
                 + (omittedCount > 0 ? "\n" + omittedCount + " earlier actions are only in the servers' logs." : "");

@@ -11,6 +11,7 @@ import org.keelfs.cli.client.AdminException;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.Polling;
+import org.keelfs.cli.support.StatusText;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.proto.FailoverRequest;
 import org.keelfs.metadata.admin.proto.ServerStatus;

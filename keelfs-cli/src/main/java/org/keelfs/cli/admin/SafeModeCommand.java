@@ -8,6 +8,7 @@ import org.keelfs.cli.client.AdminClient;
 import org.keelfs.cli.client.AdminException;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.Polling;
+import org.keelfs.cli.support.StatusText;
 import org.keelfs.cli.support.Text;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.proto.ActionResult;

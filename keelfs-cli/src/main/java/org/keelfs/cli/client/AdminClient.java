@@ -114,7 +114,8 @@ public final class AdminClient implements AutoCloseable {
                 "");
     }
 
-    private static <Q extends Message, R extends Message> CompletableFuture<R> submit(
+    /** Starts a call on {@code service}, as the user who runs this process. */
+    public static <Q extends Message, R extends Message> CompletableFuture<R> submit(
             AdminService service, AdminOperation<Q, R> operation, Q request, String reason) {
         CompletableFuture<R> result = new CompletableFuture<>();
         service.submit(
@@ -126,7 +127,8 @@ public final class AdminClient implements AutoCloseable {
         return result;
     }
 
-    private static <R> R getResult(CompletableFuture<R> result) throws AdminException {
+    /** Waits for a result of {@link #submit}. */
+    public static <R> R getResult(CompletableFuture<R> result) throws AdminException {
         try {
             return result.join();
         } catch (CompletionException e) {

@@ -8,13 +8,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.order.OrderSettings;
+import org.keelfs.core.token.BlockTokens;
 import org.keelfs.hdfs.namenode.NameNodeSettings;
 import org.keelfs.hdfs.rpc.RpcSettings;
+import org.keelfs.journal.JournalSettings;
+import org.keelfs.metadata.membership.MembershipSettings;
+import org.keelfs.metadata.safemode.SafeModeSettings;
+import org.keelfs.storage.node.StorageNodeSettings;
+import org.keelfs.storage.volume.VolumeSettings;
 
 /** Every key that a configuration file may hold. */
 public final class AllSettings {
@@ -22,7 +30,12 @@ public final class AllSettings {
     public static final List<Map.Entry<String, List<ConfigKey<?>>>> SECTIONS = List.of(
             Map.entry("Cluster", ClusterSettings.KEYS),
             Map.entry("Nodes", NodeSettings.KEYS),
-            Map.entry("Client access", RpcSettings.KEYS),
+            Map.entry("Client access", concatenate(RpcSettings.KEYS, BlockTokens.KEYS)),
+            Map.entry("Journal", JournalSettings.KEYS),
+            Map.entry("Safe mode", SafeModeSettings.KEYS),
+            Map.entry("Absent storage nodes", MembershipSettings.KEYS),
+            Map.entry("Repair", OrderSettings.KEYS),
+            Map.entry("Storage nodes", concatenate(StorageNodeSettings.KEYS, VolumeSettings.KEYS)),
             Map.entry("File defaults", NameNodeSettings.KEYS),
             Map.entry("Generated client configuration", ClientConfiguration.KEYS));
 
@@ -65,5 +78,9 @@ public final class AllSettings {
     private static String findClosestName(String name, Set<String> knownNames) {
         LevenshteinDistance distance = LevenshteinDistance.getDefaultInstance();
         return Collections.min(knownNames, Comparator.comparing(known -> distance.apply(name, known)));
+    }
+
+    private static List<ConfigKey<?>> concatenate(List<ConfigKey<?>> first, List<ConfigKey<?>> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
     }
 }

@@ -23,7 +23,12 @@ public final class ClientConfiguration {
             "How long a client waits for a silent metadata server before it tries the next. It bounds the outage when"
                     + " the active server hangs, and must exceed the slowest call.");
 
-    static final List<ConfigKey<?>> KEYS = List.of(RPC_TIMEOUT);
+    static final ConfigKey<Duration> DATA_TIMEOUT = ConfigKey.ofPositiveDuration(
+            "client.data-timeout",
+            "10s",
+            "How long a client waits for a silent storage node before it uses another. A write pipeline adds 5 s for each node.");
+
+    static final List<ConfigKey<?>> KEYS = List.of(RPC_TIMEOUT, DATA_TIMEOUT);
 
     /** About ten minutes of retries. */
     private static final String MAX_ATTEMPTS = "12000";
@@ -54,8 +59,7 @@ public final class ClientConfiguration {
     }
 
     private static Map<String, String> createCoreProperties(Configuration configuration) {
-        String timeoutMillis =
-                Long.toString(Math.min(configuration.get(RPC_TIMEOUT).toMillis(), Integer.MAX_VALUE));
+        String timeoutMillis = formatMillis(configuration.get(RPC_TIMEOUT));
         return Map.of(
                 "fs.defaultFS", "hdfs://" + configuration.get(ClusterSettings.CLUSTER_ID),
                 "ipc.client.rpc-timeout.ms", timeoutMillis,
@@ -84,6 +88,8 @@ public final class ClientConfiguration {
         properties.put("dfs.client.retry.max.attempts", MAX_ATTEMPTS);
         // Safe here, because the server refuses a pipeline with fewer than the minimum number of replicas.
         properties.put("dfs.client.block.write.replace-datanode-on-failure.best-effort", "true");
+        properties.put("dfs.client.socket-timeout", formatMillis(configuration.get(DATA_TIMEOUT)));
+        properties.put("dfs.datanode.socket.write.timeout", formatMillis(configuration.get(DATA_TIMEOUT)));
         properties.put(
                 "dfs.blocksize", configuration.get(NameNodeSettings.BLOCK_SIZE).toString());
         properties.put(
@@ -99,5 +105,10 @@ public final class ClientConfiguration {
                         text.append("  <property>\n    <name>%s</name>\n    <value>%s</value>\n  </property>\n"
                                 .formatted(name, org.apache.commons.text.StringEscapeUtils.escapeXml10(value))));
         Files.writeString(file, text.append("</configuration>\n"));
+    }
+
+    /** Hadoop reads timeouts as 32-bit integers, and adds to some of them. */
+    private static String formatMillis(Duration timeout) {
+        return Long.toString(Math.min(timeout.toMillis(), Integer.MAX_VALUE / 2));
     }
 }

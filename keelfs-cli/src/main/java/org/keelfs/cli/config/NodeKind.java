@@ -3,6 +3,8 @@ package org.keelfs.cli.config;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
 
 /** The three kinds of node process. */
@@ -37,6 +39,15 @@ public enum NodeKind {
                 .orElse(STORAGE_NODE);
     }
 
+    /** Returns the index in the name of one of the configured journal nodes or metadata servers. */
+    public int parseIndex(String name, Configuration configuration) {
+        return parseIndex(
+                name,
+                configuration
+                        .get(this == JOURNAL_NODE ? ClusterSettings.JOURNAL_NODES : ClusterSettings.METADATA_SERVERS)
+                        .size());
+    }
+
     /** Returns the index in a name such as {@code metadata-0}, which must be less than {@code nodeCount}. */
     public int parseIndex(String name, int nodeCount) {
         Matcher matcher = matchName(name);
@@ -48,7 +59,7 @@ public enum NodeKind {
     }
 
     private Matcher matchName(String name) {
-        return Pattern.compile(namePrefix + "-([0-9]{1,9})", Pattern.CASE_INSENSITIVE)
+        return Pattern.compile(namePrefix + "-(0|[1-9][0-9]{0,8})", Pattern.CASE_INSENSITIVE)
                 .matcher(name);
     }
 }

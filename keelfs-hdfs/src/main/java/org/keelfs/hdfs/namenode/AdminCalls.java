@@ -250,6 +250,7 @@ final class AdminCalls {
                 .setAdminState(
                         switch (node.getState()) {
                             case DRAINING -> DatanodeInfoProto.AdminState.DECOMMISSION_INPROGRESS;
+                            case DECOMMISSIONED -> DatanodeInfoProto.AdminState.DECOMMISSIONED;
                             case MAINTENANCE -> DatanodeInfoProto.AdminState.IN_MAINTENANCE;
                             default -> DatanodeInfoProto.AdminState.NORMAL;
                         })

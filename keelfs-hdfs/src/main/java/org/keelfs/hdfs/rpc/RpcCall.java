@@ -10,6 +10,7 @@ public final class RpcCall {
     private final RpcConnection connection;
     private final RpcRequestHeaderProto header;
     private final int requestBytes;
+    private final long startNanos = System.nanoTime();
 
     RpcCall(RpcConnection connection, RpcRequestHeaderProto header, int requestBytes) {
         this.connection = connection;
@@ -51,5 +52,14 @@ public final class RpcCall {
 
     int getRequestBytes() {
         return requestBytes;
+    }
+
+    long getStartNanos() {
+        return startNanos;
+    }
+
+    /** Returns whether the connection has closed, so that the client has given up on this attempt. */
+    public boolean isAbandoned() {
+        return !connection.isOpen();
     }
 }

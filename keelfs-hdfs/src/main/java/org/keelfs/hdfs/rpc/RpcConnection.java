@@ -63,6 +63,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
     private final String clientHost;
     private final Map<String, RpcProtocol> protocols;
     private final RpcLimits limits;
+    private final RpcStatistics.Counters counters;
     private final Runnable flushTask = this::flushResponses;
 
     private State state = State.AWAITING_PREAMBLE;
@@ -73,7 +74,13 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
     private boolean flushScheduled;
 
     /** Creates the handler of {@code channel}. {@code protocols} is keyed by protocol name. */
-    RpcConnection(Channel channel, String clientHost, Map<String, RpcProtocol> protocols, RpcLimits limits) {
+    RpcConnection(
+            Channel channel,
+            String clientHost,
+            Map<String, RpcProtocol> protocols,
+            RpcLimits limits,
+            RpcStatistics.Counters counters) {
+        this.counters = counters;
         this.channel = channel;
         this.clientHost = clientHost;
         this.protocols = protocols;
@@ -82,6 +89,10 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
 
     String getUser() {
         return user;
+    }
+
+    boolean isOpen() {
+        return channel.isActive();
     }
 
     String getClientHost() {
@@ -309,6 +320,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
 
     void writeError(RpcCall call, RpcErrorCodeProto errorCode, String exceptionClassName, String message) {
         if (state != State.CLOSED) {
+            counters.recordError();
             writeFrame(
                     call,
                     createHeader(call)
@@ -332,6 +344,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
     private void writeFrame(RpcCall call, MessageLite... messages) {
 
         channel.write(RpcFrames.encodeFrame(channel.alloc(), messages), channel.voidPromise());
+        counters.recordCall(System.nanoTime() - call.getStartNanos());
         pendingCallCount--;
         pendingRequestBytes -= call.getRequestBytes();
         scheduleFlush();

@@ -24,6 +24,7 @@ public final class RpcServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
 
     private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
+    private final RpcStatistics.Counters counters = new RpcStatistics.Counters();
     private final Map<String, RpcProtocol> protocolsByName;
     private final TrustedNetworks trustedNetworks;
     private final RpcLimits limits;
@@ -68,8 +69,8 @@ public final class RpcServer implements AutoCloseable {
         return (InetSocketAddress) listener.localAddress();
     }
 
-    public int getConnectionCount() {
-        return connections.size();
+    public RpcStatistics getStatistics() {
+        return counters.createSnapshot(connections.size());
     }
 
     /** Closes every client connection without blocking, which makes HA clients try the next server. */
@@ -99,7 +100,8 @@ public final class RpcServer implements AutoCloseable {
             connections.add(channel);
             channel.closeFuture().addListener(future -> connections.remove(channel));
             channel.pipeline()
-                    .addLast(new RpcConnection(channel, peer.getAddress().getHostAddress(), protocolsByName, limits));
+                    .addLast(new RpcConnection(
+                            channel, peer.getAddress().getHostAddress(), protocolsByName, limits, counters));
         }
     }
 }

@@ -33,8 +33,15 @@ public final class RpcSettings {
     static final ConfigKey<Duration> HANDSHAKE_TIMEOUT = ConfigKey.ofPositiveDuration(
             "rpc.handshake-timeout", "30s", "A Hadoop RPC connection that has not named its user by then is closed.");
 
-    public static final List<ConfigKey<?>> KEYS =
-            List.of(TRUSTED_NETWORKS, MAX_REQUEST_SIZE, MAX_CALLS_PER_CONNECTION, MAX_CONNECTIONS, HANDSHAKE_TIMEOUT);
+    static final ConfigKey<Integer> THREADS = ConfigKey.ofInt(
+            "rpc.threads",
+            0,
+            0,
+            1024,
+            "The network threads of a metadata server's Hadoop RPC; 0 means a third of the processors.");
+
+    public static final List<ConfigKey<?>> KEYS = List.of(
+            TRUSTED_NETWORKS, THREADS, MAX_REQUEST_SIZE, MAX_CALLS_PER_CONNECTION, MAX_CONNECTIONS, HANDSHAKE_TIMEOUT);
 
     private RpcSettings() {}
 
@@ -44,5 +51,10 @@ public final class RpcSettings {
                 configuration.get(MAX_CALLS_PER_CONNECTION),
                 configuration.get(MAX_CONNECTIONS),
                 configuration.get(HANDSHAKE_TIMEOUT));
+    }
+
+    public static int getThreadCount(Configuration configuration, int processorCount) {
+        int configuredCount = configuration.get(THREADS);
+        return configuredCount > 0 ? configuredCount : Math.ceilDiv(processorCount, 3);
     }
 }

@@ -38,7 +38,7 @@ public record NodeHeartbeat(
     }
 
     /** Returns whether the node has the volume, scanning or ready. */
-    boolean hasWorkingVolume(String volumeId) {
+    public boolean hasWorkingVolume(String volumeId) {
         return message.getVolumesList().stream()
                 .anyMatch(volume -> volume.getVolumeId().equals(volumeId)
                         && volume.getHealth() != VolumeHealth.VOLUME_HEALTH_FAILED);

@@ -1,0 +1,38 @@
+package org.keelfs.cli.http;
+
+import java.util.Optional;
+import org.keelfs.journal.node.JournalNode;
+import org.keelfs.journal.node.JournalNodeStatus;
+
+/** The endpoints of a journal node. */
+public record JournalMonitor(JournalNode node) implements NodeMonitor {
+    @Override
+    public Optional<String> findUnreadyReason() {
+        return node.getStatus().voting()
+                ? Optional.empty()
+                : Optional.of("catching up from the other journal nodes, and not voting");
+    }
+
+    @Override
+    public void collectMetrics(Metrics metrics) {
+        JournalNodeStatus status = node.getStatus();
+        metrics.addGauge(
+                        "journal_promised_epoch",
+                        "The highest epoch that this node has promised.",
+                        status.promisedEpoch())
+                .addGauge("journal_first_transaction", "The start of this node's log.", status.firstTransactionId())
+                .addGauge("journal_last_transaction", "The end of this node's log.", status.lastTransactionId())
+                .addGauge(
+                        "journal_committed_transaction",
+                        "The last transaction known to be committed.",
+                        status.committedTransactionId())
+                .addGauge(
+                        "journal_checkpoint_transaction",
+                        "The transaction of the newest stored checkpoint.",
+                        status.checkpointTransactionId())
+                .addGauge(
+                        "journal_damaged_ranges",
+                        "Damaged parts of the log that await a copy from a peer.",
+                        status.damagedRangeCount());
+    }
+}

@@ -1,0 +1,151 @@
+package org.keelfs.cli.http;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.Message;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.keelfs.cli.client.AdminClient;
+import org.keelfs.cli.support.Output;
+import org.keelfs.cli.support.StatusText;
+import org.keelfs.hdfs.rpc.RpcStatistics;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.AdminService;
+import org.keelfs.metadata.admin.proto.JournalNodeHealth;
+import org.keelfs.metadata.admin.proto.RepairProgress;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.admin.proto.StartPhase;
+import org.keelfs.metadata.admin.proto.StatusRequest;
+
+/** The endpoints of a metadata server. All of them show what {@code keelfs admin status} shows. */
+public final class MetadataMonitor implements NodeMonitor {
+    private final AdminService adminService;
+    private final Supplier<RpcStatistics> rpcStatistics;
+
+    public MetadataMonitor(AdminService adminService, Supplier<RpcStatistics> rpcStatistics) {
+        this.adminService = adminService;
+        this.rpcStatistics = rpcStatistics;
+    }
+
+    /** A ready server either serves changes, or could at once if it were elected. */
+    @Override
+    public Optional<String> findUnreadyReason() throws IOException {
+        ServerStatus status = getStatus(false);
+        if (status.getSafeMode()) {
+            return Optional.of(StatusText.formatProgress(status));
+        }
+        return status.getActive().isEmpty() ? Optional.of("no server is active") : Optional.empty();
+    }
+
+    @Override
+    public Optional<Page> findPage(String path) throws IOException {
+        return switch (path) {
+            case "/" ->
+                Optional.of(new Page(
+                        "text/html; charset=utf-8",
+                        StatusPage.render(getStatus(true), query(AdminOperation.AUDIT, Empty.getDefaultInstance()))));
+            case "/status.json" -> Optional.of(new Page("application/json", Output.formatJson(getStatus(true))));
+            default -> Optional.empty();
+        };
+    }
+
+    @Override
+    public void collectMetrics(Metrics metrics) throws IOException {
+        ServerStatus status = getStatus(true);
+        RpcStatistics rpc = rpcStatistics.get();
+        metrics.addGauge(
+                        "active",
+                        "Whether this server is the active one.",
+                        status.getRole() == ServerStatus.Role.ACTIVE)
+                .addGauge("epoch", "The journal epoch, which every election raises.", status.getEpoch())
+                .addGauge(
+                        "applied_transaction",
+                        "The last transaction that this server applied.",
+                        status.getAppliedTransactionId())
+                .addGauge(
+                        "committed_transaction",
+                        "The last transaction known to be committed.",
+                        status.getCommittedTransactionId())
+                .addGauge(
+                        "checkpoint_transaction",
+                        "The transaction of the latest checkpoint.",
+                        status.getCheckpointTransactionId())
+                .addGauge(
+                        "journal_node_voting",
+                        "Whether a journal node takes part in quorums.",
+                        "node",
+                        status.getJournalNodesList().stream()
+                                .collect(Collectors.toMap(
+                                        JournalNodeHealth::getName,
+                                        node -> node.getState().equals("VOTING") ? 1 : 0)))
+                .addGauge(
+                        "start_phase_seconds",
+                        "The time from process start to the end of a phase.",
+                        "phase",
+                        status.getTimelineList().stream()
+                                .collect(Collectors.toMap(
+                                        StartPhase::getName, phase -> phase.getElapsedMillis() / 1000.0, Math::min)))
+                .addGauge("inodes", "Files and directories.", status.getInodeCount())
+                .addGauge("open_files", "Files that are open for writing.", status.getOpenFileCount())
+                .addGauge("rpc_connections", "Open Hadoop RPC connections.", rpc.connectionCount())
+                .addCounter("rpc_calls", "Answered Hadoop RPC calls.", (double) rpc.callCount())
+                .addCounter("rpc_errors", "Hadoop RPC calls that were answered with an exception.", (double)
+                        rpc.errorCount())
+                .addCounter(
+                        "rpc_call_seconds",
+                        "The time from decoding a call to answering it.",
+                        rpc.totalCallNanos() / 1e9);
+        collectBlockMetrics(status, metrics);
+        collectRepairMetrics(status, metrics);
+    }
+
+    private static void collectBlockMetrics(ServerStatus status, Metrics metrics) {
+        metrics.addGauge("safe_mode", "Whether this server is in safe mode.", status.getSafeMode())
+                .addGauge("coverage_ratio", "The share of blocks with a reported replica.", status.getCoverage())
+                .addGauge("blocks", "Complete blocks.", status.getBlockCount())
+                .addGauge("unreported_blocks", "Blocks with no current replica reported.", status.getUnreportedBlocks())
+                .addGauge("future_replicas", "Replicas that are newer than the metadata.", status.getFutureReplicas())
+                .addGauge(
+                        "awaited_nodes",
+                        "Storage nodes that are neither reported nor declared lost.",
+                        status.getAwaitedNodesCount())
+                .addGauge(
+                        "storage_nodes",
+                        "Storage nodes by state.",
+                        "state",
+                        status.getNodesList().stream()
+                                .collect(Collectors.groupingBy(
+                                        node -> node.getState().name().toLowerCase(Locale.ROOT),
+                                        Collectors.counting())))
+                .addGauge("capacity_bytes", "The size of all volumes.", status.getCapacityBytes())
+                .addGauge("remaining_bytes", "The free space of all volumes.", status.getRemainingBytes());
+    }
+
+    private static void collectRepairMetrics(ServerStatus status, Metrics metrics) {
+        RepairProgress repair = status.getRepair();
+        metrics.addGauge("under_replicated_blocks", "Blocks that repair may copy.", status.getUnderReplicatedBlocks())
+                .addGauge("repair_missing_bytes", "The bytes that repair has yet to copy.", repair.getMissingBytes())
+                .addGauge("repair_held_blocks", "Blocks that the repair gate holds back.", repair.getHeldBlocks())
+                .addGauge(
+                        "repair_operator_required",
+                        "Whether too many nodes are absent to declare them lost automatically.",
+                        repair.getOperatorRequired())
+                .addCounter("copy_orders", "Copy orders since this server became active.", (double)
+                        status.getCopyOrderCount())
+                .addCounter("delete_orders", "Delete orders since this server became active.", (double)
+                        status.getDeleteOrderCount());
+    }
+
+    private ServerStatus getStatus(boolean includeNodes) throws IOException {
+        return query(
+                AdminOperation.STATUS,
+                StatusRequest.newBuilder().setIncludeNodes(includeNodes).build());
+    }
+
+    private <Q extends Message, R extends Message> R query(AdminOperation<Q, R> operation, Q request)
+            throws IOException {
+        return AdminClient.getResult(AdminClient.submit(adminService, operation, request, ""));
+    }
+}

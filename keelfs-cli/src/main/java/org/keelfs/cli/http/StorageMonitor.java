@@ -1,0 +1,56 @@
+package org.keelfs.cli.http;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import org.keelfs.storage.node.StorageNode;
+import org.keelfs.storage.replica.ReplicaInventory;
+import org.keelfs.storage.replica.VolumeState;
+import org.keelfs.storage.replica.VolumeStatus;
+
+/** The endpoints of a storage node. */
+public record StorageMonitor(StorageNode node, ReplicaInventory inventory, IntSupplier transferCount)
+        implements NodeMonitor {
+    @Override
+    public Optional<String> findUnreadyReason() {
+        List<VolumeStatus> volumes = inventory.getVolumes();
+        if (volumes.stream().anyMatch(volume -> volume.state() == VolumeState.SCANNING)) {
+            return Optional.of("scanning its volumes");
+        }
+        return volumes.stream().anyMatch(volume -> volume.state().isServing())
+                ? Optional.empty()
+                : Optional.of("no volume is usable");
+    }
+
+    @Override
+    public void collectMetrics(Metrics metrics) {
+        addVolumeGauge(
+                metrics,
+                "volume_serving",
+                "Whether a volume's replicas are readable.",
+                volume -> volume.state().isServing() ? 1 : 0);
+        addVolumeGauge(metrics, "volume_capacity_bytes", "A volume's size.", VolumeStatus::capacityBytes);
+        addVolumeGauge(
+                metrics,
+                "volume_available_bytes",
+                "The space left for replicas, including the trash.",
+                VolumeStatus::availableBytes);
+        addVolumeGauge(metrics, "volume_replicas", "The replicas on a volume.", VolumeStatus::replicaCount);
+        metrics.addGauge("transfers", "Client transfers in progress.", transferCount.getAsInt())
+                .addCounter("received_copy_orders", "Copy orders that this process has received.", (double)
+                        node.getCopyOrderCount())
+                .addCounter("received_delete_orders", "Delete orders that this process has received.", (double)
+                        node.getDeleteOrderCount());
+    }
+
+    private void addVolumeGauge(Metrics metrics, String name, String help, Function<VolumeStatus, Number> value) {
+        metrics.addGauge(
+                name,
+                help,
+                "volume",
+                inventory.getVolumes().stream()
+                        .collect(Collectors.toMap(volume -> Integer.toString(volume.volumeIndex()), value)));
+    }
+}

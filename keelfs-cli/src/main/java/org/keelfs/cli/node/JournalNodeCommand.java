@@ -1,0 +1,31 @@
+package org.keelfs.cli.node;
+
+import java.io.IOException;
+import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.config.NodeSettings;
+import org.keelfs.cli.http.JournalMonitor;
+import org.keelfs.cli.http.NodeMonitor;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.journal.node.JournalNode;
+import picocli.CommandLine.Command;
+
+/** {@code keelfs journal-node}. */
+@Command(name = "journal-node", description = "Runs a journal node in the foreground.")
+public final class JournalNodeCommand extends NodeCommand {
+    @Override
+    NodeAddress getAddress(Configuration configuration, String name) {
+        return configuration
+                .get(ClusterSettings.JOURNAL_NODES)
+                .get(NodeKind.JOURNAL_NODE.parseIndex(name, configuration));
+    }
+
+    @Override
+    NodeMonitor startNode(ProcessRuntime runtime, Configuration configuration, String name) throws IOException {
+        int index = NodeKind.JOURNAL_NODE.parseIndex(name, configuration);
+        return new JournalMonitor(
+                JournalNode.start(runtime, configuration, index, NodeSettings.getDirectory(configuration, name)));
+    }
+}

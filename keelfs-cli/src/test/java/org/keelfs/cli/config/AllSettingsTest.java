@@ -1,0 +1,62 @@
+package org.keelfs.cli.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.ConfigKey;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.config.ConfigurationException;
+
+class AllSettingsTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void namesFileAndClosestKeyForUnknownKey() {
+        assertThatThrownBy(() -> loadText("client.replicaton = 2"))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll("keelfs.conf", "'client.replicaton'", "'client.replication'");
+    }
+
+    @Test
+    void namesFileKeyAndAllowedValuesForInvalidValue() {
+        assertThatThrownBy(() -> loadText("client.replication = many"))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll("keelfs.conf", "client.replication", "'many'", "an integer from 1 to");
+    }
+
+    @Test
+    void resolvesRelativePathsAgainstConfigurationFile() throws IOException {
+        Configuration configuration =
+                loadText("# comment\r\n\r\n  Cluster.Secret-File =  secret  \r\nstorage.volumes = {node}/a , /b,\r\n");
+
+        assertThat(configuration.get(ClusterSettings.SECRET_FILE)).isEqualTo(directory.resolve("secret"));
+        assertThat(NodeSettings.getVolumes(configuration, "n1"))
+                .containsExactly(directory.resolve("n1/a"), Path.of("/b"));
+    }
+
+    @Test
+    void hasDistinctKeysWithValidDefaults() {
+        List<ConfigKey<?>> keys = AllSettings.SECTIONS.stream()
+                .flatMap(section -> section.getValue().stream())
+                .toList();
+
+        assertThat(keys).extracting(ConfigKey::name).doesNotHaveDuplicates();
+        assertThat(keys)
+                .filteredOn(key -> key.defaultText() != null)
+                .allSatisfy(
+                        key -> assertThat(Configuration.of(Map.of()).find(key)).isPresent());
+    }
+
+    private Configuration loadText(String text) throws IOException {
+        return AllSettings.load(Files.writeString(directory.resolve("keelfs.conf"), text), Map.of());
+    }
+}

@@ -1,0 +1,244 @@
+package org.keelfs.hdfs.rpc;
+
+import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto.ERROR;
+import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto.FATAL;
+import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto.SUCCESS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcSaslProto;
+import org.apache.hadoop.thirdparty.protobuf.StringValue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.netty.NettyTransport;
+
+@Timeout(120)
+class RpcServerTest {
+    private static final String PROTOCOL = "test";
+
+    private final EventLoopGroup eventLoops = NettyTransport.createGroup("rpc-test", 1);
+    private final BlockingQueue<RpcCall> heldCalls = new LinkedBlockingQueue<>();
+    private final List<AutoCloseable> resources = new ArrayList<>();
+    private RpcServer server;
+
+    @BeforeEach
+    void startDefaultServer() throws IOException {
+        startServer(Map.of());
+    }
+
+    @AfterEach
+    void closeResources() throws Exception {
+        for (AutoCloseable resource : resources) {
+            resource.close();
+        }
+        eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+
+    @Test
+    void echoesCallIdentityAndPassesUser() throws IOException {
+        RawRpcClient client = connect().sendHandshake("ana");
+        client.sendBytes(encodeCall(7, "echo", "hello"));
+
+        RawRpcClient.Response response = client.readResponse();
+
+        assertThat(response.header().getStatus()).isEqualTo(SUCCESS);
+        assertThat(response.header().getCallId()).isEqualTo(7);
+        assertThat(response.header().getRetryCount()).isEqualTo(2);
+        assertThat(response.header().getClientId().toByteArray()).isEqualTo(RawRpcClient.CLIENT_ID.toByteArray());
+        assertThat(StringValue.parseDelimitedFrom(response.body()).getValue()).isEqualTo("ana:hello");
+        assertThat(response.body().available()).isZero();
+    }
+
+    @Test
+    void decodesFrameThatArrivesByteByByteAndIgnoresPing() throws IOException {
+        RawRpcClient client = connect().sendHandshake("ana");
+        client.sendBytes(RawRpcClient.encodeFrame(RawRpcClient.createHeader(RpcFrames.PING_CALL_ID)));
+        for (byte value : encodeCall(1, "echo", "hello")) {
+            client.sendBytes(new byte[] {value});
+        }
+
+        assertThat(client.readResponse().header().getCallId()).isEqualTo(1);
+    }
+
+    @Test
+    void switchesSaslClientToSimpleAuthentication() throws IOException {
+        RawRpcClient client = connect();
+        client.sendPreamble(RpcFrames.VERSION, RpcFrames.SASL);
+        client.sendBytes(RawRpcClient.encodeFrame(RawRpcClient.createHeader(RpcFrames.SASL)));
+
+        assertThat(RpcSaslProto.parseDelimitedFrom(client.readResponse().body()).getState())
+                .isEqualTo(RpcSaslProto.SaslState.SUCCESS);
+        client.sendContext("ana");
+        assertServes(client);
+    }
+
+    @Test
+    void namesUnsupportedCallAndKeepsConnection() throws IOException {
+        RawRpcClient client = connect().sendHandshake("ana");
+        client.sendBytes(encodeCall(1, "createSnapshot", ""));
+
+        RpcResponseHeaderProto header = client.readResponse().header();
+
+        assertThat(header.getStatus()).isEqualTo(ERROR);
+        assertThat(header.getErrorMsg()).contains("createSnapshot");
+        assertServes(client);
+        assertThat(server.getStatistics().errorCount()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7fffffff, 2147483647", "ffffffff, got -1", "00000000, got 0", "00000003ffffff, malformed"})
+    void closesOnlyTheConnectionWithBadFrame(String frameHex, String expectedMessage) throws IOException {
+        RawRpcClient healthyClient = connect().sendHandshake("ana");
+        RawRpcClient faultyClient = connect().sendHandshake("ben");
+
+        faultyClient.sendBytes(HexFormat.of().parseHex(frameHex));
+
+        assertAborted(faultyClient, expectedMessage);
+        assertServes(healthyClient);
+    }
+
+    @Test
+    void rejectsWrongVersion() throws IOException {
+        RawRpcClient client = connect();
+        client.sendPreamble(8, RpcFrames.SIMPLE_AUTHENTICATION);
+
+        assertAborted(client, "version 8");
+    }
+
+    @Test
+    void rejectsCallBeforeConnectionContext() throws IOException {
+        RawRpcClient client = connect();
+        client.sendPreamble(RpcFrames.VERSION, RpcFrames.SIMPLE_AUTHENTICATION);
+        client.sendBytes(encodeCall(1, "echo", ""));
+
+        assertAborted(client, "unexpected call id 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ana\nben"})
+    void rejectsInvalidUserName(String user) throws IOException {
+        assertAborted(connect().sendHandshake(user), "user name");
+    }
+
+    @Test
+    void closesConnectionWithoutHandshake() throws IOException {
+        startServer(Map.of("rpc.handshake-timeout", "10ms"));
+
+        assertAborted(connect(), "no handshake");
+    }
+
+    @Test
+    void refusesConnectionsBeyondLimit() throws IOException {
+        startServer(Map.of("rpc.max-connections", "1"));
+        RawRpcClient firstClient = connect().sendHandshake("ana");
+        assertServes(firstClient);
+
+        assertThat(connect().isClosedByServer()).isTrue();
+        assertServes(firstClient);
+    }
+
+    @Test
+    void stopsDecodingAtCallLimitAndResumesAfterResponse() throws Exception {
+        startServer(Map.of("rpc.max-calls-per-connection", "2"));
+        RawRpcClient greedyClient = connect().sendHandshake("ana");
+        ByteArrayOutputStream calls = new ByteArrayOutputStream();
+        IntStream.range(0, 3).forEach(callId -> calls.writeBytes(encodeCall(callId, "hold", "")));
+        greedyClient.sendBytes(calls.toByteArray());
+        heldCalls.take();
+        RpcCall secondCall = heldCalls.take();
+
+        // Both connections share one thread, so the third call would have been decoded by now.
+        assertServes(connect().sendHandshake("ben"));
+        assertThat(heldCalls).isEmpty();
+
+        secondCall.respond(StringValue::getDefaultInstance);
+        assertThat(greedyClient.readResponse().header().getCallId()).isEqualTo(1);
+        assertThat(heldCalls.take().getHeader().getCallId()).isEqualTo(2);
+    }
+
+    @Test
+    void answersEveryCallOfClientThatReadsLate() throws IOException {
+        RawRpcClient client = connect().sendHandshake("ana");
+        int callCount = 300;
+        for (int callId = 0; callId < callCount; callId++) {
+            client.sendBytes(encodeCall(callId, "large", ""));
+        }
+
+        for (int callId = 0; callId < callCount; callId++) {
+            assertThat(client.readResponse().header().getCallId()).isEqualTo(callId);
+        }
+    }
+
+    @Test
+    void closesConnectionsAndAbandonsTheirCallsButKeepsListening() throws Exception {
+        RawRpcClient client = connect().sendHandshake("ana");
+        client.sendBytes(encodeCall(1, "hold", ""));
+        RpcCall call = heldCalls.take();
+        assertThat(call.isAbandoned()).isFalse();
+
+        server.closeConnections();
+
+        assertThat(client.isClosedByServer()).isTrue();
+        assertThat(call.isAbandoned()).isTrue();
+        assertServes(connect().sendHandshake("ana"));
+    }
+
+    private void startServer(Map<String, String> settings) throws IOException {
+        StringValue largeValue = StringValue.of("x".repeat(100_000));
+        RpcProtocol protocol = new RpcProtocol(PROTOCOL)
+                .addMethod(
+                        "echo",
+                        StringValue.parser(),
+                        (call, request) ->
+                                call.respond(() -> StringValue.of(call.getUser() + ":" + request.getValue())))
+                .addMethod("large", StringValue.parser(), (call, request) -> call.respond(() -> largeValue))
+                .addMethod("hold", StringValue.parser(), (call, request) -> heldCalls.add(call));
+        server = new RpcServer(
+                eventLoops,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                Configuration.of(settings),
+                List.of(protocol));
+        resources.add(server);
+    }
+
+    private RawRpcClient connect() throws IOException {
+        RawRpcClient client = new RawRpcClient(server.getAddress());
+        resources.add(client);
+        return client;
+    }
+
+    private static byte[] encodeCall(int callId, String method, String argument) {
+        return RawRpcClient.encodeCall(callId, PROTOCOL, method, StringValue.of(argument));
+    }
+
+    private static void assertServes(RawRpcClient client) throws IOException {
+        client.sendBytes(encodeCall(99, "echo", ""));
+        assertThat(client.readResponse().header().getStatus()).isEqualTo(SUCCESS);
+    }
+
+    private static void assertAborted(RawRpcClient client, String expectedMessage) throws IOException {
+        RpcResponseHeaderProto header = client.readResponse().header();
+        assertThat(header.getStatus()).isEqualTo(FATAL);
+        assertThat(header.getErrorMsg()).contains(expectedMessage);
+        assertThat(client.isClosedByServer()).isTrue();
+    }
+}

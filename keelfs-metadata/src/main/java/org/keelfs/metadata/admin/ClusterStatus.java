@@ -1,0 +1,210 @@
+package org.keelfs.metadata.admin;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.keelfs.core.runtime.Clock;
+import org.keelfs.metadata.admin.proto.AwaitedRack;
+import org.keelfs.metadata.admin.proto.ExitCondition;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
+import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.membership.NodeHeartbeat;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.proto.ManualSafeModeChange;
+import org.keelfs.metadata.proto.ServiceState;
+import org.keelfs.metadata.safemode.SafeMode;
+import org.keelfs.metadata.safemode.SafeModeStatus;
+
+/** Describes safe mode and the storage nodes as one server sees them, in any role. Apply thread only. */
+public final class ClusterStatus {
+    private record CoverageSample(long nanos, long coveredBlockCount) {}
+
+    private static final long MIN_SAMPLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final Clock clock;
+    private final SafeMode safeMode;
+    private final Roster roster;
+    private final Liveness liveness;
+    private final VolumeAccounting accounting;
+    private CoverageSample olderSample;
+    private CoverageSample newerSample;
+
+    public ClusterStatus(
+            Clock clock, SafeMode safeMode, Roster roster, Liveness liveness, VolumeAccounting accounting) {
+        this.clock = clock;
+        this.safeMode = safeMode;
+        this.roster = roster;
+        this.liveness = liveness;
+        this.accounting = accounting;
+        olderSample = new CoverageSample(clock.nowNanos(), 0);
+        newerSample = olderSample;
+    }
+
+    /** Sets the fields about safe mode, coverage, capacity and storage nodes. */
+    public void fill(ServerStatus.Builder status, boolean includeNodes) {
+        SafeModeStatus state = safeMode.getStatus();
+        boolean loading = state.startupPhase() == SafeModeStatus.StartupPhase.LOADING;
+        status.setSafeMode(state.isOn())
+                .setCoverage(loading && state.expectedBlockCount() == 0 ? 0 : state.getCoverage())
+                .setBlockCount(state.expectedBlockCount())
+                .setUnreportedBlocks(state.expectedBlockCount() - state.coveredBlockCount())
+                .addAllExitConditions(describeConditions(state));
+        estimateRemainingMillis(state).ifPresent(status::setEstimatedSafeModeMillis);
+        fillNodes(status, includeNodes);
+    }
+
+    private static List<ExitCondition> describeConditions(SafeModeStatus state) {
+        SafeModeStatus.StartupPhase phase = state.startupPhase();
+        boolean loaded = phase != SafeModeStatus.StartupPhase.LOADING;
+        boolean finished = phase == SafeModeStatus.StartupPhase.FINISHED;
+        ManualSafeModeChange manualEntry = state.manualEntry();
+        String rollbackEvidence = state.rollbackEvidence();
+        return List.of(
+                createCondition(
+                        "namespace",
+                        loaded,
+                        loaded ? "loaded" : "loading the checkpoint and the edit log from the journal"),
+                createCondition(
+                        "coverage",
+                        finished || (loaded && state.coveredBlockCount() >= state.requiredBlockCount()),
+                        String.format(
+                                Locale.ROOT,
+                                "%,d of the %,d required blocks are reported",
+                                Math.min(state.coveredBlockCount(), state.requiredBlockCount()),
+                                state.requiredBlockCount())),
+                createCondition(
+                        "grace period",
+                        finished,
+                        finished ? "over" : state.remainingGracePeriod().toMillis() + " ms remain"),
+                createCondition(
+                        "operator",
+                        manualEntry == null,
+                        manualEntry == null
+                                ? "no manual safe mode"
+                                : "entered by " + manualEntry.getUser() + " (\"" + manualEntry.getReason()
+                                        + "\"); 'keelfs admin safemode leave' ends it"),
+                createCondition(
+                        "rollback",
+                        rollbackEvidence == null,
+                        rollbackEvidence == null ? "none detected" : rollbackEvidence));
+    }
+
+    private static ExitCondition createCondition(String name, boolean met, String detail) {
+        return ExitCondition.newBuilder()
+                .setName(name)
+                .setMet(met)
+                .setDetail(detail)
+                .build();
+    }
+
+    /** Extrapolates the recent rate of reports. There is no estimate while they stall, or while an operator must act. */
+    private OptionalLong estimateRemainingMillis(SafeModeStatus state) {
+        CoverageSample sample = new CoverageSample(clock.nowNanos(), state.coveredBlockCount());
+        if (sample.nanos() - newerSample.nanos() >= MIN_SAMPLE_INTERVAL_NANOS) {
+            olderSample = newerSample;
+            newerSample = sample;
+        }
+        if (!state.isOn()
+                || state.startupPhase() == SafeModeStatus.StartupPhase.LOADING
+                || state.manualEntry() != null
+                || state.rollbackEvidence() != null) {
+            return OptionalLong.empty();
+        }
+        long graceMillis = state.remainingGracePeriod().toMillis();
+        long missingCount = state.requiredBlockCount() - state.coveredBlockCount();
+        if (missingCount <= 0) {
+            return OptionalLong.of(graceMillis);
+        }
+        long gainedCount = sample.coveredBlockCount() - olderSample.coveredBlockCount();
+        double elapsedMillis = (sample.nanos() - olderSample.nanos()) / 1e6;
+        return gainedCount > 0
+                ? OptionalLong.of(graceMillis + Math.round(elapsedMillis * missingCount / gainedCount))
+                : OptionalLong.empty();
+    }
+
+    private void fillNodes(ServerStatus.Builder status, boolean includeNodes) {
+        Map<String, AwaitedRack.Builder> racksByName = new TreeMap<>();
+        for (RosterNode rosterNode : roster.getNodes()) {
+            StorageNodeStatus node = describeNode(rosterNode);
+            AwaitedRack.Builder rack = racksByName.computeIfAbsent(
+                    node.getRack(), name -> AwaitedRack.newBuilder().setRack(name));
+            rack.setNodeCount(rack.getNodeCount() + 1);
+            if (node.getAwaited()) {
+                rack.setAwaitedNodeCount(rack.getAwaitedNodeCount() + 1);
+                status.addAwaitedNodes(node.getName());
+            }
+            if (node.getLive()) {
+                status.setLiveStorageNodeCount(status.getLiveStorageNodeCount() + 1)
+                        .setCapacityBytes(status.getCapacityBytes() + node.getCapacityBytes())
+                        .setUsedBytes(status.getUsedBytes() + node.getUsedBytes())
+                        .setRemainingBytes(status.getRemainingBytes() + node.getRemainingBytes());
+            }
+            if (includeNodes) {
+                status.addNodes(node);
+            }
+        }
+        status.setStorageNodeCount(roster.getNodeCount());
+        racksByName.values().stream()
+                .filter(rack -> rack.getAwaitedNodeCount() > 0)
+                .sorted(Comparator.comparingInt(rack -> -rack.getAwaitedNodeCount()))
+                .forEach(status::addAwaitedRacks);
+    }
+
+    private StorageNodeStatus describeNode(RosterNode node) {
+        boolean live = liveness.isResponsive(node.index());
+        boolean awaited = !accounting.isNodeAccounted(node.index());
+        StorageNodeStatus.Builder status = StorageNodeStatus.newBuilder()
+                .setName(node.name())
+                .setRack(node.rack())
+                .setHost(node.address().host())
+                .setPort(node.address().port())
+                .setState(classifyNode(node, live, awaited))
+                .setLive(live)
+                .setAwaited(awaited);
+        NodeHeartbeat heartbeat = liveness.findHeartbeat(node.index());
+        long lastContactNanos = heartbeat == null ? 0 : heartbeat.receivedNanos();
+        status.setSilenceMillis(Math.max(0, liveness.getListeningNanos() - lastContactNanos) / 1_000_000);
+        if (heartbeat != null) {
+            status.setCapacityBytes(heartbeat.capacityBytes())
+                    .setUsedBytes(heartbeat.usedBytes())
+                    .setRemainingBytes(heartbeat.availableBytes())
+                    .setReplicaCount(heartbeat.message().getVolumesList().stream()
+                            .mapToLong(volume -> volume.getReplicaCount())
+                            .sum());
+        }
+        return status.build();
+    }
+
+    private StorageNodeStatus.State classifyNode(RosterNode node, boolean live, boolean awaited) {
+        if (node.serviceState() == ServiceState.DECOMMISSIONED) {
+            return StorageNodeStatus.State.DECOMMISSIONED;
+        }
+        if (roster.isLost(node.index())) {
+            return live ? StorageNodeStatus.State.REPORTING : StorageNodeStatus.State.LOST;
+        }
+        if (node.serviceState() == ServiceState.MAINTENANCE) {
+            return StorageNodeStatus.State.MAINTENANCE;
+        }
+        if (!live) {
+            return StorageNodeStatus.State.SILENT;
+        }
+        if (node.serviceState() == ServiceState.DRAINING) {
+            return StorageNodeStatus.State.DRAINING;
+        }
+        if (!awaited) {
+            return StorageNodeStatus.State.IN_SERVICE;
+        }
+        NodeHeartbeat heartbeat = liveness.findHeartbeat(node.index());
+        boolean volumeMissing = heartbeat != null
+                && roster.streamVolumes(node)
+                        .anyMatch(volume -> !volume.isLost() && !heartbeat.hasWorkingVolume(volume.id()));
+        return volumeMissing ? StorageNodeStatus.State.DEGRADED : StorageNodeStatus.State.REPORTING;
+    }
+}
