@@ -27,6 +27,7 @@
     <module>keelfs-cli</module>
     <module>keelfs-reference</module>
     <module>keelfs-bench</module>
+    <module>keelfs-contract</module>
     <module>keelfs-test</module>
   </modules>
 

@@ -12,6 +12,11 @@
   <artifactId>keelfs-test</artifactId>
   <description>Tests of the whole system.</description>
 
+  <properties>
+    <!-- Spark's dependencies are large, so its test runs only with -Dintegration.tags=ecosystem. -->
+    <integration.tags>!ecosystem</integration.tags>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.keelfs</groupId>
@@ -24,12 +29,6 @@
     <dependency>
       <groupId>org.keelfs</groupId>
       <artifactId>keelfs-reference</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.hadoop</groupId>
-      <artifactId>hadoop-common</artifactId>
-      <version>${hadoop.version}</version>
-      <exclusions><exclusion><groupId>io.netty</groupId><artifactId>*</artifactId></exclusion><exclusion><groupId>org.slf4j</groupId><artifactId>*</artifactId></exclusion></exclusions>
     </dependency>
     <dependency>
       <groupId>org.awaitility</groupId>
@@ -47,6 +46,9 @@
     <plugins>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <groups>${integration.tags}</groups>
+        </configuration>
       </plugin>
     </plugins>
   </build>

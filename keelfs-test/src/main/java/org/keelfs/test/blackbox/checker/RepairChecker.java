@@ -55,7 +55,9 @@ record RepairChecker(
         for (CurrentBlock current : blocks) {
             long sinceMicros = Math.max(startMicros, current.fromMicros());
             long deadlineMicros = sinceMicros + statedMicros;
-            if (deadlineMicros < endMicros && current.contains(deadlineMicros)) {
+            // A block whose only replica is on the node that is down cannot be repaired.
+            boolean hasSource = !listHolders(current, sinceMicros, downNodes).isEmpty();
+            if (hasSource && deadlineMicros < endMicros && current.contains(deadlineMicros)) {
                 findings.incrementCount("blocks checked at a repair deadline");
                 if (countMissing(current, sinceMicros, sinceMicros, downNodes) > 0) {
                     findings.incrementCount("blocks that needed repair before a deadline");

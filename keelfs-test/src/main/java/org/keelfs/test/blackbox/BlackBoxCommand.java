@@ -1,0 +1,128 @@
+package org.keelfs.test.blackbox;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.keelfs.core.config.ConfigKey;
+import org.keelfs.test.blackbox.checker.ClusterParameters;
+import org.keelfs.test.blackbox.checker.Findings;
+import org.keelfs.test.blackbox.workload.Workload;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The entry point of {@code bin/keelfs-blackbox}. */
+@Command(
+        name = "keelfs-blackbox",
+        description = "Records Hadoop clients under faults and checks the promises. Exits with 1 on a violation.",
+        scope = CommandLine.ScopeType.INHERIT,
+        showDefaultValues = true)
+public final class BlackBoxCommand {
+    static final class LoadOptions {
+        @Option(names = "--seed", defaultValue = "1", description = "Seeds the calls and the faults.")
+        long seed;
+
+        @Option(names = "--think-time", defaultValue = "20ms", description = "A client's longest pause between calls.")
+        Duration maxThinkTime;
+    }
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "Prints this help.")
+    boolean isHelpRequested;
+
+    @Option(
+            names = "--dir",
+            required = true,
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "The directory for the evidence of the run.")
+    Path directory;
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new BlackBoxCommand())
+                .registerConverter(Duration.class, ConfigKey::parseDuration)
+                .execute(arguments));
+    }
+
+    @Command(name = "local", description = "Starts a cluster on this machine, injects faults under load, and checks.")
+    int runLocally(
+            @Mixin LoadOptions load,
+            @Option(
+                            names = "--rounds",
+                            paramLabel = "N",
+                            defaultValue = "5",
+                            description = "A round has about 18 faults and takes about a minute.")
+                    int roundCount)
+            throws IOException, InterruptedException {
+        return printFindings(
+                LocalRun.runAndCheck(new RunDirectory(directory), roundCount, load.maxThinkTime, load.seed));
+    }
+
+    @Command(name = "record", description = "Records load on a running cluster, while something else injects faults.")
+    void recordHistory(
+            @Mixin LoadOptions load,
+            @Option(
+                            names = "--client-conf",
+                            paramLabel = "DIR",
+                            required = true,
+                            description = "Holds core-site.xml and hdfs-site.xml.")
+                    Path clientConfigurationDirectory,
+            @Option(
+                            names = "--duration",
+                            paramLabel = "DURATION",
+                            required = true,
+                            description = "All faults must be undone by then.")
+                    Duration duration)
+            throws IOException, InterruptedException {
+        Configuration configuration = new Configuration();
+        for (String name : List.of("core-site.xml", "hdfs-site.xml")) {
+            configuration.addResource(clientConfigurationDirectory
+                    .resolve(name)
+                    .toRealPath()
+                    .toUri()
+                    .toURL());
+        }
+        Path historyFile = new RunDirectory(Files.createDirectories(directory)).getHistoryFile();
+        try (Workload workload = new Workload(configuration, "/blackbox-" + load.seed, historyFile, load.seed)) {
+            workload.startClients(load.maxThinkTime);
+            Thread.sleep(duration);
+            workload.finishRun();
+        }
+    }
+
+    @Command(name = "check", description = "Checks history.jsonl, faults.jsonl and cluster/storage-N/node.log.")
+    int checkHistory(
+            @Option(
+                            names = "--racks",
+                            paramLabel = "N",
+                            defaultValue = "3",
+                            description = "Node storage-I must be in rack I mod N.")
+                    int rackCount,
+            @Option(
+                            names = "--absence-timeout",
+                            paramLabel = "DURATION",
+                            required = true,
+                            description = "The value of all of the cluster's absence timeouts.")
+                    Duration absenceTimeout,
+            @Option(
+                            names = "--repair-bandwidth",
+                            paramLabel = "BYTES",
+                            defaultValue = "100000000",
+                            description = "Per node and second.")
+                    long repairBytesPerSecond)
+            throws IOException {
+        return printFindings(new RunDirectory(directory)
+                .checkRun(new ClusterParameters(rackCount, absenceTimeout, repairBytesPerSecond)));
+    }
+
+    private static int printFindings(Findings findings) {
+        System.out.println(findings.formatReport());
+        return findings.getViolations().isEmpty() ? 0 : 1;
+    }
+}

@@ -1,0 +1,176 @@
+package org.keelfs.test.blackbox;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.keelfs.cli.Keelfs;
+import org.keelfs.cli.cluster.LocalCluster;
+import org.keelfs.cli.cluster.NodeProcess;
+import org.keelfs.cli.config.NodeKind;
+import org.keelfs.test.blackbox.history.Fault;
+import org.keelfs.test.blackbox.history.Fault.Kind;
+import org.keelfs.test.blackbox.history.HistoryClock;
+import org.keelfs.test.blackbox.history.JsonLines;
+
+/** Injects the faults that need no separate machines into a local cluster, and logs them. */
+final class FaultInjector {
+    private static final int MAX_FAULT_MILLIS = 1500;
+    private static final int MAX_GAP_MILLIS = 1500;
+
+    private interface Step {
+        void run() throws IOException, InterruptedException;
+    }
+
+    private final LocalCluster cluster;
+    private final JsonLines<Fault> faultLog;
+    private final Random random;
+
+    FaultInjector(LocalCluster cluster, JsonLines<Fault> faultLog, long seed) {
+        this.cluster = cluster;
+        this.faultLog = faultLog;
+        this.random = new Random(seed);
+    }
+
+    /**
+     * Injects each short fault once, in random order, and then keeps a storage node down for {@code
+     * repairTime}. A round destroys at most one disk of each node kind, which the promises tolerate.
+     */
+    void runRound(Duration repairTime) throws IOException, InterruptedException {
+        List<Step> steps = new ArrayList<>(List.of(
+                () -> killNodes(this::waitBriefly, cluster.getActiveServerName()),
+                () -> pauseNodes(() -> Thread.sleep(2500), cluster.getActiveServerName()),
+                () -> killNodes(this::waitBriefly, drawNodes(NodeKind.METADATA_SERVER, 2)),
+                () -> killNodes(
+                        () -> killNodes(this::waitBriefly, cluster.getActiveServerName()),
+                        drawNodes(NodeKind.JOURNAL_NODE, 1)),
+                () -> killNodes(this::waitBriefly, drawNodes(NodeKind.JOURNAL_NODE, 2)),
+                () -> pauseNodes(this::waitBriefly, drawNodes(NodeKind.JOURNAL_NODE, 1 + random.nextInt(2))),
+                () -> killNodes(this::waitBriefly, drawNodes(NodeKind.STORAGE_NODE, 1 + random.nextInt(3))),
+                () -> pauseNodes(
+                        () -> killNodes(this::waitBriefly, cluster.getActiveServerName()),
+                        drawNodes(NodeKind.STORAGE_NODE, 1)),
+                () -> killNodes(
+                        this::waitBriefly,
+                        cluster.getNodes().stream().map(NodeProcess::getName).toArray(String[]::new)),
+                () -> replaceDisk(drawNodes(NodeKind.METADATA_SERVER, 1)[0]),
+                () -> replaceDisk(drawNodes(NodeKind.STORAGE_NODE, 1)[0]),
+                this::damageJournalDisk,
+                this::holdSafeMode,
+                this::checkpointAndFailOver));
+        Collections.shuffle(steps, random);
+        for (Step step : steps) {
+            Thread.sleep(random.nextInt(MAX_GAP_MILLIS));
+            step.run();
+            cluster.waitUntilWritable();
+            requireAllRunning();
+        }
+        killNodes(() -> Thread.sleep(repairTime), drawNodes(NodeKind.STORAGE_NODE, 1));
+        cluster.waitUntilWritable();
+        requireAllRunning();
+    }
+
+    private void killNodes(Step whileDown, String... nodes) throws IOException, InterruptedException {
+        logFault(Kind.KILL, List.of(nodes), () -> {
+            cluster.kill(nodes);
+            whileDown.run();
+            cluster.restart(nodes);
+        });
+    }
+
+    private void pauseNodes(Step whilePaused, String... nodes) throws IOException, InterruptedException {
+        logFault(Kind.PAUSE, List.of(nodes), () -> {
+            cluster.pause(nodes);
+            whilePaused.run();
+            cluster.resume(nodes);
+        });
+    }
+
+    private void replaceDisk(String node) throws IOException, InterruptedException {
+        logFault(Kind.REPLACE, List.of(node), () -> {
+            cluster.replaceDisk(node);
+            cluster.restart(node);
+        });
+    }
+
+    /** Brings a journal node back with an empty disk, or with an earlier copy of its disk. */
+    private void damageJournalDisk() throws IOException, InterruptedException {
+        String node = drawNodes(NodeKind.JOURNAL_NODE, 1)[0];
+        if (random.nextBoolean()) {
+            replaceDisk(node);
+            return;
+        }
+        Path data = cluster.getNode(node).getDataDirectory();
+        Path copy = data.resolveSibling("old-data");
+        killNodes(() -> PathUtils.copyDirectory(data, copy), node);
+        Thread.sleep(2 * MAX_FAULT_MILLIS);
+        logFault(Kind.REPLACE, List.of(node), () -> {
+            cluster.kill(node);
+            PathUtils.deleteDirectory(data);
+            Files.move(copy, data);
+            cluster.restart(node);
+        });
+    }
+
+    private void holdSafeMode() throws IOException, InterruptedException {
+        runAdminCommand("safemode", "enter", "--reason", "fault test");
+        logFault(
+                Kind.MANUAL_SAFE_MODE,
+                List.of(),
+                () -> killNodes(() -> Thread.sleep(MAX_FAULT_MILLIS), cluster.getActiveServerName()));
+        runAdminCommand("safemode", "leave", "--reason", "fault test", "--yes");
+    }
+
+    private void checkpointAndFailOver() throws IOException, InterruptedException {
+        logFault(Kind.PLANNED_FAILOVER, List.of(), () -> {
+            runAdminCommand("checkpoint");
+            runAdminCommand("failover");
+        });
+    }
+
+    private void runAdminCommand(String... arguments) throws IOException {
+        String[] command = Stream.of(
+                        List.of("admin"),
+                        List.of(arguments),
+                        List.of("--dir", cluster.getDirectory().toString()))
+                .flatMap(List::stream)
+                .toArray(String[]::new);
+        StringWriter output = new StringWriter();
+        int exitCode = Keelfs.run(new PrintWriter(output), new PrintWriter(output), command);
+        if (exitCode != 0) {
+            throw new IOException(List.of(command) + " exited with code " + exitCode + ": " + output);
+        }
+    }
+
+    private void logFault(Kind kind, List<String> nodes, Step fault) throws IOException, InterruptedException {
+        long startMicros = HistoryClock.readMicros();
+        fault.run();
+        faultLog.append(new Fault(kind, nodes, startMicros, HistoryClock.readMicros()));
+    }
+
+    private void requireAllRunning() throws IOException {
+        for (NodeProcess node : cluster.getNodes()) {
+            if (node.getState() != NodeProcess.State.RUNNING) {
+                throw new IOException(node.getName() + " exited by itself; see " + node.getLogFile());
+            }
+        }
+    }
+
+    private void waitBriefly() throws InterruptedException {
+        Thread.sleep(random.nextInt(MAX_FAULT_MILLIS));
+    }
+
+    private String[] drawNodes(NodeKind kind, int count) {
+        List<String> nodes = new ArrayList<>(cluster.getNodeNames(kind));
+        Collections.shuffle(nodes, random);
+        return nodes.subList(0, count).toArray(String[]::new);
+    }
+}

@@ -1,0 +1,45 @@
+package org.keelfs.test.blackbox;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Map;
+import org.keelfs.cli.cluster.ClusterSpec;
+import org.keelfs.cli.cluster.LocalCluster;
+import org.keelfs.test.blackbox.checker.ClusterParameters;
+import org.keelfs.test.blackbox.checker.Findings;
+import org.keelfs.test.blackbox.history.Fault;
+import org.keelfs.test.blackbox.history.JsonLines;
+import org.keelfs.test.blackbox.workload.Workload;
+
+/** The black-box test on one machine. */
+final class LocalRun {
+    private static final ClusterParameters PARAMETERS =
+            new ClusterParameters(ClusterSpec.DEFAULT.rackCount(), Duration.ofSeconds(8), 100_000_000);
+
+    /** Exceeds the stated repair time of a small data set: the absence timeout plus 10 s. */
+    private static final Duration REPAIR_TIME = PARAMETERS.absenceTimeout().plusSeconds(11);
+
+    private static final Map<String, String> SETTINGS = Map.of("storage.log-replica-changes", "true");
+
+    private LocalRun() {}
+
+    /** Runs {@code roundCount} rounds of {@link FaultInjector} on a new cluster, and checks the record. */
+    static Findings runAndCheck(RunDirectory directory, int roundCount, Duration maxThinkTime, long seed)
+            throws IOException, InterruptedException {
+        Files.createDirectories(directory.path());
+        try (JsonLines<Fault> faultLog = new JsonLines<>(directory.getFaultFile());
+                LocalCluster cluster = LocalCluster.start(
+                        directory.getClusterDirectory(), ClusterSpec.DEFAULT.withSettings(SETTINGS));
+                Workload workload = new Workload(
+                        cluster.createClientConfiguration(), "/blackbox", directory.getHistoryFile(), seed)) {
+            workload.startClients(maxThinkTime);
+            FaultInjector injector = new FaultInjector(cluster, faultLog, seed);
+            for (int round = 0; round < roundCount; round++) {
+                injector.runRound(REPAIR_TIME);
+            }
+            workload.finishRun();
+        }
+        return directory.checkRun(PARAMETERS);
+    }
+}

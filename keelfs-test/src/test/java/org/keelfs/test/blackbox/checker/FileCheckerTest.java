@@ -1,0 +1,117 @@
+package org.keelfs.test.blackbox.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.test.blackbox.checker.Findings.Promise.READS_ARE_CURRENT;
+import static org.keelfs.test.blackbox.checker.Findings.Promise.RECOVERY_FINISHES;
+import static org.keelfs.test.blackbox.checker.Findings.Promise.SAVED_BYTES_SURVIVE;
+import static org.keelfs.test.blackbox.checker.Findings.Promise.WRITER_IS_FENCED;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelfs.test.blackbox.history.Content;
+import org.keelfs.test.blackbox.history.Fault;
+import org.keelfs.test.blackbox.history.Reply;
+import org.keelfs.test.blackbox.history.Reply.Outcome;
+import org.keelfs.test.blackbox.history.Request;
+import org.keelfs.test.blackbox.history.Request.Kind;
+
+/** Every test starts with an open file of 100 saved, 200 flushed and 300 written bytes. */
+class FileCheckerTest {
+    private static final String PATH = "/file";
+
+    private final ScriptedRun run = new ScriptedRun();
+
+    @BeforeEach
+    void writeFile() {
+        run.addCall(1, Request.forFile(Kind.CREATE, PATH, 3, 0), Reply.OK);
+        run.addCall(2, Request.forFile(Kind.WRITE, PATH, 0, 100), Reply.OK);
+        run.addCall(3, Request.forFile(Kind.HSYNC, PATH), Reply.OK);
+        run.addCall(4, Request.forFile(Kind.WRITE, PATH, 100, 100), Reply.OK);
+        run.addCall(5, Request.forFile(Kind.HFLUSH, PATH), Reply.OK);
+        run.addCall(6, Request.forFile(Kind.WRITE, PATH, 200, 100), Reply.OK);
+    }
+
+    @Test
+    void acceptsAnyLengthFromFlushedToWritten() {
+        addRead(10, Kind.READ, 0, 300);
+        addRead(11, Kind.READ, 0, 200);
+        assertThat(run.findViolatedPromises()).isEmpty();
+    }
+
+    @Test
+    void detectsMissingFlushedBytesAfterProcessCrash() {
+        run.addFault(7, 8, Fault.Kind.KILL, "storage-0");
+        addRead(10, Kind.READ, 0, 199);
+        assertThat(run.findViolatedPromises()).containsExactly(READS_ARE_CURRENT);
+    }
+
+    @Test
+    void acceptsLossOfFlushedBytesAfterPowerLoss() {
+        run.addFault(7, 8, Fault.Kind.POWER_LOSS, "storage-0");
+        run.addCall(10, Request.forFile(Kind.RECOVER, PATH), Reply.ofFile(100, List.of()));
+        addRead(11, Kind.FINAL_READ, 0, 100);
+        assertThat(run.findViolatedPromises()).isEmpty();
+    }
+
+    @Test
+    void detectsLossOfSavedBytesAfterPowerLoss() {
+        run.addFault(7, 8, Fault.Kind.POWER_LOSS, "storage-0");
+        run.addCall(10, Request.forFile(Kind.RECOVER, PATH), Reply.ofFile(99, List.of()));
+        assertThat(run.findViolatedPromises()).containsExactly(SAVED_BYTES_SURVIVE);
+    }
+
+    @Test
+    void detectsWrongBytes() {
+        addRead(10, Kind.READ, 1, 200);
+        assertThat(run.findViolatedPromises()).containsExactly(READS_ARE_CURRENT);
+    }
+
+    @Test
+    void detectsOverwrittenContents() {
+        run.addCall(7, Request.forFile(Kind.CLOSE, PATH), Reply.OK);
+        run.addCall(8, Request.forFile(Kind.CREATE, PATH, 3, 0), Reply.OK);
+        addRead(10, Kind.READ, 0, 300);
+        assertThat(run.findViolatedPromises()).containsExactly(READS_ARE_CURRENT);
+    }
+
+    @Test
+    void detectsReadThatIsOlderThanAnEarlierRead() {
+        run.addCall(7, Request.forFile(Kind.CLOSE, PATH), Reply.OK);
+        run.addCall(8, 20, Request.forFile(Kind.TRUNCATE, PATH, 0, 50), Reply.OK);
+        addRead(10, Kind.READ, 0, 50);
+        assertThat(run.findViolatedPromises()).isEmpty();
+        addRead(11, Kind.READ, 0, 300);
+        assertThat(run.findViolatedPromises()).containsExactly(READS_ARE_CURRENT);
+    }
+
+    @Test
+    void detectsLostFile() {
+        run.addCall(10, Request.forFile(Kind.FINAL_READ, PATH), Reply.ofText(Outcome.REJECTED, ""));
+        assertThat(run.findViolatedPromises()).containsExactly(SAVED_BYTES_SURVIVE);
+    }
+
+    @Test
+    void detectsFileThatStaysUnreadable() {
+        run.addCall(10, Request.forFile(Kind.FINAL_READ, PATH), Reply.ofText(Outcome.UNKNOWN, ""));
+        assertThat(run.findViolatedPromises()).containsExactly(SAVED_BYTES_SURVIVE);
+    }
+
+    @Test
+    void detectsWriterThatSurvivesRecovery() {
+        run.addCall(10, Request.forFile(Kind.RECOVER, PATH), Reply.ofFile(200, List.of()));
+        run.addCall(11, Request.forFile(Kind.FENCED_WRITE, PATH), Reply.OK);
+        assertThat(run.findViolatedPromises()).containsExactly(WRITER_IS_FENCED);
+    }
+
+    @Test
+    void detectsRecoveryThatTimesOut() {
+        run.addCall(10, 200, Request.forFile(Kind.RECOVER, PATH), Reply.ofText(Outcome.UNKNOWN, ""));
+        assertThat(run.findViolatedPromises()).containsExactly(RECOVERY_FINISHES);
+    }
+
+    private void addRead(int time, Kind kind, int poolOffset, int length) {
+        byte[] bytes = Content.EMPTY.append(poolOffset, length).toBytes();
+        run.addCall(time, Request.forFile(kind, PATH), Reply.ofFile(length, Content.computeChecksums(bytes)));
+    }
+}

@@ -1,0 +1,116 @@
+package org.keelfs.test.blackbox.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.test.blackbox.checker.Findings.Promise.COPIES_ARE_JUSTIFIED;
+import static org.keelfs.test.blackbox.checker.Findings.Promise.DELETES_ARE_JUSTIFIED;
+import static org.keelfs.test.blackbox.checker.Findings.Promise.REPAIR_IS_ON_TIME;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelfs.test.blackbox.history.Fault;
+import org.keelfs.test.blackbox.history.Reply;
+import org.keelfs.test.blackbox.history.Request;
+import org.keelfs.test.blackbox.history.Request.Kind;
+
+/** Every test starts with block 1 at generation 5 on storage nodes 0 to 2, and ends at 200 s. */
+class OrderCheckerTest {
+    private static final String PATH = "/file";
+    private static final int GENERATION = 5;
+
+    private final ScriptedRun run = new ScriptedRun();
+
+    @BeforeEach
+    void writeBlock() {
+        run.addCall(1, Request.forFile(Kind.CREATE, PATH, 3, 0), Reply.OK);
+        for (int node = 0; node < 3; node++) {
+            addReplicaLine(2, node, GENERATION, "finalized");
+        }
+        run.addCall(2, Request.forFile(Kind.CLOSE, PATH), Reply.OK);
+        run.addCall(3, Request.forFile(Kind.LOCATE, PATH), Reply.ofBlocks(List.of(new Reply.Block(1, GENERATION, 9))));
+        run.addCall(200, Request.forFile(Kind.CREATE, "/other", 3, 0), Reply.OK);
+    }
+
+    @Test
+    void acceptsRepairOfLostNodeAndTrimAfterItsReturn() {
+        run.addFault(10, 100, Fault.Kind.KILL, "storage-0");
+        addCopy(31, 3);
+        addDelete(105, 0, GENERATION);
+        assertThat(run.findViolatedPromises()).isEmpty();
+    }
+
+    @Test
+    void detectsCopyAfterMetadataRestart() {
+        run.addFault(10, 11, Fault.Kind.KILL, "metadata-0", "metadata-1");
+        addCopy(14, 3);
+        assertThat(run.findViolatedPromises()).containsExactly(COPIES_ARE_JUSTIFIED);
+    }
+
+    @Test
+    void detectsCopyBeforeAbsenceTimeout() {
+        run.addFault(10, 100, Fault.Kind.KILL, "storage-0");
+        addCopy(25, 3);
+        assertThat(run.findViolatedPromises()).containsExactly(COPIES_ARE_JUSTIFIED);
+    }
+
+    @Test
+    void detectsLateRepair() {
+        run.addFault(10, 100, Fault.Kind.KILL, "storage-0");
+        addCopy(42, 3);
+        assertThat(run.findViolatedPromises()).containsExactly(REPAIR_IS_ON_TIME);
+    }
+
+    @Test
+    void detectsReplacedDiskThatIsNeverRepaired() {
+        run.addFault(10, 12, Fault.Kind.REPLACE, "storage-0");
+        run.addLogLine(13, 0, "INVENTORY", "");
+        assertThat(run.findViolatedPromises()).containsExactly(REPAIR_IS_ON_TIME);
+    }
+
+    @Test
+    void detectsTwoTrimsOfOneExcessReplica() {
+        addReplicaLine(4, 3, GENERATION, "finalized");
+        addDelete(50, 0, GENERATION);
+        assertThat(run.findViolatedPromises()).isEmpty();
+        addDelete(50, 3, GENERATION);
+        assertThat(run.findViolatedPromises()).containsExactly(DELETES_ARE_JUSTIFIED);
+    }
+
+    @Test
+    void detectsTrimThatCountsStaleReplica() {
+        addReplicaLine(1, 3, GENERATION - 1, "finalized");
+        addDelete(50, 0, GENERATION);
+        assertThat(run.findViolatedPromises()).containsExactly(DELETES_ARE_JUSTIFIED);
+    }
+
+    @Test
+    void acceptsDeletionOfStaleReplicaAndOfDeletedFile() {
+        addReplicaLine(1, 3, GENERATION - 1, "finalized");
+        addDelete(20, 3, GENERATION - 1);
+        run.addCall(30, Request.forFile(Kind.DELETE, PATH), Reply.OK);
+        addDelete(31, 0, GENERATION);
+        assertThat(run.findViolatedPromises()).isEmpty();
+    }
+
+    @Test
+    void detectsReplicaThatVanishesInRestart() {
+        run.addLogLine(50, 0, "INVENTORY", "");
+        assertThat(run.findViolatedPromises()).containsExactly(DELETES_ARE_JUSTIFIED);
+        addReplicaLine(50, 0, GENERATION, "finalized");
+        assertThat(run.findViolatedPromises()).isEmpty();
+    }
+
+    private void addCopy(int time, int node) {
+        run.addLogLine(time, node, "ORDER", "kind=copy epoch=1 block=1 generation=" + GENERATION);
+        addReplicaLine(time, node, GENERATION, "finalized");
+    }
+
+    private void addDelete(int time, int node, int generation) {
+        run.addLogLine(time, node, "ORDER", "kind=delete epoch=1 block=1 generation=" + generation);
+        addReplicaLine(time, node, generation, "removed");
+    }
+
+    private void addReplicaLine(int time, int node, int generation, String state) {
+        run.addLogLine(time, node, "REPLICA", "block=1 generation=" + generation + " length=9 state=" + state);
+    }
+}

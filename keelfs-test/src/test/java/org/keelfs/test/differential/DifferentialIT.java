@@ -1,0 +1,83 @@
+package org.keelfs.test.differential;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.apache.hadoop.conf.Configuration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.keelfs.cli.cluster.ClusterSpec;
+import org.keelfs.cli.cluster.LocalCluster;
+import org.keelfs.reference.HdfsCluster;
+
+/**
+ * Sends the same calls to KeelFS and to Apache HDFS. {@code -Ddifferential.firstSeed} and {@code
+ * -Ddifferential.seedCount} choose the random sequences.
+ */
+class DifferentialIT {
+    private static final int CALLS_PER_SEED = 150;
+
+    @TempDir
+    static Path directory;
+
+    @AutoClose
+    static HdfsCluster hdfs;
+
+    @AutoClose
+    static LocalCluster keelfs;
+
+    @AutoClose
+    static SystemPair systems;
+
+    @BeforeAll
+    static void startClusters() throws Exception {
+        Map<String, String> hdfsSettings = Map.of(
+                "dfs.namenode.fs-limits.min-block-size", "1024",
+                "dfs.namenode.accesstime.precision", "0",
+                // A truncate inside a block finishes with the next heartbeat.
+                "dfs.heartbeat.interval", "1");
+        hdfs = HdfsCluster.start(directory.resolve("hdfs"), 3, hdfsSettings);
+        keelfs = LocalCluster.start(directory.resolve("keelfs"), ClusterSpec.DEFAULT.withStorageNodes(3, 3));
+        Configuration hdfsConfiguration = new Configuration();
+        hdfsConfiguration.set("fs.defaultFS", hdfs.getUri().toString());
+        // HDFS often answers a close before the replicas are reported, and the default retry waits 400 ms.
+        hdfsConfiguration.set("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", "20");
+        hdfsConfiguration.set("dfs.client.block.write.locateFollowingBlock.retries", "12");
+        systems = new SystemPair(hdfsConfiguration, keelfs.createClientConfiguration());
+    }
+
+    static LongStream listSeeds() {
+        long firstSeed = Long.getLong("differential.firstSeed", 1);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("differential.seedCount", 8));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void randomCallsMatchHdfs(long seed) throws Exception {
+        var root = new org.apache.hadoop.fs.Path("/seed-" + seed);
+        systems.createRoot(root);
+        CallGenerator generator = new CallGenerator(seed, root);
+        for (int index = 0; index < CALLS_PER_SEED; index++) {
+            assertThat(systems.compareCall(generator.drawCall(systems.getExistingPaths()), root))
+                    .as("seed %d, call %d", seed, index)
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void boundaryCallsMatchHdfs() throws Exception {
+        var root = new org.apache.hadoop.fs.Path("/boundaries");
+        systems.createRoot(root);
+        assertThat(BoundaryCalls.listCalls(root).stream()
+                        .map(systems::compareOutcome)
+                        .flatMap(Optional::stream))
+                .isEmpty();
+    }
+}

@@ -1,0 +1,134 @@
+package org.keelfs.test.ecosystem;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileChecksum;
+import org.apache.hadoop.fs.FileSystem;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.keelfs.cli.cluster.ClusterSpec;
+import org.keelfs.cli.cluster.LocalCluster;
+import org.keelfs.reference.ChildProcess;
+import org.keelfs.reference.HdfsCluster;
+import org.keelfs.reference.MavenLibraries;
+
+/**
+ * Runs Spark, htsjdk and DistCp, each in its own JVM with its own dependencies and only {@code
+ * client-conf/} from KeelFS. {@code -Dintegration.tags=ecosystem} selects it.
+ */
+@Tag("ecosystem")
+class EcosystemIT {
+    private static final Duration JOB_TIMEOUT = Duration.ofMinutes(10);
+    private static final int BLOCK_BYTES = 1 << 20;
+    private static final List<String> JVM_OPTIONS = List.of(
+            "-Xmx1g",
+            "--add-opens=java.base/java.lang.invoke=ALL-UNNAMED",
+            "--add-opens=java.base/java.nio=ALL-UNNAMED",
+            "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
+            "--add-opens=java.base/jdk.internal.ref=ALL-UNNAMED");
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path directory;
+
+    @AutoClose
+    static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = LocalCluster.start(directory.resolve("keelfs"), ClusterSpec.DEFAULT.withStorageNodes(3, 3));
+    }
+
+    @ParameterizedTest(name = "{0}, failover {2}")
+    @CsvSource({
+        "SparkParquetJob, spark, false",
+        "SparkParquetJob, spark, true",
+        "BamJob, tools, false",
+        "BamJob, tools, true"
+    })
+    void jobReadsBackWhatItWrote(String job, String libraries, boolean failsOver) throws Exception {
+        String name = job + "-" + failsOver;
+        String sourceFile =
+                Path.of(getClass().getResource(job + ".java").toURI()).toString();
+        try (ChildProcess process = startJob(name, libraries, sourceFile, "/" + name)) {
+            if (failsOver) {
+                String active = cluster.getActiveServerName();
+                process.awaitOutput("failover point reached", JOB_TIMEOUT);
+                cluster.kill(active);
+                assertThat(process.getProcess().isAlive())
+                        .as("the job is running at the failover")
+                        .isTrue();
+                process.awaitSuccess(JOB_TIMEOUT);
+                assertThat(cluster.getActiveServerName()).isNotEqualTo(active);
+            } else {
+                process.awaitSuccess(JOB_TIMEOUT);
+            }
+        } finally {
+            cluster.startAll();
+        }
+    }
+
+    @Test
+    void distCpCopiesFromHdfsWithEqualChecksums() throws Exception {
+        List<Integer> lengths = List.of(0, 1, 512, 70_001, BLOCK_BYTES, 3 * BLOCK_BYTES + 777);
+        try (HdfsCluster hdfs = HdfsCluster.start(directory.resolve("hdfs"), 1, Map.of());
+                FileSystem source = FileSystem.newInstance(hdfs.getUri(), new Configuration());
+                FileSystem target = cluster.createFileSystem()) {
+            for (int length : lengths) {
+                byte[] bytes = new byte[length];
+                new Random(length).nextBytes(bytes);
+                try (OutputStream output = source.create(getRunFile(length), false, 4096, (short) 1, BLOCK_BYTES)) {
+                    output.write(bytes);
+                }
+            }
+
+            // DistCp compares checksums unless -skipcrccheck is given.
+            startJob(
+                            "distcp",
+                            "tools",
+                            "org.apache.hadoop.tools.DistCp",
+                            "-Dhadoop.tmp.dir=" + directory.resolve("distcp"),
+                            "-Dmapreduce.jobtracker.staging.root.dir=" + directory.resolve("distcp/staging"),
+                            "-update",
+                            "-pbugpt",
+                            hdfs.getUri() + "/runs",
+                            "/runs")
+                    .awaitSuccess(JOB_TIMEOUT);
+
+            for (int length : lengths) {
+                FileChecksum expected = source.getFileChecksum(getRunFile(length));
+                assertThat(target.getFileChecksum(getRunFile(length)))
+                        .isNotNull()
+                        .isEqualTo(expected);
+                assertThat(target.getFileStatus(getRunFile(length)).getModificationTime())
+                        .isEqualTo(source.getFileStatus(getRunFile(length)).getModificationTime());
+            }
+        }
+    }
+
+    private static org.apache.hadoop.fs.Path getRunFile(int length) {
+        return new org.apache.hadoop.fs.Path("/runs/lane " + length % 3 + "/reads-" + length);
+    }
+
+    private ChildProcess startJob(String name, String libraries, String main, String... arguments) throws Exception {
+        Path libraryDirectory = MavenLibraries.resolveLibraries(getClass().getResource(libraries + "-pom.xml"));
+        String classPath =
+                cluster.getDirectory().resolve("client-conf") + File.pathSeparator + libraryDirectory.resolve("*");
+        return ChildProcess.start(
+                ChildProcess.buildJavaCommand(JVM_OPTIONS, classPath, main, List.of(arguments)),
+                directory.resolve(name).resolve("job.log"));
+    }
+}
