@@ -244,6 +244,7 @@ class HadoopContractIT {
         /** This one passes on HDFS only as a superuser. */
         @Test
         @Override
+        @SuppressWarnings("JUnitMethodInvoked")
         public void testMkdirsFailsForSubdirectoryOfExistingFile() throws Exception {
             fSys = cluster.connect(ContractCluster.SUPERUSER, "022");
             super.testMkdirsFailsForSubdirectoryOfExistingFile();

@@ -20,7 +20,15 @@ final class LocalRun {
     /** Exceeds the stated repair time of a small data set: the absence timeout plus 10 s. */
     private static final Duration REPAIR_TIME = PARAMETERS.absenceTimeout().plusSeconds(11);
 
-    private static final Map<String, String> SETTINGS = Map.of("storage.log-replica-changes", "true");
+    private static final Map<String, String> SETTINGS = Map.of(
+            "storage.log-replica-changes",
+            "true",
+            "membership.silence-timeout",
+            "3s",
+            "membership.absence-timeout",
+            PARAMETERS.absenceTimeout().toSeconds() + "s",
+            "membership.correlated-absence-timeout",
+            PARAMETERS.absenceTimeout().toSeconds() + "s");
 
     private LocalRun() {}
 
