@@ -1,0 +1,147 @@
+package org.keelfs.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.keelfs.journal.checkpoint.Checkpoint;
+import org.keelfs.journal.checkpoint.CheckpointClient;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.Simulation;
+
+class CheckpointStorageTest {
+    private final SimulatedJournal cluster = SimulatedJournal.startDefault(4);
+    private final Simulation simulation = cluster.simulation;
+    private final CheckpointClient client =
+            new CheckpointClient(simulation.getNode("client").start(), cluster.configuration);
+    private final List<String> readKeys = new ArrayList<>();
+
+    @Test
+    void uploadsOnlyNewChunksAndKeepsTwoCheckpoints() {
+        writeCheckpoint(1, "a", "b", "a");
+        writeCheckpoint(2, "a", "c");
+        cluster.runPastTimeouts();
+        readKeys.clear();
+
+        writeCheckpoint(3, "a", "d");
+        cluster.runPastTimeouts();
+
+        assertThat(readKeys).containsOnly("d");
+        assertThat(simulation.awaitResult(client.list()))
+                .extracting(Checkpoint::transactionId)
+                .containsExactly(3L, 2L);
+        assertThat(cluster.findFiles(0, ".chunk"))
+                .extracting(file -> file.getFileName().toString())
+                .containsExactly("a.chunk", "c.chunk", "d.chunk");
+    }
+
+    @Test
+    void trimsLogOnlyUpToOlderOfTwoCheckpoints() {
+        long olderId = cluster.writeRecords(50);
+        writeCheckpoint(olderId, "a");
+        cluster.runPastTimeouts();
+        assertThat(cluster.getNodeStatus(0).firstTransactionId()).isEqualTo(1);
+
+        writeCheckpoint(cluster.writeRecords(50), "b");
+        cluster.runPastTimeouts();
+
+        assertThat(cluster.getNodeStatus(0).firstTransactionId()).isBetween(2L, olderId + 1);
+    }
+
+    @Test
+    void standbyBehindTrimmedLogReloads() {
+        cluster.serverMachines.get(1).pause();
+        for (int index = 0; index < 2; index++) {
+            cluster.writeRecords(50);
+            simulation.awaitResult(cluster.getServer(0).writeCheckpoint());
+        }
+        cluster.runPastTimeouts();
+
+        cluster.serverMachines.get(1).resume();
+        cluster.awaitConvergence();
+
+        assertThat(cluster.getServer(1).getReloadCount()).isEqualTo(1);
+    }
+
+    @Test
+    void fetchesIntactCopyAndRepairsDamagedOnes() throws IOException {
+        writeCheckpoint(1, "a");
+        cluster.runPastTimeouts();
+        Path chunkFile = cluster.findFiles(0, ".chunk").getFirst();
+        cluster.journalMachines.get(0).getDisk().corrupt(chunkFile, 14);
+        cluster.journalMachines.get(1).getDisk().corrupt(chunkFile, 14);
+
+        assertThat(fetchText("a")).isEqualTo("a");
+        cluster.runPastTimeouts();
+        cluster.journalMachines.get(2).crash();
+
+        assertThat(fetchText("a")).isEqualTo("a");
+    }
+
+    @Test
+    void reportsChunkThatNoNodeHas() {
+        assertThatThrownBy(() -> fetchText("absent"))
+                .rootCause()
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining("'absent'");
+    }
+
+    @Test
+    void pausedNodeDoesNotDelayWriteAndCopiesCheckpointLater() {
+        cluster.journalMachines.get(0).pause();
+        long startNanos = simulation.nowNanos();
+
+        writeCheckpoint(1, "a", "b");
+        assertThat(Duration.ofNanos(simulation.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(1));
+        cluster.journalMachines.get(0).losePower();
+        cluster.startJournalNode(0);
+        cluster.runPastTimeouts();
+
+        assertThat(cluster.getNodeStatus(0).checkpointTransactionId()).isEqualTo(1);
+    }
+
+    @Test
+    void writtenCheckpointSurvivesPowerLoss() {
+        writeCheckpoint(1, "a");
+
+        cluster.journalMachines.forEach(SimulatedNode::losePower);
+        cluster.startStoppedJournalNodes();
+
+        assertThat(simulation.awaitResult(client.list())).hasSize(1);
+        assertThat(fetchText("a")).isEqualTo("a");
+    }
+
+    @Test
+    void failsWithoutMajority() {
+        cluster.journalMachines.get(0).crash();
+        cluster.journalMachines.get(1).crash();
+
+        assertThatThrownBy(() -> writeCheckpoint(1, "a")).rootCause().hasMessageContaining("no majority");
+    }
+
+    @Test
+    void rejectsKeyThatIsNotFileName() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> writeCheckpoint(1, "../state"))
+                .withMessageContaining("../state");
+        assertThatThrownBy(() -> fetchText("../state")).rootCause().hasMessageContaining("must match");
+    }
+
+    private void writeCheckpoint(long transactionId, String... keys) {
+        simulation.awaitResult(client.write(new Checkpoint(transactionId, ByteString.EMPTY, List.of(keys)), key -> {
+            readKeys.add(key);
+            return ByteString.copyFromUtf8(key);
+        }));
+    }
+
+    private String fetchText(String key) {
+        return simulation.awaitResult(client.fetchChunk(key)).toStringUtf8();
+    }
+}

@@ -1,0 +1,180 @@
+package org.keelfs.journal;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.keelfs.sim.SimulatedDisk;
+import org.keelfs.sim.SimulatedNetwork;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.Simulation;
+
+/**
+ * Load and random faults from one seed, within the fault model of docs/journal.md. {@link History} checks safety
+ * throughout, and the end checks progress.
+ */
+final class FaultScenario {
+    private static final int FAULT_COUNT = 40;
+
+    private final SimulatedJournal cluster;
+    private final Simulation simulation;
+    private final SimulatedNetwork network;
+    private final RandomGenerator random;
+    private final Map<Integer, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
+    /** The nodes that have lost their disks and not caught up since. */
+    private final List<Integer> emptiedNodes = new ArrayList<>();
+
+    FaultScenario(long seed) {
+        cluster = new SimulatedJournal(seed, seed % 4 == 0 ? 5 : 3, seed % 3 == 0 ? 3 : 2);
+        simulation = cluster.simulation;
+        network = simulation.getNetwork();
+        random = simulation.createRandom();
+    }
+
+    /** Runs the scenario, and returns the simulation's trace hash. */
+    long run() {
+        network.setDelay(Duration.ofNanos(50_000), Duration.ofMillis(1L << random.nextInt(6)));
+        cluster.startStoppedNodes();
+        generateLoad();
+        for (int faultIndex = 0; faultIndex < FAULT_COUNT; faultIndex++) {
+            simulation.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(1, 12))));
+            emptiedNodes.removeIf(this::hasRecovered);
+            injectFault();
+        }
+        removeFaults();
+        long acknowledgedId = cluster.history.getAcknowledgedId();
+        simulation.runUntil(() -> cluster.history.getAcknowledgedId() > acknowledgedId);
+        awaitAdmissions();
+        // Whatever was acknowledged must also survive on the disks alone.
+        simulation.getNodes().forEach(SimulatedNode::losePower);
+        cluster.startStoppedNodes();
+        long finalId = cluster.history.getAcknowledgedId();
+        simulation.runUntil(() -> cluster.history.getAcknowledgedId() > finalId
+                && cluster.getRunningServers().stream().allMatch(server -> server.getCommittedRecordId() > finalId));
+        return simulation.getTraceHash();
+    }
+
+    private void generateLoad() {
+        for (ModelServer server : cluster.getRunningServers()) {
+            for (int count = random.nextInt(4); count > 0 && server.isActive(); count--) {
+                var _ = random.nextBoolean() ? cluster.startWrite(server) : server.read();
+            }
+            if (random.nextInt(100) == 0) {
+                var _ = server.writeCheckpoint();
+            }
+        }
+        simulation.schedule(Duration.ofNanos(random.nextLong(1L << random.nextInt(18, 27))), this::generateLoad);
+    }
+
+    private void injectFault() {
+        SimulatedNode node = choose(simulation.getNodes());
+        int journalIndex = random.nextInt(cluster.journalMachines.size());
+        switch (random.nextInt(24)) {
+            case 0 -> node.crash();
+            case 1 -> node.losePower();
+            case 2 -> node.crashAfterDiskOperations(random.nextInt(20));
+            case 3, 4 -> node.losePowerAfterDiskOperations(random.nextInt(20));
+            case 5 -> node.pause();
+            case 6 -> choose(cluster.serverMachines).pause();
+            case 7 -> network.isolate(node);
+            case 8, 9 -> network.block(choose(cluster.serverMachines), choose(cluster.journalMachines));
+            case 10 -> network.block(node, choose(simulation.getNodes()));
+            case 11 -> network.resetConnections(node);
+            case 12 -> node.setWorkerDelay(Duration.ZERO, Duration.ofMillis(1L << random.nextInt(9)));
+            case 13 ->
+                cluster.findActiveServer()
+                        .ifPresent(server -> server.getJournal().resign(random.nextInt(cluster.serverMachines.size())));
+            case 14 -> {
+                cluster.journalMachines.forEach(SimulatedNode::losePower);
+                cluster.startStoppedJournalNodes();
+            }
+            case 15 -> eraseDisk(journalIndex);
+            case 16 -> restoreOldDisk(journalIndex);
+            case 17 -> corruptFile(journalIndex);
+            case 18, 19 -> cluster.startStoppedNodes();
+            case 20 -> simulation.getNodes().forEach(SimulatedNode::resume);
+            case 21 -> network.heal();
+            default -> removeFaults();
+        }
+    }
+
+    private void removeFaults() {
+        network.heal();
+        for (SimulatedNode node : simulation.getNodes()) {
+            node.resume();
+            // Disarms a pending crash.
+            node.crashAfterDiskOperations(Integer.MAX_VALUE);
+        }
+        cluster.startStoppedNodes();
+    }
+
+    /** An empty disk is safe under any other faults, for a minority of nodes. */
+    private void eraseDisk(int index) {
+        if (emptiedNodes.size() < cluster.journalMachines.size() / 2) {
+            SimulatedNode machine = cluster.journalMachines.get(index);
+            machine.losePower();
+            machine.getDisk().erase();
+            cluster.startJournalNode(index);
+            emptiedNodes.add(index);
+        }
+    }
+
+    private void restoreOldDisk(int index) {
+        SimulatedDisk disk = cluster.journalMachines.get(index).getDisk();
+        SimulatedDisk.Snapshot snapshot = snapshots.put(index, disk.createSnapshot());
+        if (snapshot != null) {
+            tamperWithDisk(index, () -> disk.restore(snapshot));
+        }
+    }
+
+    private void corruptFile(int index) {
+        SimulatedDisk disk = cluster.journalMachines.get(index).getDisk();
+        tamperWithDisk(index, () -> {
+            Path file = choose(cluster.findFiles(index, random.nextInt(4) == 0 ? "state.0" : ".log"));
+            try {
+                if (disk.getSize(file) > 0) {
+                    disk.corrupt(file, random.nextLong(disk.getSize(file)));
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    /** A loss that the node cannot see is safe while the others are reachable, even if the active dies with it. */
+    private void tamperWithDisk(int index, Runnable change) {
+        removeFaults();
+        cluster.journalMachines.forEach(machine -> machine.setWorkerDelay(Duration.ZERO, Duration.ofMillis(3)));
+        awaitAdmissions();
+        cluster.journalMachines.get(index).crash();
+        change.run();
+        if (random.nextBoolean()) {
+            cluster.serverMachines.forEach(SimulatedNode::crash);
+        }
+        cluster.startStoppedNodes();
+        awaitAdmissions();
+    }
+
+    private void awaitAdmissions() {
+        for (int index = 0; index < cluster.journalMachines.size(); index++) {
+            int nodeIndex = index;
+            simulation.runUntil(() -> hasRecovered(nodeIndex));
+        }
+    }
+
+    private boolean hasRecovered(int index) {
+        return cluster.journalMachines.get(index).isRunning()
+                && cluster.getNodeStatus(index).admitted()
+                && cluster.getNodeStatus(index).voting()
+                && cluster.getNodeStatus(index).damagedRangeCount() == 0;
+    }
+
+    private <T> T choose(List<T> options) {
+        return options.get(random.nextInt(options.size()));
+    }
+}

@@ -1,0 +1,50 @@
+package org.keelfs.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The one sequence of committed records, against which every server's observations are checked. */
+final class History {
+    private final NavigableMap<Long, ByteString> records = new TreeMap<>();
+    private final Set<Long> promotedEpochs = new HashSet<>();
+    private long acknowledgedId;
+
+    History() {
+        records.put(0L, ByteString.EMPTY);
+    }
+
+    /** Checks that {@code record} is committed at {@code transactionId}, right after the one at {@code previousId}. */
+    void observeCommit(long previousId, long transactionId, ByteString record) {
+        if (transactionId > records.lastKey()) {
+            records.put(transactionId, record);
+        }
+        assertThat(records.get(transactionId))
+                .as("the record at transaction %d", transactionId)
+                .isEqualTo(record);
+        assertThat(records.lowerKey(transactionId))
+                .as("the record before transaction %d", transactionId)
+                .isEqualTo(previousId);
+    }
+
+    void observeAcknowledgement(long transactionId) {
+        acknowledgedId = Math.max(acknowledgedId, transactionId);
+    }
+
+    void observePromotion(long epoch) {
+        assertThat(promotedEpochs.add(epoch)).as("epoch %d is new", epoch).isTrue();
+    }
+
+    /** Returns the last transaction that a reply has exposed. */
+    long getAcknowledgedId() {
+        return acknowledgedId;
+    }
+
+    int getPromotionCount() {
+        return promotedEpochs.size();
+    }
+}

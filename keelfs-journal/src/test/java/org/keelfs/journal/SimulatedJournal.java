@@ -1,0 +1,177 @@
+package org.keelfs.journal;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.journal.node.JournalNode;
+import org.keelfs.journal.node.JournalNodeStatus;
+import org.keelfs.sim.ProcessEndedError;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.Simulation;
+
+/** Production journal nodes and {@link ModelServer}s in one simulation. Segments are 1 KiB, so they roll often. */
+final class SimulatedJournal {
+    static final Path DIRECTORY = Path.of("/journal");
+
+    final Simulation simulation;
+    final History history = new History();
+    final Configuration configuration;
+    final List<SimulatedNode> journalMachines;
+    final List<SimulatedNode> serverMachines;
+    private final JournalNode[] journalNodes;
+    private final ModelServer[] servers;
+    private long recordCount;
+
+    /** Formats the journal nodes, and starts nothing. */
+    SimulatedJournal(long seed, int journalNodeCount, int serverCount) {
+        simulation = new Simulation(seed);
+        journalMachines = createMachines("journal-", journalNodeCount);
+        serverMachines = createMachines("metadata-", serverCount);
+        journalNodes = new JournalNode[journalNodeCount];
+        servers = new ModelServer[serverCount];
+        configuration = Configuration.of(Map.of(
+                "cluster.id",
+                "test",
+                "cluster.journal-nodes",
+                journalMachines.stream()
+                        .map(machine -> machine.getAddress().toString())
+                        .collect(Collectors.joining(",")),
+                JournalSettings.SEGMENT_SIZE.name(),
+                "1KiB"));
+        for (int index = 0; index < journalNodeCount; index++) {
+            formatJournalNode(index);
+        }
+    }
+
+    /** Returns three journal nodes and two servers, with metadata-0 active and every node admitted. */
+    static SimulatedJournal startDefault(long seed) {
+        SimulatedJournal cluster = new SimulatedJournal(seed, 3, 2);
+        cluster.startStoppedNodes();
+        cluster.simulation.runUntil(() -> cluster.getServer(0).isActive());
+        cluster.awaitConvergence();
+        return cluster;
+    }
+
+    void formatJournalNode(int index) {
+        try {
+            JournalNode.format(journalMachines.get(index).getDisk(), configuration, index, DIRECTORY);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void startJournalNode(int index) {
+        try {
+            journalNodes[index] =
+                    JournalNode.start(journalMachines.get(index).start(), configuration, index, DIRECTORY);
+        } catch (ProcessEndedError e) {
+            // An armed crash hit the recovery itself.
+            startJournalNode(index);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void startServer(int index) {
+        servers[index] = new ModelServer(serverMachines.get(index).start(), configuration, index, history);
+    }
+
+    void startStoppedJournalNodes() {
+        IntStream.range(0, journalNodes.length)
+                .filter(index -> !journalMachines.get(index).isRunning())
+                .forEach(this::startJournalNode);
+    }
+
+    void startStoppedNodes() {
+        startStoppedJournalNodes();
+        IntStream.range(0, servers.length)
+                .filter(index -> !serverMachines.get(index).isRunning())
+                .forEach(this::startServer);
+    }
+
+    ModelServer getServer(int index) {
+        return servers[index];
+    }
+
+    JournalNodeStatus getNodeStatus(int index) {
+        return journalNodes[index].getStatus();
+    }
+
+    /** Returns the servers whose processes can run. */
+    List<ModelServer> getRunningServers() {
+        return IntStream.range(0, servers.length)
+                .filter(index -> serverMachines.get(index).isRunning()
+                        && !serverMachines.get(index).isPaused())
+                .mapToObj(index -> servers[index])
+                .toList();
+    }
+
+    Optional<ModelServer> findActiveServer() {
+        return getRunningServers().stream()
+                .filter(server -> server.isActive() && server.hasQuorum())
+                .findFirst();
+    }
+
+    ModelServer awaitActiveServer() {
+        simulation.runUntil(() -> findActiveServer().isPresent());
+        return findActiveServer().orElseThrow();
+    }
+
+    /** Starts writing a record that is unique in this simulation. */
+    CompletableFuture<Long> startWrite(ModelServer server) {
+        return server.write(ByteString.copyFromUtf8("record " + ++recordCount + " ".repeat((int) (recordCount % 40))));
+    }
+
+    /** Writes {@code count} records, one batch each, through the active server, and returns the last id. */
+    long writeRecords(int count) {
+        long transactionId = 0;
+        for (int index = 0; index < count; index++) {
+            transactionId = simulation.awaitResult(startWrite(awaitActiveServer()));
+        }
+        return transactionId;
+    }
+
+    /** Waits until every running server and journal node has every acknowledged record, intact. */
+    void awaitConvergence() {
+        simulation.runUntil(() -> findActiveServer().isPresent()
+                && getRunningServers().stream()
+                        .allMatch(server -> server.getCommittedRecordId() >= history.getAcknowledgedId())
+                && IntStream.range(0, journalNodes.length)
+                        .filter(index -> journalMachines.get(index).isRunning())
+                        .allMatch(this::isCaughtUp));
+    }
+
+    boolean isCaughtUp(int index) {
+        JournalNodeStatus status = getNodeStatus(index);
+        return status.voting()
+                && status.admitted()
+                && status.damagedRangeCount() == 0
+                && status.committedTransactionId() >= history.getAcknowledgedId();
+    }
+
+    List<Path> findFiles(int index, String suffix) {
+        return journalMachines.get(index).getDisk().findFiles(DIRECTORY).stream()
+                .filter(file -> file.toString().endsWith(suffix))
+                .toList();
+    }
+
+    /** Runs long enough for every timeout, and for marks and checkpoints to be exchanged and saved. */
+    void runPastTimeouts() {
+        simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    private List<SimulatedNode> createMachines(String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> simulation.getNode(prefix + index))
+                .toList();
+    }
+}
