@@ -1,10 +1,11 @@
 package org.keelfs.metadata.recovery;
 
-/** What block recovery needs to know about pipeline members that cannot produce their replica. */
-public interface MemberStates {
-    /** Returns whether the node's loss is journaled. */
-    boolean isLost(int nodeIndex);
+import java.util.function.IntPredicate;
 
-    /** Returns whether each of the node's volumes has been reported completely or its loss is journaled. */
-    boolean isAccountedFor(int nodeIndex);
-}
+/**
+ * What block recovery needs to know about pipeline members that cannot produce their replica.
+ *
+ * @param isLost whether a node's loss is journaled
+ * @param isAccountedFor whether each of a node's volumes has been reported completely or its loss is journaled
+ */
+public record MemberStates(IntPredicate isLost, IntPredicate isAccountedFor) {}

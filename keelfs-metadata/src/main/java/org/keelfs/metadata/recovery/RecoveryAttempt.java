@@ -126,8 +126,8 @@ final class RecoveryAttempt {
 
     private boolean isAwaited(Member member) {
         boolean volumeIsLost = member.result.getOutcome() == Outcome.OUTCOME_VOLUME_UNAVAILABLE
-                && memberStates.isAccountedFor(member.nodeIndex);
-        return !member.hasAnswered() && !volumeIsLost && !memberStates.isLost(member.nodeIndex);
+                && memberStates.isAccountedFor().test(member.nodeIndex);
+        return !member.hasAnswered() && !volumeIsLost && !memberStates.isLost().test(member.nodeIndex);
     }
 
     private void finalizeReplicas(Stream<Member> longest, long length) {

@@ -1,0 +1,178 @@
+package org.keelfs.metadata.order;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.OrderSettings;
+import org.keelfs.core.order.proto.CopyOrder;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.metadata.block.StampCounter;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.RosterNode;
+
+/**
+ * The {@link OrderSender} of one epoch. It dials a node when it first has an order for it, and never resends: when a
+ * connection ends, its outstanding orders end with an unknown outcome. Called on the apply thread.
+ */
+public final class OrderDispatcher implements OrderSender, AutoCloseable {
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    /** The last resort for a node that heartbeats but whose disk hangs. A node's silence ends its orders much sooner. */
+    private static final Duration BASE_TIMEOUT = Duration.ofMinutes(2);
+
+    /** A copy shares its bandwidth with others, so it gets this multiple of the time that it would take alone. */
+    private static final int TRANSFER_TIMEOUT_FACTOR = 16;
+
+    private record OutstandingOrder(long deadlineNanos, Consumer<OrderResult> callback) {}
+
+    private final NodeRuntime runtime;
+    private final EventLoop applyLoop;
+    private final EditLog editLog;
+    private final Roster roster;
+    private final Liveness liveness;
+    private final StampCounter stampCounter;
+    private final long bytesPerSecond;
+    private final Int2ObjectMap<Channel> channelsByNode = new Int2ObjectOpenHashMap<>();
+    private final Cancellable checkTimer;
+    private long lastSequenceNumber;
+    private long copyOrderCount;
+    private long deleteOrderCount;
+    private boolean closed;
+
+    public OrderDispatcher(
+            NodeRuntime runtime,
+            EventLoop applyLoop,
+            Configuration configuration,
+            EditLog editLog,
+            Roster roster,
+            Liveness liveness,
+            StampCounter stampCounter) {
+        this.runtime = runtime;
+        this.applyLoop = applyLoop;
+        this.editLog = editLog;
+        this.roster = roster;
+        this.liveness = liveness;
+        this.stampCounter = stampCounter;
+        bytesPerSecond = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
+        checkTimer = applyLoop.scheduleRepeating(
+                CHECK_INTERVAL, () -> List.copyOf(channelsByNode.values()).forEach(Channel::closeIfOverdue));
+    }
+
+    @Override
+    public void sendOrder(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback) {
+        order.setEpoch(editLog.getEpoch())
+                .setIncarnation(stampCounter.getIncarnation())
+                .setNamespaceId(roster.getNamespaceId())
+                .setNodeName(roster.getNode(nodeIndex).name());
+        editLog.runWhenCommitted(() -> {
+            if (!closed) {
+                copyOrderCount += order.hasCopy() ? 1 : 0;
+                deleteOrderCount += order.getDelete().getReplicasCount();
+                channelsByNode
+                        .computeIfAbsent(nodeIndex, _ -> new Channel(nodeIndex))
+                        .sendOrder(order.setSequenceNumber(++lastSequenceNumber).build(), callback);
+            }
+        });
+    }
+
+    @Override
+    public void sendCopyOrder(
+            int targetNodeIndex, int sourceNodeIndex, ReplicaVersion replica, Consumer<OrderResult> callback) {
+        RosterNode source = roster.getNode(sourceNodeIndex);
+        CopyOrder.Builder copy = CopyOrder.newBuilder()
+                .setReplica(replica)
+                .setSourceName(source.name())
+                .setSourceAddress(source.address().toString());
+        sendOrder(targetNodeIndex, Order.newBuilder().setCopy(copy), callback);
+    }
+
+    public long getCopyOrderCount() {
+        return copyOrderCount;
+    }
+
+    /** Returns the number of replicas that delete orders have named. */
+    public long getDeleteOrderCount() {
+        return deleteOrderCount;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        checkTimer.cancel();
+        channelsByNode.values().forEach(channel -> channel.connection.close());
+        channelsByNode.clear();
+    }
+
+    private long computeTimeoutNanos(Order order) {
+        long byteCount = order.getCopy().getReplica().getLength()
+                + order.getConfirm().getReplica().getLength()
+                + order.getCopyPrefix().getTarget().getLength();
+        return BASE_TIMEOUT
+                .plusSeconds(byteCount * TRANSFER_TIMEOUT_FACTOR / bytesPerSecond)
+                .toNanos();
+    }
+
+    /** One connection to a node. */
+    private final class Channel implements ConnectionHandler<OrderResult> {
+        private final int nodeIndex;
+        private final Connection<Order> connection;
+        private final Long2ObjectMap<OutstandingOrder> ordersBySequenceNumber = new Long2ObjectLinkedOpenHashMap<>();
+
+        Channel(int nodeIndex) {
+            this.nodeIndex = nodeIndex;
+            connection = runtime.getNetwork()
+                    .connect(roster.getNode(nodeIndex).address(), OrderProtocol.PROTOCOL, applyLoop, this);
+        }
+
+        void sendOrder(Order order, Consumer<OrderResult> callback) {
+            long deadlineNanos = runtime.getClock().nowNanos() + computeTimeoutNanos(order);
+            ordersBySequenceNumber.put(order.getSequenceNumber(), new OutstandingOrder(deadlineNanos, callback));
+            connection.send(order);
+        }
+
+        void closeIfOverdue() {
+            long nowNanos = runtime.getClock().nowNanos();
+            if (liveness.isSilent(nodeIndex)) {
+                onClosed("the node is silent");
+            } else if (ordersBySequenceNumber.values().stream()
+                    .anyMatch(order -> nowNanos - order.deadlineNanos() > 0)) {
+                onClosed("an order timed out");
+            }
+        }
+
+        @Override
+        public void onMessage(OrderResult result) {
+            OutstandingOrder order = ordersBySequenceNumber.remove(result.getSequenceNumber());
+            if (order == null) {
+                throw new ProtocolViolationException(
+                        "no outstanding order has sequence number " + result.getSequenceNumber());
+            }
+            order.callback().accept(result);
+        }
+
+        @Override
+        public void onClosed(String reason) {
+            connection.close();
+            channelsByNode.remove(nodeIndex, this);
+            OrderResult result = OrderProtocol.createResult(Outcome.OUTCOME_UNKNOWN, reason);
+            ordersBySequenceNumber.values().forEach(order -> order.callback().accept(result));
+        }
+    }
+}

@@ -1,0 +1,231 @@
+package org.keelfs.metadata.placement;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.runtime.Clock;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.membership.NodeHeartbeat;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.proto.ServiceState;
+
+/**
+ * Chooses nodes for new replicas. Each goes to a rack that has the fewest replicas of its block. Random probes find such
+ * a node in constant time; a pass over the roster is the fallback. Active server only; called on the apply thread.
+ */
+public final class BlockPlacement implements AutoCloseable {
+    /** The result of {@link #chooseRepairTarget} when no node can take the replica. */
+    public static final int NO_NODE = -1;
+
+    private static final int MAX_PROBE_COUNT = 24;
+    private static final int COMPARED_NODE_COUNT = 2;
+    private static final long TOPOLOGY_MAX_AGE_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** Differences below 5% of the capacity, or below 8 transfers, leave the choice to chance. */
+    private static final int USAGE_STEP_COUNT = 20;
+
+    private static final int TRANSFERS_PER_STEP = 8;
+
+    private final Clock clock;
+    private final RandomGenerator random;
+    private final Roster roster;
+    private final Liveness liveness;
+    private final VolumeAccounting accounting;
+    private final Runnable changeListener = () -> topology = null;
+    private @Nullable Topology topology;
+
+    /** The nodes that accepted new replicas at {@code createdNanos}. */
+    private record Topology(long createdNanos, int nodeCount, int rackCount, Map<String, IntList> nodesByHost) {}
+
+    public BlockPlacement(NodeRuntime runtime, Roster roster, Liveness liveness, VolumeAccounting accounting) {
+        this.roster = roster;
+        this.liveness = liveness;
+        this.accounting = accounting;
+        clock = runtime.getClock();
+        random = runtime.createRandom();
+        accounting.addListener(changeListener);
+    }
+
+    /**
+     * Returns up to {@code count} further nodes for a client's pipeline, in pipeline order.
+     *
+     * @param clientHost a node on this host gets the first replica of a new block
+     * @param existingNodes the nodes that already hold the block
+     */
+    public int[] chooseTargets(
+            int count, long blockBytes, String clientHost, int[] existingNodes, int[] excludedNodes) {
+        IntArrayList holders = new IntArrayList(existingNodes);
+        IntList excluded = IntList.of(excludedNodes);
+        IntPredicate isEligible = nodeIndex ->
+                !holders.contains(nodeIndex) && !excluded.contains(nodeIndex) && isWritable(nodeIndex, blockBytes);
+        IntList localNodes = getTopology().nodesByHost().get(clientHost);
+        if (count > 0 && holders.isEmpty() && localNodes != null) {
+            int nodeIndex = localNodes.getInt(random.nextInt(localNodes.size()));
+            if (isEligible.test(nodeIndex)) {
+                holders.add(nodeIndex);
+            }
+        }
+        while (holders.size() < existingNodes.length + count) {
+            int nodeIndex = probeNodes(holders, isEligible, this::getLoad);
+            if (nodeIndex == NO_NODE) {
+                nodeIndex = searchNodes(holders, isEligible, this::getLoad);
+            }
+            if (nodeIndex == NO_NODE) {
+                break;
+            }
+            holders.add(nodeIndex);
+        }
+        return Arrays.copyOfRange(holders.elements(), existingNodes.length, holders.size());
+    }
+
+    /**
+     * Returns a node for a repair copy, or {@link #NO_NODE}. Its copy count is below {@code maxCopyCount} if that of any
+     * equally well placed node is: a better rack is worth waiting for.
+     */
+    public int chooseRepairTarget(
+            long blockBytes,
+            IntList holders,
+            IntList excludedNodes,
+            IntUnaryOperator copyCountByNode,
+            int maxCopyCount) {
+        IntPredicate isEligible = nodeIndex ->
+                !holders.contains(nodeIndex) && !excludedNodes.contains(nodeIndex) && isWritable(nodeIndex, blockBytes);
+        int nodeIndex = probeNodes(
+                holders,
+                candidate -> copyCountByNode.applyAsInt(candidate) < maxCopyCount && isEligible.test(candidate),
+                copyCountByNode);
+        return nodeIndex != NO_NODE ? nodeIndex : searchNodes(holders, isEligible, copyCountByNode);
+    }
+
+    /** Returns the number of nodes that accept new replicas. */
+    public int getWritableNodeCount() {
+        return getTopology().nodeCount();
+    }
+
+    /** Returns the number of racks with a node that accepts new replicas. */
+    public int getWritableRackCount() {
+        return getTopology().rackCount();
+    }
+
+    /** Returns how many of {@code holders} are in the rack of {@code nodeIndex}. */
+    public int countInSameRack(IntList holders, int nodeIndex) {
+        int rackIndex = roster.getNode(nodeIndex).rackIndex();
+        int count = 0;
+        for (int position = 0; position < holders.size(); position++) {
+            count += roster.getNode(holders.getInt(position)).rackIndex() == rackIndex ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Returns a rank that grows with the node's disk usage and its transfers. */
+    public int getLoad(int nodeIndex) {
+        NodeHeartbeat heartbeat = liveness.findHeartbeat(nodeIndex);
+        if (heartbeat == null || heartbeat.capacityBytes() <= 0) {
+            return USAGE_STEP_COUNT;
+        }
+        double usedFraction = 1 - (double) heartbeat.availableBytes() / (double) heartbeat.capacityBytes();
+        return (int) (usedFraction * USAGE_STEP_COUNT) + heartbeat.message().getTransferCount() / TRANSFERS_PER_STEP;
+    }
+
+    @Override
+    public void close() {
+        accounting.removeListener(changeListener);
+    }
+
+    private int probeNodes(IntList holders, IntPredicate isEligible, IntUnaryOperator loadByNode) {
+        int rackCount = getTopology().rackCount();
+        int bestNode = NO_NODE;
+        int foundCount = 0;
+        for (int probe = 0; rackCount > 0 && probe < MAX_PROBE_COUNT && foundCount < COMPARED_NODE_COUNT; probe++) {
+            int nodeIndex = random.nextInt(roster.getNodeCount());
+            if (countInSameRack(holders, nodeIndex) <= holders.size() / rackCount && isEligible.test(nodeIndex)) {
+                foundCount++;
+                if (bestNode == NO_NODE
+                        || rankNode(holders, nodeIndex, loadByNode) < rankNode(holders, bestNode, loadByNode)) {
+                    bestNode = nodeIndex;
+                }
+            }
+        }
+        // An occupied rack is right only if no rack is empty, which the probes cannot tell.
+        return bestNode != NO_NODE && countInSameRack(holders, bestNode) > 0 && countRacks(holders) < rackCount
+                ? NO_NODE
+                : bestNode;
+    }
+
+    private int searchNodes(IntList holders, IntPredicate isEligible, IntUnaryOperator loadByNode) {
+        int nodeCount = roster.getNodeCount();
+        int startIndex = random.nextInt(Math.max(1, nodeCount));
+        int bestNode = NO_NODE;
+        long bestRank = Long.MAX_VALUE;
+        for (int offset = 0; offset < nodeCount; offset++) {
+            int nodeIndex = (startIndex + offset) % nodeCount;
+            long rank = rankNode(holders, nodeIndex, loadByNode);
+            if (rank < bestRank && isEligible.test(nodeIndex)) {
+                bestNode = nodeIndex;
+                bestRank = rank;
+            }
+        }
+        return bestNode;
+    }
+
+    private long rankNode(IntList holders, int nodeIndex, IntUnaryOperator loadByNode) {
+        return ((long) countInSameRack(holders, nodeIndex) << Integer.SIZE) + loadByNode.applyAsInt(nodeIndex);
+    }
+
+    private long countRacks(IntList holders) {
+        return holders.intStream()
+                .map(nodeIndex -> roster.getNode(nodeIndex).rackIndex())
+                .distinct()
+                .count();
+    }
+
+    /** A node with no report stream could store a block, but its receipt would not arrive. */
+    private boolean isWritable(int nodeIndex, long blockBytes) {
+        RosterNode node = roster.getNode(nodeIndex);
+        NodeHeartbeat heartbeat = liveness.findHeartbeat(nodeIndex);
+        if (node.serviceState() != ServiceState.IN_SERVICE
+                || heartbeat == null
+                || heartbeat.largestAvailableBytes() < Math.max(1, blockBytes)
+                || !liveness.isResponsive(nodeIndex)) {
+            return false;
+        }
+        for (int position = 0; position < node.volumeIndexes().size(); position++) {
+            if (accounting.getReportState(node.volumeIndexes().getInt(position))
+                    == VolumeAccounting.ReportState.STREAMING) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Topology getTopology() {
+        long nowNanos = clock.nowNanos();
+        if (topology == null || nowNanos - topology.createdNanos() > TOPOLOGY_MAX_AGE_NANOS) {
+            BitSet racks = new BitSet();
+            Map<String, IntList> nodesByHost = new HashMap<>();
+            int nodeCount = 0;
+            for (RosterNode node : roster.getNodes()) {
+                if (isWritable(node.index(), 1)) {
+                    nodeCount++;
+                    racks.set(node.rackIndex());
+                    nodesByHost
+                            .computeIfAbsent(node.address().host(), _ -> new IntArrayList(1))
+                            .add(node.index());
+                }
+            }
+            topology = new Topology(nowNanos, nodeCount, racks.cardinality(), nodesByHost);
+        }
+        return topology;
+    }
+}
