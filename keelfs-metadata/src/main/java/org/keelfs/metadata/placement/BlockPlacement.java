@@ -42,7 +42,7 @@ public final class BlockPlacement implements AutoCloseable {
     private final Roster roster;
     private final Liveness liveness;
     private final VolumeAccounting accounting;
-    private final Runnable changeListener = () -> topology = null;
+    private final Runnable changeListener = this::discardTopology;
     private @Nullable Topology topology;
 
     /** The nodes that accepted new replicas at {@code createdNanos}. */
@@ -207,6 +207,10 @@ public final class BlockPlacement implements AutoCloseable {
             }
         }
         return false;
+    }
+
+    private void discardTopology() {
+        topology = null;
     }
 
     private Topology getTopology() {
