@@ -1,0 +1,104 @@
+package org.keelfs.metadata.namespace;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.recovery.RecoveryOutcome;
+import org.keelfs.metadata.recovery.RecoveryRequest;
+
+/** Six storage nodes whose reports and answers the test supplies. */
+final class FakeStorageCluster implements StorageCluster {
+    static final int NODE_COUNT = 6;
+
+    record Recovery(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {}
+
+    final Map<Long, int[]> nodesByBlock = new HashMap<>();
+    final Set<Integer> silentNodes = new HashSet<>();
+    final Deque<Recovery> recoveries = new ArrayDeque<>();
+    final Deque<Consumer<int[]>> prefixCopies = new ArrayDeque<>();
+    final List<Integer> verifiedNodes = new ArrayList<>();
+    boolean safeMode;
+    boolean unaccountedVolume;
+
+    /** The holders of every block that is not in {@link #nodesByBlock}. */
+    int[] defaultNodes = {0, 1, 2};
+
+    @Override
+    public String findSafeModeReason() {
+        return safeMode ? "testing" : null;
+    }
+
+    @Override
+    public boolean hasUnaccountedVolume() {
+        return unaccountedVolume;
+    }
+
+    @Override
+    public int findNode(String name) {
+        return name.matches("[0-5]") ? Integer.parseInt(name) : -1;
+    }
+
+    @Override
+    public NodeLocation getLocation(int nodeIndex) {
+        return new NodeLocation(String.valueOf(nodeIndex), "host-" + nodeIndex, 1, 2, "/rack");
+    }
+
+    @Override
+    public boolean isSilent(int nodeIndex) {
+        return silentNodes.contains(nodeIndex);
+    }
+
+    @Override
+    public int[] getCurrentNodes(long blockId) {
+        return nodesByBlock.getOrDefault(blockId, defaultNodes).clone();
+    }
+
+    @Override
+    public int countFinalizedReplicas(BlockVersion block) {
+        return getCurrentNodes(block.blockId()).length;
+    }
+
+    @Override
+    public int[] chooseTargets(
+            int count, long blockBytes, int[] existingNodes, int[] excludedNodes, String clientHost) {
+        return IntStream.range(0, NODE_COUNT)
+                .filter(node -> !IntList.of(existingNodes).contains(node)
+                        && !IntList.of(excludedNodes).contains(node))
+                .limit(count)
+                .toArray();
+    }
+
+    @Override
+    public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
+        recoveries.add(new Recovery(request, callback));
+    }
+
+    @Override
+    public void cancelRecovery(long blockId) {
+        recoveries.removeIf(recovery -> recovery.request().blockId() == blockId);
+    }
+
+    @Override
+    public void copyPrefix(BlockVersion source, BlockVersion target, int[] nodeIndexes, Consumer<int[]> callback) {
+        prefixCopies.add(callback);
+    }
+
+    @Override
+    public void verifyReplica(BlockVersion block, int nodeIndex) {
+        verifiedNodes.add(nodeIndex);
+    }
+
+    void finishRecovery(long length) {
+        recoveries.remove().callback().accept(new RecoveryOutcome.Recovered(length, new int[] {0, 1}));
+    }
+}

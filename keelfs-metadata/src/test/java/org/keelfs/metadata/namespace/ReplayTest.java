@@ -1,0 +1,164 @@
+package org.keelfs.metadata.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
+import org.keelfs.metadata.api.ClientRequest.AddBlock;
+import org.keelfs.metadata.api.ClientRequest.Append;
+import org.keelfs.metadata.api.ClientRequest.Change;
+import org.keelfs.metadata.api.ClientRequest.Complete;
+import org.keelfs.metadata.api.ClientRequest.Concat;
+import org.keelfs.metadata.api.ClientRequest.Delete;
+import org.keelfs.metadata.api.ClientRequest.Fsync;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
+import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
+import org.keelfs.metadata.api.ClientRequest.Mkdirs;
+import org.keelfs.metadata.api.ClientRequest.RecoverLease;
+import org.keelfs.metadata.api.ClientRequest.Rename;
+import org.keelfs.metadata.api.ClientRequest.Rename2;
+import org.keelfs.metadata.api.ClientRequest.SetOwner;
+import org.keelfs.metadata.api.ClientRequest.SetReplication;
+import org.keelfs.metadata.api.ClientRequest.SetTimes;
+import org.keelfs.metadata.api.ClientRequest.SetXAttr;
+import org.keelfs.metadata.api.ClientRequest.Truncate;
+import org.keelfs.metadata.api.ClientRequest.UpdateBlockForPipeline;
+import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
+import org.keelfs.metadata.api.ContentSummary;
+import org.keelfs.metadata.api.ExtendedAttribute;
+import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.LocatedBlocks;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.tree.Usage;
+
+/** Sends random calls, most of which conflict, and compares the states that the resulting log leads to (I3). */
+class ReplayTest extends NamespaceFixture {
+    private SplittableRandom random;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void liveReplayedAndCheckpointedStatesAreIdentical(long seed) {
+        random = new SplittableRandom(seed);
+        for (int round = 0; round < 10; round++) {
+            StateImage checkpointed = image.copyThroughCheckpoint();
+            int checkpointedCount = records.size();
+            for (int step = 0; step < 2000; step++) {
+                runRandomStep();
+            }
+            records.subList(checkpointedCount, records.size()).forEach(checkpointed.namespace()::apply);
+            assertThat(image.getContents())
+                    .isEqualTo(checkpointed.getContents())
+                    .isEqualTo(StateImage.replay(records).getContents());
+            failOver(checkpointed);
+            recountSubtree("");
+        }
+        assertThat(records.stream()
+                        .map(record -> record.getNamespace().getChangeCase())
+                        .distinct())
+                .as("kinds of edit, of which only reclaim needs a larger tree")
+                .hasSize(NamespaceEdit.getDescriptor().getFields().size() - 1);
+        listDirectory("/").forEach(entry -> call(new Delete("/" + entry.name().toStringUtf8(), true)));
+        simulation.runUntil(() -> image.blocks().getBlockCount() == 0);
+        assertThat(image.namespace().getInodes().getInodeCount()).isEqualTo(1);
+    }
+
+    private void runRandomStep() {
+        String path = drawPath();
+        BlockVersion last = findLastBlock(path);
+        submit(random.nextInt(10) == 0 ? createRetry(createContext()) : createContext(), drawChange(path, last));
+        simulation.runFor(Duration.ofMillis(random.nextInt(100)));
+        if (!cluster.recoveries.isEmpty() && random.nextBoolean()) {
+            cluster.finishRecovery(1 + random.nextLong(BLOCK_SIZE));
+        }
+        if (!cluster.prefixCopies.isEmpty() && random.nextBoolean()) {
+            cluster.prefixCopies.remove().accept(random.nextBoolean() ? new int[] {0, 1} : new int[0]);
+        }
+    }
+
+    private Change<?> drawChange(String path, BlockVersion last) {
+        BlockVersion block = Objects.requireNonNullElse(last, new BlockVersion(1, 1, 1));
+        long issuedStamp = image.blocks().getLastIssuedStamp(block.blockId());
+        return switch (random.nextInt(27)) {
+            case 0, 1, 2 -> createRequest(path, random.nextInt(4) == 0);
+            case 3, 4, 5, 6 -> new AddBlock(path, 0, WRITER, last, List.of());
+            case 7, 8, 9 -> new Complete(path, 0, WRITER, last);
+            case 10 -> new Append(path, WRITER, random.nextBoolean());
+            case 11 -> new AbandonBlock(path, 0, WRITER, block);
+            case 12 -> new Fsync(path, 0, WRITER, block.length());
+            case 13 -> new UpdateBlockForPipeline(WRITER, block);
+            case 14 ->
+                new UpdatePipeline(
+                        WRITER,
+                        block,
+                        new BlockVersion(block.blockId(), issuedStamp, block.length()),
+                        List.of("1", "4"));
+            case 15 -> new RecoverLease(path, "other");
+            case 16 -> new Truncate(path, random.nextLong(BLOCK_SIZE), WRITER);
+            case 17, 18 -> new Concat(path, List.of(drawPath()));
+            case 19 -> new Mkdirs(path + "/d", 0755, true);
+            case 20 -> new Rename(path, drawPath());
+            case 21 -> new Rename2(path, drawPath(), true, false);
+            case 22 -> new Delete(path, true);
+            case 23 -> new SetOwner(path, "user" + random.nextInt(5), null);
+            case 24 -> new SetReplication(path, 1 + random.nextInt(4));
+            case 25 -> new SetTimes(path, random.nextLong(), random.nextLong());
+            default -> {
+                ByteString value = ByteString.copyFromUtf8("v".repeat(random.nextInt(100)));
+                yield new SetXAttr(
+                        path, new ExtendedAttribute(ExtendedAttribute.Namespace.USER, "a", value), true, true);
+            }
+        };
+    }
+
+    private String drawPath() {
+        return (random.nextInt(4) == 0 ? "/" + drawName() : "") + "/" + drawName();
+    }
+
+    private String drawName() {
+        return "n".repeat(1 + 26 * random.nextInt(5));
+    }
+
+    /** Returns the last block as a writer would name it, with a new length if it is open. */
+    private BlockVersion findLastBlock(String path) {
+        LocatedBlocks located = call(new GetFileInfo(path, true, false))
+                .map(FileStatus::locations)
+                .orElse(null);
+        if (located == null || located.lastBlock() == null) {
+            return null;
+        }
+        BlockVersion block = located.lastBlock().block();
+        return located.lastBlockComplete() ? block : withLength(block, random.nextLong(block.length(), BLOCK_SIZE + 1));
+    }
+
+    /** Checks each directory's summary against a count of its contents, and returns the count. */
+    private Usage recountSubtree(String path) {
+        Usage total = Usage.EMPTY_DIRECTORY;
+        for (FileStatus entry : listDirectory(path + "/")) {
+            String childPath = path + "/" + entry.name().toStringUtf8();
+            total = total.plus(entry.directory() ? recountSubtree(childPath) : recountFile(childPath, entry));
+        }
+        assertThat(call(new GetContentSummary(path + "/")))
+                .isEqualTo(new ContentSummary(
+                        total.length(), total.fileCount(), total.directoryCount(), total.replicatedBytes()));
+        return total;
+    }
+
+    private Usage recountFile(String path, FileStatus status) {
+        LocatedBlocks located = call(new GetBlockLocations(path, 0, Long.MAX_VALUE));
+        assertThat(located.blocks().stream()
+                        .mapToLong(block -> block.block().length())
+                        .sum())
+                .isEqualTo(status.length());
+        boolean hasOpenBlock = located.lastBlock() != null && !located.lastBlockComplete();
+        long reservedLength = located.fileLength() + (hasOpenBlock ? BLOCK_SIZE : 0);
+        return new Usage(status.length(), reservedLength * status.replication(), 1, 0);
+    }
+}

@@ -1,0 +1,68 @@
+package org.keelfs.metadata.namespace;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.checkpoint.DurableState;
+import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.table.HeapTableMemory;
+import org.keelfs.metadata.table.RowTable;
+import org.keelfs.metadata.table.TableMemory;
+
+/** A server's durable namespace and blocks, which can be replayed, copied like a checkpoint and compared. */
+record StateImage(BlockTable blocks, NamespaceState namespace) {
+    static StateImage replay(List<EditRecord> records) {
+        TableMemory memory = new HeapTableMemory(2 << 20);
+        BlockTable blocks = new BlockTable(memory);
+        StateImage image = new StateImage(blocks, new NamespaceState(memory, blocks));
+        records.forEach(image.namespace::apply);
+        return image;
+    }
+
+    StateImage copyThroughCheckpoint() {
+        StateImage copy = replay(List.of());
+        for (int index = 0; index < getComponents().size(); index++) {
+            DurableState source = getComponents().get(index);
+            DurableState target = copy.getComponents().get(index);
+            for (int tableIndex = 0; tableIndex < source.getTables().size(); tableIndex++) {
+                RowTable table = source.getTables().get(tableIndex);
+                target.getTables()
+                        .get(tableIndex)
+                        .prepareLoad(table.getChunkCount())
+                        .copyFrom(getUsedBytes(table));
+            }
+            try {
+                target.loadSection(source.saveSection());
+            } catch (InvalidProtocolBufferException e) {
+                throw new AssertionError(e);
+            }
+        }
+        return copy;
+    }
+
+    /** Returns every durable byte, by table or section name. */
+    Map<String, ByteString> getContents() {
+        Map<String, ByteString> contents = new TreeMap<>();
+        for (DurableState component : getComponents()) {
+            contents.put("section " + component.getName(), component.saveSection());
+            for (RowTable table : component.getTables()) {
+                contents.put(
+                        table.getName(), ByteString.copyFrom(getUsedBytes(table).toArray(ValueLayout.JAVA_BYTE)));
+            }
+        }
+        return contents;
+    }
+
+    private List<DurableState> getComponents() {
+        return List.of(blocks, namespace);
+    }
+
+    private static MemorySegment getUsedBytes(RowTable table) {
+        return table.getReadOnlySegment().asSlice(0, (long) table.getChunkCount() * table.getChunkBytes());
+    }
+}

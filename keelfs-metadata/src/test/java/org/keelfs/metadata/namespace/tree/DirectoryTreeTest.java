@@ -1,0 +1,104 @@
+package org.keelfs.metadata.namespace.tree;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.metadata.namespace.tree.DirectoryTree.ROOT;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.table.HeapTableMemory;
+import org.keelfs.metadata.table.NativeTableMemory;
+import org.keelfs.metadata.table.TableMemory;
+
+class DirectoryTreeTest {
+    @Test
+    void agreesWithSortedMapUnderRandomLinksAndDeletes() {
+        DirectoryTree tree = createTree(new HeapTableMemory(1 << 20));
+        TreeMap<byte[], Integer> expected = new TreeMap<>(Arrays::compareUnsigned);
+        SplittableRandom random = new SplittableRandom(1);
+        for (int step = 0; step < 20_000; step++) {
+            byte[] name = new byte[1 + random.nextInt(InodeTable.MAX_NAME_BYTES)];
+            name[name.length - 1] = (byte) (random.nextInt(8) * 32);
+            int inode = tree.findChild(ROOT, name, 0, name.length);
+            assertThat(inode).isEqualTo(expected.getOrDefault(name, 0));
+            if (inode == 0) {
+                expected.put(name, addChild(tree, ROOT, name, false));
+            } else {
+                assertThat(tree.getInodes().getName(inode)).isEqualTo(name);
+                expected.remove(name);
+                deleteSubtree(tree, inode);
+            }
+            assertThat(List.copyOf(tree.listChildren(ROOT, name, 5)))
+                    .isEqualTo(expected.tailMap(name, false).values().stream()
+                            .limit(5)
+                            .toList());
+        }
+        assertThat(tree.getInodes().getInodeCount()).isEqualTo(expected.size() + 1);
+    }
+
+    @Test
+    void listsMillionEntriesInOrderByPages() {
+        try (TableMemory memory = new NativeTableMemory()) {
+            DirectoryTree tree = createTree(memory);
+            int entryCount = 1_000_000;
+            for (int index = 0; index < entryCount; index++) {
+                addChild(tree, ROOT, ("part-" + (entryCount + index)).getBytes(UTF_8), false);
+            }
+            IntList listed = new IntArrayList();
+            IntList page = tree.listChildren(ROOT, new byte[0], 1000);
+            while (!page.isEmpty()) {
+                listed.addAll(page);
+                page = tree.listChildren(ROOT, tree.getInodes().getName(page.getInt(page.size() - 1)), 1000);
+            }
+            assertThat(Arrays.mismatch(
+                            listed.toIntArray(),
+                            IntStream.range(2, entryCount + 2).toArray()))
+                    .isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void neverReissuesFileIdOfReclaimedInode() {
+        DirectoryTree tree = createTree(new HeapTableMemory(1 << 16));
+        int directory = addChild(tree, ROOT, new byte[] {'d'}, true);
+        int file = addChild(tree, directory, new byte[] {'f'}, false);
+        long fileId = tree.getInodes().getFileId(file);
+        tree.unlinkInode(directory);
+        assertThat(tree.findLinkedInode(fileId)).isZero();
+        tree.linkInode(directory, ROOT, new byte[] {'e'});
+        assertThat(tree.getPath(tree.findLinkedInode(fileId))).isEqualTo("/e/f");
+
+        deleteSubtree(tree, directory);
+        int newDirectory = addChild(tree, ROOT, new byte[] {'d'}, true);
+
+        assertThat(tree.findChild(newDirectory, new byte[] {'f'}, 0, 1)).isZero();
+        assertThat(addChild(tree, newDirectory, new byte[] {'f'}, false)).isEqualTo(file);
+        assertThat(tree.findLinkedInode(fileId)).isZero();
+    }
+
+    private static DirectoryTree createTree(TableMemory memory) {
+        DirectoryTree tree = new DirectoryTree(memory);
+        tree.createInode(true);
+        return tree;
+    }
+
+    private static int addChild(DirectoryTree tree, int parent, byte[] name, boolean directory) {
+        int inode = tree.createInode(directory);
+        tree.linkInode(inode, parent, name);
+        return inode;
+    }
+
+    private static void deleteSubtree(DirectoryTree tree, int inode) {
+        tree.unlinkInode(inode);
+        tree.discardInode(inode);
+        while (tree.getNextDiscarded() != 0) {
+            tree.reclaimNextDiscarded();
+        }
+    }
+}
