@@ -17,4 +17,9 @@ record RpcReply<R>(RpcCall call, Function<R, ? extends MessageLite> encoder) imp
     public void fail(ClientException error) {
         call.fail(ExceptionClassNames.getClassName(error.getKind()), String.valueOf(error.getMessage()));
     }
+
+    @Override
+    public boolean isAbandoned() {
+        return call.isAbandoned();
+    }
 }

@@ -1,0 +1,59 @@
+# Example alert rules. They expect one job named "keelfs" for each cluster, which scrapes /metrics of every node.
+groups:
+  - name: keelfs
+    rules:
+      - alert: KeelfsNoActiveServer
+        expr: absent(keelfs_active{job="keelfs"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No metadata server is active. Check that a majority of journal nodes is up."}
+      - alert: KeelfsStuckInSafeMode
+        expr: keelfs_safe_mode == 1 and keelfs_active == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Changes are refused. 'keelfs admin status' shows what safe mode waits for."}
+      - alert: KeelfsUnreadableBlocks
+        expr: keelfs_unreported_blocks > 0 and keelfs_active == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} blocks have no reported replica. Run 'keelfs admin fsck'."}
+      - alert: KeelfsRepairNeedsOperator
+        expr: keelfs_repair_operator_required == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Too many storage nodes are absent for any to be declared lost automatically."}
+      - alert: KeelfsNoReadyStandby
+        expr: absent(keelfs_active{job="keelfs"} == 0 and keelfs_ready == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "No standby could take over without a safe mode."}
+      - alert: KeelfsJournalNodeNotVoting
+        expr: keelfs_journal_node_voting == 0 and on (job, instance) keelfs_active == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} is unreachable or still catching up."}
+      - alert: KeelfsNodesAwaited
+        expr: keelfs_awaited_nodes > 0 and keelfs_active == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} storage nodes have not reported, and will be declared lost."}
+      - alert: KeelfsRepairStalled
+        expr: keelfs_under_replicated_blocks > 0 and on (job, instance) increase(keelfs_copy_orders_total[15m]) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Blocks are under-replicated and none is being copied. Run 'keelfs admin fsck'."}
+      - alert: KeelfsVolumeNotServing
+        expr: keelfs_volume_serving == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Volume {{ $labels.volume }} of {{ $labels.instance }} is missing or has failed."}
+      - alert: KeelfsSpaceLow
+        expr: keelfs_remaining_bytes / keelfs_capacity_bytes < 0.1 and keelfs_active == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Less than 10% of the cluster's space is free."}
+      - alert: KeelfsNodeDown
+        expr: up{job="keelfs"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}

@@ -1,0 +1,173 @@
+package org.keelfs.metadata.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.metadata.admin.proto.ActionResult;
+import org.keelfs.metadata.admin.proto.FailoverRequest;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.sim.Simulation;
+
+/** Operator calls from a client, over the simulated network, to the dispatchers of two servers. */
+class AdminCallTest {
+    private final Simulation simulation = new Simulation(1);
+    private final List<Server> servers = new ArrayList<>();
+    private AdminService client;
+
+    /** A server whose journal rounds finish only while {@code committing} is set. */
+    private final class Server implements EditLog {
+        final NodeAddress address;
+        final EventLoop applyLoop;
+        final AdminDispatcher dispatcher;
+        boolean active;
+        boolean committing = true;
+        boolean loseQuorumDuringAction;
+        int actionCount;
+
+        Server(String name) throws IOException {
+            NodeRuntime runtime = simulation.getNode(name).start();
+            address = simulation.getNode(name).getAddress();
+            applyLoop = runtime.getEventLoop("apply");
+            dispatcher = new AdminDispatcher(
+                    applyLoop,
+                    new AdminHandlers()
+                            .add(
+                                    AdminOperation.STATUS,
+                                    (operator, request, reply) -> reply.succeed(ServerStatus.newBuilder()
+                                            .setRole(active ? ServerStatus.Role.ACTIVE : ServerStatus.Role.STANDBY)
+                                            .build())));
+            AdminListener.listen(runtime, address, dispatcher);
+        }
+
+        void promote() {
+            active = true;
+            dispatcher.activate(this, new AdminHandlers().add(AdminOperation.FAILOVER, (operator, request, reply) -> {
+                        actionCount++;
+                        committing = !loseQuorumDuringAction;
+                        reply.succeed(ActionResult.newBuilder()
+                                .setSummary(operator.reason())
+                                .build());
+                    }));
+        }
+
+        @Override
+        public void runWhenCommitted(Runnable action) {
+            if (committing) {
+                applyLoop.execute(action);
+            }
+        }
+
+        @Override
+        public long append(EditRecord.Builder record) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public long getEpoch() {
+            return 1;
+        }
+
+        @Override
+        public long getLastAppliedTransactionId() {
+            return 0;
+        }
+
+        @Override
+        public long getCommittedTransactionId() {
+            return 0;
+        }
+    }
+
+    @BeforeEach
+    void startServers() throws IOException {
+        servers.add(new Server("metadata-0"));
+        servers.add(new Server("metadata-1"));
+        client = new ClusterAdminService(
+                simulation.getNode("operator").start(),
+                servers.stream().map(server -> server.address).toList(),
+                Duration.ofSeconds(5),
+                Duration.ofSeconds(60));
+    }
+
+    @Test
+    void reachesActiveServerWhileOtherIsPaused() {
+        simulation.getNode("metadata-0").pause();
+        servers.get(1).promote();
+
+        assertThat(awaitOutcome(submitAction("why"))).isEqualTo("why");
+        assertThat(servers.get(1).actionCount).isEqualTo(1);
+    }
+
+    @Test
+    void waitsForElection() {
+        CompletableFuture<String> outcome = submitAction("why");
+        simulation.runFor(Duration.ofSeconds(1));
+        servers.get(0).promote();
+
+        assertThat(awaitOutcome(outcome)).isEqualTo("why");
+    }
+
+    @Test
+    void explainsEachServersStateWhenNoneIsActive() {
+        simulation.getNode("metadata-0").crash();
+
+        assertThat(awaitOutcome(submitAction("")))
+                .startsWith("RETRIABLE")
+                .contains("metadata-0 failed", "metadata-1 is standby");
+    }
+
+    @Test
+    void holdsReplyUntilCommitAndDoesNotRepeatActionWithUnknownOutcome() {
+        Server deposed = servers.get(0);
+        deposed.loseQuorumDuringAction = true;
+        deposed.promote();
+        CompletableFuture<String> outcome = submitAction("why");
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(deposed.actionCount).isEqualTo(1);
+        assertThat(outcome).isNotDone();
+
+        servers.get(1).promote();
+        deposed.dispatcher.deactivate();
+
+        assertThat(awaitOutcome(outcome)).startsWith("IO").contains("deposed");
+        assertThat(servers.get(1).actionCount).isZero();
+    }
+
+    @Test
+    void refusesOversizedReasonBeforeRunningAction() {
+        servers.get(0).promote();
+
+        assertThat(awaitOutcome(submitAction("x".repeat(1001))))
+                .startsWith("INVALID_ARGUMENT")
+                .contains("1001");
+        assertThat(servers.get(0).actionCount).isZero();
+    }
+
+    private CompletableFuture<String> submitAction(String reason) {
+        CompletableFuture<String> outcome = new CompletableFuture<>();
+        client.submit(
+                new Operator("ana", reason),
+                AdminOperation.FAILOVER,
+                FailoverRequest.getDefaultInstance(),
+                new CallbackReply<>(
+                        result -> outcome.complete(result.getSummary()),
+                        error -> outcome.complete(error.getKind() + " " + error.getMessage())));
+        return outcome;
+    }
+
+    private String awaitOutcome(CompletableFuture<String> outcome) {
+        simulation.runUntil(outcome::isDone);
+        return outcome.join();
+    }
+}
