@@ -30,6 +30,7 @@ final class OpenReplica {
         this.savedHeader = savedHeader;
         this.length = savedHeader.length();
         this.tailChecksum = savedHeader.tailChecksum();
+        this.restarted = name.kind() == Kind.COPY;
     }
 
     static OpenReplica fromRecovery(Volume volume, ReplicaName name, TailRecovery recovery) {
@@ -60,7 +61,7 @@ final class OpenReplica {
         visibleLength.accumulateAndGet(acknowledgedLength, Math::max);
     }
 
-    /** Returns whether bytes that were acknowledged but not saved may be missing. */
+    /** Returns whether the replica has been outside its pipeline, so that acknowledged bytes may be missing. */
     boolean isRestarted() {
         return restarted;
     }

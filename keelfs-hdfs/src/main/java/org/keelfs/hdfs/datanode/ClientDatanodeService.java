@@ -1,0 +1,103 @@
+package org.keelfs.hdfs.datanode;
+
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.OptionalLong;
+import java.util.SequencedSet;
+import java.util.concurrent.Executor;
+import org.apache.hadoop.hdfs.protocol.proto.ClientDatanodeProtocolProtos.GetReplicaVisibleLengthRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientDatanodeProtocolProtos.GetReplicaVisibleLengthResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.keelfs.hdfs.rpc.RpcCall;
+import org.keelfs.hdfs.rpc.RpcProtocol;
+import org.keelfs.hdfs.transfer.ReplicaAccess;
+import org.keelfs.storage.replica.ReplicaException;
+import org.keelfs.storage.replica.ReplicaException.Reason;
+import org.keelfs.storage.replica.ReplicaReader;
+
+/**
+ * Hadoop's ClientDatanodeProtocol. A client asks a block's locations in turn, takes the first length that it gets,
+ * asks those that answered "retry" again last, and takes the block as empty if all answer "not found".
+ */
+public final class ClientDatanodeService {
+    private static final String PROTOCOL_NAME = "org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol";
+    private static final String RETRY_CLASS_NAME = "org.apache.hadoop.ipc.RetriableException";
+    private static final String NOT_FOUND_CLASS_NAME =
+            "org.apache.hadoop.hdfs.server.datanode.ReplicaNotFoundException";
+    private static final int MAX_DEFERRAL_COUNT = 1024;
+
+    private record Deferral(ByteString clientId, long blockId) {}
+
+    private final ReplicaAccess replicas;
+    private final SequencedSet<Deferral> deferrals = new LinkedHashSet<>();
+
+    private ClientDatanodeService(ReplicaAccess replicas) {
+        this.replicas = replicas;
+    }
+
+    /** Returns the protocol for one node. Its calls touch the disk, so they run on {@code workers}. */
+    public static RpcProtocol createProtocol(ReplicaAccess replicas, Executor workers) {
+        ClientDatanodeService service = new ClientDatanodeService(replicas);
+        return new RpcProtocol(PROTOCOL_NAME)
+                .addMethod(
+                        "getReplicaVisibleLength",
+                        GetReplicaVisibleLengthRequestProto.parser(),
+                        (call, request) -> workers.execute(() -> service.answerCall(call, request.getBlock())));
+    }
+
+    private void answerCall(RpcCall call, ExtendedBlockProto block) {
+        try {
+            long length = getVisibleLength(call.getHeader().getClientId(), block);
+            call.respond(() -> GetReplicaVisibleLengthResponseProto.newBuilder()
+                    .setLength(length)
+                    .build());
+        } catch (IOException e) {
+            call.fail(getExceptionClassName(e, block), e.toString());
+        }
+    }
+
+    /**
+     * A restarted replica may have lost flushed bytes that another member still has. It answers only when the client
+     * asks again, which means that no member with a better answer is left.
+     */
+    private long getVisibleLength(ByteString clientId, ExtendedBlockProto block) throws IOException {
+        try (ReplicaReader reader = replicas.openReaderOnce(block, 0)) {
+            OptionalLong visibleLength =
+                    replicas.store().getVisibleLength(block.getBlockId(), block.getGenerationStamp());
+            if (visibleLength.isEmpty() && deferAnswer(new Deferral(clientId, block.getBlockId()))) {
+                throw new ReplicaException(Reason.NOT_READY, reader.getReplica() + " was restarted while it was open");
+            }
+            long length = visibleLength.orElse(reader.getReplica().length());
+            if (length < block.getNumBytes()) {
+                throw new ReplicaException(
+                        Reason.MISMATCH,
+                        reader.getReplica() + " is shorter than the recorded " + block.getNumBytes() + " bytes");
+            }
+            return length;
+        }
+    }
+
+    /** Returns true for a client's first request for a block, and false for its second. */
+    private synchronized boolean deferAnswer(Deferral deferral) {
+        if (deferrals.remove(deferral)) {
+            return false;
+        }
+        if (deferrals.size() == MAX_DEFERRAL_COUNT) {
+            deferrals.removeFirst();
+        }
+        return deferrals.add(deferral);
+    }
+
+    private static String getExceptionClassName(IOException error, ExtendedBlockProto block) {
+        if (error instanceof ReplicaException refusal) {
+            if (refusal.getReason() == Reason.NOT_READY) {
+                return RETRY_CLASS_NAME;
+            }
+            if (refusal.getReason() == Reason.NOT_FOUND && block.getNumBytes() == 0) {
+                return NOT_FOUND_CLASS_NAME;
+            }
+        }
+        return IOException.class.getName();
+    }
+}

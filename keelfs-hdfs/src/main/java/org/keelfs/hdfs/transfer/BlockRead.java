@@ -1,0 +1,56 @@
+package org.keelfs.hdfs.transfer;
+
+import java.io.IOException;
+import java.net.ProtocolException;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BaseHeaderProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpReadBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.ReadOpChecksumInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
+import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.ReplicaReader;
+
+/** READ_BLOCK: sends the whole chunks that cover a range, always with checksums, for the client to verify. */
+final class BlockRead {
+    private static final int PACKET_DATA_BYTES = 256 << 10;
+
+    private BlockRead() {}
+
+    static void serveRequest(TransferContext context, DataSocket socket, OpReadBlockProto request) throws IOException {
+        long requestedEnd = request.getOffset() + request.getLen();
+        try (ReplicaReader reader = openReader(context.replicas(), socket, request, requestedEnd)) {
+            ChecksumFormat format = reader.getChecksumFormat();
+            long startOffset = format.getChunkStart(request.getOffset());
+            long endOffset = Math.min(
+                    reader.getReplica().length(), format.getChunkStart(requestedEnd + format.chunkBytes() - 1));
+            BlockOpResponseProto response = BlockOpResponseProto.newBuilder()
+                    .setStatus(Status.SUCCESS)
+                    .setReadOpChecksumInfo(ReadOpChecksumInfoProto.newBuilder()
+                            .setChecksum(WireFormat.encodeChecksumFormat(format))
+                            .setChunkOffset(startOffset))
+                    .build();
+            PacketSender.sendRange(
+                    socket,
+                    DataSocket.encodeMessage(response),
+                    reader,
+                    startOffset,
+                    endOffset,
+                    PacketSender.countChunks(format, PACKET_DATA_BYTES));
+        }
+    }
+
+    private static ReplicaReader openReader(
+            ReplicaAccess replicas, DataSocket socket, OpReadBlockProto request, long requestedEnd) throws IOException {
+        try {
+            BaseHeaderProto header = request.getHeader().getBaseHeader();
+            replicas.verifyToken(header);
+            if (request.getOffset() < 0 || request.getLen() < 0 || requestedEnd < 0) {
+                throw new ProtocolException(
+                        "Cannot read " + request.getLen() + " bytes at offset " + request.getOffset());
+            }
+            return replicas.openReader(header.getBlock(), requestedEnd);
+        } catch (IOException e) {
+            throw RefusedRequestException.sendRefusal(socket, WireFormat.encodeError(e));
+        }
+    }
+}

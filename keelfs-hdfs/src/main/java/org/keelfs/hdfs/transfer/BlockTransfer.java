@@ -1,0 +1,107 @@
+package org.keelfs.hdfs.transfer;
+
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BaseHeaderProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpTransferBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.ReplicaReader;
+import org.keelfs.storage.replica.ReplicaWriter;
+
+/**
+ * TRANSFER_BLOCK: seeds a pipeline's replacement node. The source sends a WRITE_BLOCK in stage TRANSFER_RBW and all
+ * of its bytes; the target answers once more when it has synced them as an open replica, which the client then
+ * resumes together with the others.
+ */
+final class BlockTransfer {
+    private static final int PACKET_DATA_BYTES = 64 << 10;
+
+    private BlockTransfer() {}
+
+    /** The source's side. */
+    static void serveRequest(TransferContext context, DataSocket client, OpTransferBlockProto request)
+            throws IOException {
+        try {
+            BaseHeaderProto header = request.getHeader().getBaseHeader();
+            ExtendedBlockProto block = header.getBlock();
+            context.replicas().verifyWriteToken(header, block.getGenerationStamp());
+            if (request.getTargetsCount() != 1) {
+                throw new ProtocolException("A transfer needs 1 target, got " + request.getTargetsCount());
+            }
+            try (ReplicaReader reader = context.replicas().openReader(block, block.getNumBytes())) {
+                sendReplica(context, request, reader);
+            }
+        } catch (IOException e) {
+            throw RefusedRequestException.sendRefusal(client, WireFormat.encodeError(e));
+        }
+        client.writeMessage(WireFormat.SUCCESS);
+    }
+
+    /** The target's side. */
+    static void receiveReplica(TransferContext context, DataSocket source, OpWriteBlockProto request)
+            throws IOException {
+        try {
+            BaseHeaderProto header = request.getHeader().getBaseHeader();
+            ExtendedBlockProto block = header.getBlock();
+            context.replicas().verifyWriteToken(header, block.getGenerationStamp());
+            ChecksumFormat format = WireFormat.decodeChecksumFormat(request.getRequestedChecksum());
+            try (ReplicaWriter writer = context.replicas()
+                            .store()
+                            .createCopy(block.getBlockId(), block.getGenerationStamp(), format);
+                    PacketReceiver receiver = new PacketReceiver(source, format, context)) {
+                source.writeMessage(WireFormat.SUCCESS);
+                Packet packet;
+                do {
+                    packet = receiver.receivePacket();
+                    writer.write(packet.header().getOffsetInBlock(), packet.data(), packet.checksums(), format);
+                } while (!packet.header().getLastPacketInBlock());
+                writer.sync();
+            }
+        } catch (IOException e) {
+            throw RefusedRequestException.sendRefusal(source, WireFormat.encodeError(e));
+        }
+        source.writeMessage(WireFormat.SUCCESS);
+    }
+
+    private static void sendReplica(TransferContext context, OpTransferBlockProto request, ReplicaReader reader)
+            throws IOException {
+        ChecksumFormat format = reader.getChecksumFormat();
+        long length = reader.getReplica().length();
+        OpWriteBlockProto writeRequest = OpWriteBlockProto.newBuilder()
+                .setHeader(request.getHeader())
+                .setStage(BlockConstructionStage.TRANSFER_RBW)
+                .setPipelineSize(1)
+                .setMinBytesRcvd(length)
+                .setMaxBytesRcvd(length)
+                .setLatestGenerationStamp(0)
+                .setRequestedChecksum(WireFormat.encodeChecksumFormat(format))
+                .build();
+        DatanodeIDProto targetId = request.getTargets(0).getId();
+        try (DataSocket target = context.sendWriteRequest(targetId, writeRequest)) {
+            requireSuccess(target, targetId);
+            PacketSender.sendRange(
+                    target,
+                    ByteBuffer.allocate(0),
+                    reader,
+                    0,
+                    length,
+                    PacketSender.countChunks(format, PACKET_DATA_BYTES));
+            requireSuccess(target, targetId);
+        }
+    }
+
+    private static void requireSuccess(DataSocket target, DatanodeIDProto targetId) throws IOException {
+        BlockOpResponseProto response = target.readMessage(BlockOpResponseProto.parser());
+        if (response.getStatus() != Status.SUCCESS) {
+            throw new IOException(
+                    "The transfer target " + WireFormat.getAddress(targetId) + " failed: " + response.getMessage());
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package org.keelfs.hdfs.transfer;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.time.Duration;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.ClientReadStatusProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpBlockChecksumProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpReadBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpTransferBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage;
+import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
+import org.apache.hadoop.thirdparty.protobuf.Parser;
+import org.keelfs.storage.replica.ReplicaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Serves the requests of one accepted connection. Any error ends that connection only. */
+record DataConnection(TransferContext context, DataSocket socket, InetSocketAddress peer) {
+    /** How long a connection may wait for a request. Clients keep one for reuse for 3 s. */
+    static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Logger LOG = LoggerFactory.getLogger(DataConnection.class);
+
+    void serveRequests() {
+        try (socket) {
+            while (serveRequest()) {
+                socket.setTimeout(REQUEST_TIMEOUT);
+            }
+        } catch (RefusedRequestException | ReplicaException | ProtocolException | InvalidProtocolBufferException e) {
+            LOG.warn("Closed the data connection from {}: {}", peer, e.getMessage());
+        } catch (IOException e) {
+            LOG.debug("The data connection from {} ended: {}", peer, e.toString());
+        }
+    }
+
+    /** Returns whether the connection can carry another request. */
+    private boolean serveRequest() throws IOException {
+        int version = socket.readByte() << Byte.SIZE | socket.readByte();
+        if (version != WireFormat.VERSION) {
+            throw new ProtocolException(
+                    "Unsupported data transfer version " + version + "; expected " + WireFormat.VERSION);
+        }
+        int operation = socket.readByte();
+        switch (operation) {
+            case WireFormat.READ_BLOCK -> {
+                BlockRead.serveRequest(context, socket, readRequest(OpReadBlockProto.parser()));
+                socket.readMessage(ClientReadStatusProto.parser());
+            }
+            case WireFormat.WRITE_BLOCK -> {
+                OpWriteBlockProto request = readRequest(OpWriteBlockProto.parser());
+                if (request.getStage() == BlockConstructionStage.TRANSFER_RBW) {
+                    BlockTransfer.receiveReplica(context, socket, request);
+                } else {
+                    PipelineWrite.serveRequest(context, socket, request);
+                }
+                return false;
+            }
+            case WireFormat.BLOCK_CHECKSUM ->
+                BlockChecksum.serveRequest(context, socket, readRequest(OpBlockChecksumProto.parser()));
+            case WireFormat.TRANSFER_BLOCK ->
+                BlockTransfer.serveRequest(context, socket, readRequest(OpTransferBlockProto.parser()));
+            default ->
+                throw RefusedRequestException.sendRefusal(
+                        socket,
+                        WireFormat.encodeError(
+                                new ProtocolException("Unsupported data transfer operation " + operation)));
+        }
+        return true;
+    }
+
+    private <Q> Q readRequest(Parser<Q> parser) throws IOException {
+        Q request = socket.readMessage(parser);
+        socket.setTimeout(context.settings().idleTimeout());
+        return request;
+    }
+}

@@ -1,0 +1,181 @@
+package org.keelfs.hdfs.transfer;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import org.apache.hadoop.thirdparty.protobuf.CodedOutputStream;
+import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+import org.apache.hadoop.thirdparty.protobuf.Parser;
+import org.keelfs.storage.replica.ReplicaReader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A blocking socket with a timeout. One thread may read while another writes; any thread may abort it. */
+final class DataSocket implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataSocket.class);
+    private static final int MAX_MESSAGE_BYTES = 256 << 10;
+    private static final long NOT_BLOCKED = Long.MAX_VALUE;
+
+    private final SocketChannel channel;
+    private final SocketWatchdog watchdog;
+
+    /** Holds the bytes that were read ahead of small messages. */
+    private final ByteBuffer input = ByteBuffer.allocate(1024).flip();
+
+    private volatile long timeoutMillis;
+    private volatile long timeoutSetMillis;
+    private volatile long readStartMillis = NOT_BLOCKED;
+    private volatile long writeStartMillis = NOT_BLOCKED;
+    private volatile boolean timedOut;
+
+    DataSocket(SocketChannel channel, SocketWatchdog watchdog, Duration timeout) {
+        this.channel = channel;
+        this.watchdog = watchdog;
+        this.timeoutMillis = timeout.toMillis();
+    }
+
+    /** Limits how long one read or write may block. The time of those that are blocked now starts again. */
+    void setTimeout(Duration timeout) {
+        timeoutSetMillis = watchdog.getNowMillis();
+        timeoutMillis = timeout.toMillis();
+    }
+
+    void checkTimeout(long nowMillis) {
+        long limitMillis = timeoutMillis;
+        long startMillis = Math.max(timeoutSetMillis, Math.min(readStartMillis, writeStartMillis));
+        if (nowMillis - startMillis >= limitMillis) {
+            timedOut = true;
+            abort();
+        }
+    }
+
+    boolean hasBufferedInput() {
+        return input.hasRemaining();
+    }
+
+    int readByte() throws IOException {
+        if (!input.hasRemaining()) {
+            try {
+                readChannel(input.clear(), 1);
+            } finally {
+                input.flip();
+            }
+        }
+        return Byte.toUnsignedInt(input.get());
+    }
+
+    /** Reads into {@code target} until its position is at least {@code minPosition}. */
+    void readAtLeast(ByteBuffer target, int minPosition) throws IOException {
+        if (input.hasRemaining()) {
+            int byteCount = Math.min(input.remaining(), target.remaining());
+            target.put(input.slice(input.position(), byteCount));
+            input.position(input.position() + byteCount);
+        }
+        readChannel(target, minPosition);
+    }
+
+    /** Reads a message that is preceded by its length as a varint. */
+    <M> M readMessage(Parser<M> parser) throws IOException {
+        int length = 0;
+        for (int shift = 0, next = 0x80; next >= 0x80; shift += 7) {
+            next = readByte();
+            length |= (next & 0x7f) << shift;
+            if (shift > 14 || length > MAX_MESSAGE_BYTES) {
+                throw new ProtocolException("A message exceeds " + MAX_MESSAGE_BYTES + " bytes");
+            }
+        }
+        ByteBuffer message = ByteBuffer.allocate(length);
+        readAtLeast(message, length);
+        return parser.parseFrom(message.array());
+    }
+
+    /** Returns {@code message} preceded by its length as a varint. */
+    static ByteBuffer encodeMessage(MessageLite message) throws IOException {
+        byte[] bytes = new byte[CodedOutputStream.computeMessageSizeNoTag(message)];
+        CodedOutputStream.newInstance(bytes).writeMessageNoTag(message);
+        return ByteBuffer.wrap(bytes);
+    }
+
+    void writeMessage(MessageLite message) throws IOException {
+        writeFully(encodeMessage(message));
+    }
+
+    void writeFully(ByteBuffer source) throws IOException {
+        writeStartMillis = watchdog.getNowMillis();
+        try {
+            while (source.hasRemaining()) {
+                channel.write(source);
+            }
+        } catch (IOException e) {
+            throw explainFailure(e);
+        } finally {
+            writeStartMillis = NOT_BLOCKED;
+        }
+    }
+
+    /** Sends a range of a replica's data with {@code sendfile}. */
+    void writeReplicaData(ReplicaReader reader, long offset, int byteCount) throws IOException {
+        writeStartMillis = watchdog.getNowMillis();
+        try {
+            reader.transferData(offset, byteCount, channel);
+        } catch (IOException e) {
+            throw explainFailure(e);
+        } finally {
+            writeStartMillis = NOT_BLOCKED;
+        }
+    }
+
+    /** Discards input until the peer closes. Closing earlier would reset the connection and could lose a reply. */
+    void drainInput(ByteBuffer scratch) {
+        try {
+            while (true) {
+                readChannel(scratch.clear(), 1);
+            }
+        } catch (IOException e) {
+            LOG.trace("Drained {}: {}", channel, e.toString());
+        }
+    }
+
+    /** Makes blocked and later reads and writes fail. Unlike closing, it also ends a blocked {@code sendfile}. */
+    void abort() {
+        try {
+            channel.shutdownInput().shutdownOutput();
+        } catch (IOException e) {
+            LOG.trace("{} is already closed: {}", channel, e.toString());
+        }
+    }
+
+    @Override
+    public void close() {
+        watchdog.forgetSocket(this);
+        try {
+            channel.close();
+        } catch (IOException e) {
+            LOG.warn("Cannot close {}: {}", channel, e.toString());
+        }
+    }
+
+    private void readChannel(ByteBuffer target, int minPosition) throws IOException {
+        readStartMillis = watchdog.getNowMillis();
+        try {
+            while (target.position() < minPosition) {
+                if (channel.read(target) < 0 || timedOut) {
+                    throw new EOFException("The peer closed the connection");
+                }
+            }
+        } catch (IOException e) {
+            throw explainFailure(e);
+        } finally {
+            readStartMillis = NOT_BLOCKED;
+        }
+    }
+
+    private IOException explainFailure(IOException error) {
+        return timedOut ? new SocketTimeoutException("The peer was silent for " + timeoutMillis + " ms") : error;
+    }
+}

@@ -1,0 +1,160 @@
+package org.keelfs.hdfs.transfer;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.channels.ClosedSelectorException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.hdfs.rpc.RpcSettings;
+import org.keelfs.hdfs.rpc.TrustedNetworks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Accepts data connections, for one storage node or for many in one process. One thread accepts and enforces
+ * timeouts; connection threads start on demand. Thread-safe.
+ */
+public final class DataTransferServer implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataTransferServer.class);
+    private static final int ACCEPT_BACKLOG = 1024;
+
+    private final Configuration configuration;
+    private final TransferSettings settings;
+    private final Selector selector = Selector.open();
+    private final SocketWatchdog watchdog = new SocketWatchdog();
+    private final BufferPool buffers = new BufferPool();
+    private final Set<Listener> listeners = ConcurrentHashMap.newKeySet();
+    private final ExecutorService threads = new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            10,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("transfer-", 0).daemon().factory());
+
+    public DataTransferServer(Configuration configuration) throws IOException {
+        this.configuration = configuration;
+        this.settings = TransferSettings.from(configuration);
+        Thread.ofPlatform().name("transfer-acceptor").daemon().start(this::acceptConnections);
+    }
+
+    /** Serves {@code replicas} on {@code address} until the result or this server is closed. */
+    public Listener listen(InetSocketAddress address, ReplicaAccess replicas) throws IOException {
+        TrustedNetworks trustedNetworks = TrustedNetworks.forListener(address, configuration);
+        ServerSocketChannel channel = ServerSocketChannel.open();
+        try {
+            channel.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address, ACCEPT_BACKLOG);
+        } catch (IOException e) {
+            channel.close();
+            throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+        }
+        Listener listener = new Listener(
+                channel, new TransferContext(replicas, settings, trustedNetworks, watchdog, buffers, threads));
+        listeners.add(listener);
+        channel.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT, listener);
+        selector.wakeup();
+        return listener;
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Listener listener : List.copyOf(listeners)) {
+            listener.close();
+        }
+        selector.close();
+    }
+
+    private void acceptConnections() {
+        long checkIntervalNanos = SocketWatchdog.CHECK_INTERVAL.toNanos();
+        long lastCheckNanos = System.nanoTime();
+        try {
+            while (true) {
+                long remainingNanos = lastCheckNanos + checkIntervalNanos - System.nanoTime();
+                if (remainingNanos > 0) {
+                    selector.select(
+                            key -> ((Listener) key.attachment()).acceptConnection(),
+                            TimeUnit.NANOSECONDS.toMillis(remainingNanos) + 1);
+                } else {
+                    lastCheckNanos = System.nanoTime();
+                    watchdog.checkSockets();
+                }
+            }
+        } catch (ClosedSelectorException e) {
+            LOG.debug("The data transfer server has stopped");
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot wait for data connections", e);
+        }
+    }
+
+    /** One node's port. Closing it also ends that node's connections. */
+    public final class Listener implements Closeable {
+        private final ServerSocketChannel channel;
+        private final TransferContext context;
+        private final Set<DataSocket> sockets = ConcurrentHashMap.newKeySet();
+
+        private Listener(ServerSocketChannel channel, TransferContext context) {
+            this.channel = channel;
+            this.context = context;
+        }
+
+        public InetSocketAddress getAddress() throws IOException {
+            return (InetSocketAddress) channel.getLocalAddress();
+        }
+
+        @Override
+        public void close() throws IOException {
+            listeners.remove(this);
+            channel.close();
+            selector.wakeup();
+            sockets.forEach(DataSocket::abort);
+        }
+
+        private void acceptConnection() {
+            try {
+                SocketChannel accepted = channel.accept();
+                if (accepted != null) {
+                    startConnection(accepted);
+                }
+            } catch (IOException e) {
+                // Without free file descriptors the connection stays pending, and the selector would spin.
+                LOG.warn("Cannot accept a data connection: {}", e.toString());
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+            }
+        }
+
+        private void startConnection(SocketChannel accepted) throws IOException {
+            InetSocketAddress peer = (InetSocketAddress) accepted.getRemoteAddress();
+            boolean trusted = context.trustedNetworks().contains(peer);
+            if (!trusted || sockets.size() >= settings.maxConnections()) {
+                String keyName = (trusted ? TransferSettings.MAX_CONNECTIONS : RpcSettings.TRUSTED_NETWORKS).name();
+                LOG.warn("Refused a data connection from {} because of {}", peer, keyName);
+                accepted.close();
+                return;
+            }
+            accepted.setOption(StandardSocketOptions.TCP_NODELAY, true);
+            DataSocket socket = watchdog.watchChannel(accepted, DataConnection.REQUEST_TIMEOUT);
+            sockets.add(socket);
+            threads.execute(() -> {
+                try {
+                    new DataConnection(context, socket, peer).serveRequests();
+                } finally {
+                    sockets.remove(socket);
+                }
+            });
+        }
+    }
+}

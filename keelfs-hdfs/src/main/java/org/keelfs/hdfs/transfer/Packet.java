@@ -1,0 +1,69 @@
+package org.keelfs.hdfs.transfer;
+
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.PacketHeaderProto;
+import org.keelfs.storage.replica.ChecksumFormat;
+
+/**
+ * One packet, as views of a buffer. Big-endian:
+ *
+ * <pre>
+ * i32 payload length: 4 + checksums + data | u16 header length | header | checksums | data
+ * </pre>
+ *
+ * @param frame all of the packet's bytes
+ */
+public record Packet(PacketHeaderProto header, ByteBuffer frame, ByteBuffer checksums, ByteBuffer data) {
+    static final int PREFIX_BYTES = Integer.BYTES + Short.BYTES;
+    static final int MAX_HEADER_BYTES = 64;
+
+    private static final long HEARTBEAT_SEQUENCE_NUMBER = -1;
+
+    /** Returns the size of the packet whose first {@link #PREFIX_BYTES} bytes start {@code buffer}. */
+    public static int readFrameLength(ByteBuffer buffer, long maxPacketBytes) throws ProtocolException {
+        int payloadBytes = buffer.getInt(0);
+        int headerBytes = buffer.getChar(Integer.BYTES);
+        if (payloadBytes < Integer.BYTES
+                || payloadBytes > Math.min(maxPacketBytes, 1 << 30)
+                || headerBytes > MAX_HEADER_BYTES) {
+            throw new ProtocolException("A packet has a payload of " + payloadBytes + " bytes and a header of "
+                    + headerBytes + "; " + TransferSettings.MAX_PACKET_BYTES.name() + " is " + maxPacketBytes);
+        }
+        return Short.BYTES + headerBytes + payloadBytes;
+    }
+
+    /** Parses a whole packet, whose length {@link #readFrameLength} gave. */
+    public static Packet parseFrame(ByteBuffer frame, ChecksumFormat format) throws IOException {
+        byte[] headerBytes = new byte[frame.getChar(Integer.BYTES)];
+        frame.get(PREFIX_BYTES, headerBytes);
+        PacketHeaderProto header = PacketHeaderProto.parseFrom(headerBytes);
+        int checksumsStart = PREFIX_BYTES + headerBytes.length;
+        int dataBytes = header.getDataLen();
+        long checksumBytes = (long) frame.limit() - checksumsStart - dataBytes;
+        if (dataBytes < 0
+                || checksumBytes
+                        != Math.ceilDiv(dataBytes, format.chunkBytes()) * (long) ChecksumFormat.CHECKSUM_BYTES) {
+            throw new ProtocolException(
+                    "A packet of " + frame.limit() + " bytes cannot hold " + dataBytes + " data bytes with " + format);
+        }
+        return new Packet(
+                header,
+                frame,
+                frame.slice(checksumsStart, (int) checksumBytes),
+                frame.slice(frame.limit() - dataBytes, dataBytes));
+    }
+
+    /** Appends a packet's lengths and header to {@code target}; its checksums and data follow. */
+    static void putHeader(ByteBuffer target, PacketHeaderProto header, ChecksumFormat format) {
+        byte[] headerBytes = header.toByteArray();
+        target.putInt(Integer.BYTES + format.getChecksumBytes(header.getDataLen()) + header.getDataLen())
+                .putShort((short) headerBytes.length)
+                .put(headerBytes);
+    }
+
+    boolean isHeartbeat() {
+        return header.getSeqno() == HEARTBEAT_SEQUENCE_NUMBER;
+    }
+}

@@ -1,0 +1,58 @@
+package org.keelfs.hdfs.transfer;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.PacketHeaderProto;
+import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.ReplicaReader;
+
+/** Streams a range of a replica as packets. Only headers and checksums pass through this process's memory. */
+final class PacketSender {
+    private PacketSender() {}
+
+    /**
+     * Sends {@code preamble}, the packets from the chunk boundary {@code startOffset} to {@code endOffset}, and an
+     * empty last packet. Packets end at multiples of {@code chunksPerPacket} chunks.
+     */
+    static void sendRange(
+            DataSocket socket,
+            ByteBuffer preamble,
+            ReplicaReader reader,
+            long startOffset,
+            long endOffset,
+            int chunksPerPacket)
+            throws IOException {
+        ChecksumFormat format = reader.getChecksumFormat();
+        int packetDataBytes = chunksPerPacket * format.chunkBytes();
+        int maxChecksumBytes = format.getChecksumBytes((int) Math.min(packetDataBytes, endOffset - startOffset));
+        ByteBuffer output = ByteBuffer.allocate(
+                        preamble.remaining() + Packet.PREFIX_BYTES + Packet.MAX_HEADER_BYTES + maxChecksumBytes)
+                .put(preamble);
+        long sequenceNumber = 0;
+        for (long offset = startOffset; offset < endOffset; ) {
+            int dataBytes = (int) Math.min(packetDataBytes - offset % packetDataBytes, endOffset - offset);
+            Packet.putHeader(output, createHeader(sequenceNumber++, offset, dataBytes), format);
+            reader.readChecksums(offset, dataBytes, output);
+            socket.writeFully(output.flip());
+            socket.writeReplicaData(reader, offset, dataBytes);
+            output.clear();
+            offset += dataBytes;
+        }
+        Packet.putHeader(output, createHeader(sequenceNumber, endOffset, 0), format);
+        socket.writeFully(output.flip());
+    }
+
+    /** Returns how many chunks fit in {@code dataBytes}, but at least one. */
+    static int countChunks(ChecksumFormat format, int dataBytes) {
+        return Math.max(1, dataBytes / (Math.max(format.chunkBytes(), 512)));
+    }
+
+    private static PacketHeaderProto createHeader(long sequenceNumber, long offset, int dataBytes) {
+        return PacketHeaderProto.newBuilder()
+                .setSeqno(sequenceNumber)
+                .setOffsetInBlock(offset)
+                .setDataLen(dataBytes)
+                .setLastPacketInBlock(dataBytes == 0)
+                .build();
+    }
+}

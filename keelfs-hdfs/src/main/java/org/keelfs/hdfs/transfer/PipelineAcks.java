@@ -1,0 +1,176 @@
+package org.keelfs.hdfs.transfer;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.PipelineAckProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.storage.replica.ReplicaWriter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One pipeline member's acknowledgements. A packet is acknowledged upstream, in order, once this member has stored
+ * it and the next member has acknowledged it; whichever of the two threads learns that last sends the ack. After
+ * the first failure, which names the member at fault by its index among the replies, nothing more is sent.
+ */
+final class PipelineAcks {
+    private static final Logger LOG = LoggerFactory.getLogger(PipelineAcks.class);
+    private static final long UNKNOWN_SEQUENCE_NUMBER = -2;
+
+    /** Far above a client's window of 80 packets; it bounds memory when a sender never waits. */
+    private static final int MAX_PENDING_COUNT = 65_536;
+
+    private record PendingPacket(long sequenceNumber, long endOffset, boolean last) {}
+
+    private final long blockId;
+    private final DataSocket upstream;
+    private final @Nullable DataSocket downstream;
+    private final int downstreamCount;
+    private final TransferSettings settings;
+    private final ReplicaWriter writer;
+    private final List<Status> successReplies;
+    private final Queue<PendingPacket> unacknowledgedPackets = new ArrayDeque<>();
+    private final Queue<PendingPacket> forwardedPackets = new ArrayDeque<>();
+
+    /** How many packets at the head of {@link #unacknowledgedPackets} this member has stored. */
+    private int storedCount;
+
+    private boolean ended;
+
+    PipelineAcks(
+            long blockId,
+            DataSocket upstream,
+            @Nullable DataSocket downstream,
+            int downstreamCount,
+            TransferSettings settings,
+            ReplicaWriter writer) {
+        this.blockId = blockId;
+        this.upstream = upstream;
+        this.downstream = downstream;
+        this.downstreamCount = downstreamCount;
+        this.settings = settings;
+        this.writer = writer;
+        this.successReplies = Collections.nCopies(downstreamCount + 1, Status.SUCCESS);
+        restartDownstreamTimeout();
+    }
+
+    /** Records a packet before it is forwarded. Returns false if the pipeline has failed. */
+    synchronized boolean addPacket(Packet packet) throws ProtocolException {
+        if (unacknowledgedPackets.size() >= MAX_PENDING_COUNT) {
+            throw new ProtocolException("More than " + MAX_PENDING_COUNT + " packets are unacknowledged");
+        }
+        PendingPacket pending = new PendingPacket(
+                packet.header().getSeqno(),
+                packet.isHeartbeat()
+                        ? 0
+                        : packet.header().getOffsetInBlock() + packet.header().getDataLen(),
+                packet.header().getLastPacketInBlock());
+        unacknowledgedPackets.add(pending);
+        if (downstream != null) {
+            forwardedPackets.add(pending);
+            if (forwardedPackets.size() == 1) {
+                restartDownstreamTimeout();
+            }
+        }
+        return !ended;
+    }
+
+    /** Records that this member has stored, and synced as far as required, every packet added so far. */
+    synchronized void markStored() throws IOException {
+        storedCount = unacknowledgedPackets.size();
+        sendReadyAcks();
+    }
+
+    /** Reads the next member's acks until the last one or a failure. Runs on a thread of its own. */
+    void relayAcks(DataSocket source) {
+        try {
+            boolean expectingMore = true;
+            while (expectingMore) {
+                expectingMore = acceptAck(source.readMessage(PipelineAckProto.parser()), !source.hasBufferedInput());
+            }
+        } catch (IOException e) {
+            reportFailure(List.of(Status.SUCCESS, Status.ERROR), "the next member failed: " + e);
+        }
+        source.abort();
+    }
+
+    void reportLocalFailure(IOException error) {
+        reportFailure(List.of(WireFormat.getStatus(error)), error.toString());
+    }
+
+    private synchronized boolean acceptAck(PipelineAckProto ack, boolean endOfBatch) throws IOException {
+        if (ack.getReplyList().stream().anyMatch(status -> status != Status.SUCCESS)
+                && ack.getReplyCount() <= downstreamCount) {
+            List<Status> replies = new ArrayList<>(ack.getReplyList());
+            replies.addFirst(Status.SUCCESS);
+            reportFailure(replies, "later members replied " + ack.getReplyList());
+            return false;
+        }
+        PendingPacket packet = forwardedPackets.peek();
+        if (packet == null || packet.sequenceNumber() != ack.getSeqno() || ack.getReplyCount() != downstreamCount) {
+            throw new ProtocolException(
+                    "Unexpected ack " + ack.getSeqno() + " with " + ack.getReplyList() + " for " + packet);
+        }
+        forwardedPackets.remove();
+        restartDownstreamTimeout();
+        if (endOfBatch || packet.last()) {
+            sendReadyAcks();
+        }
+        return !packet.last();
+    }
+
+    private void sendReadyAcks() throws IOException {
+        int readyCount = Math.min(storedCount, unacknowledgedPackets.size() - forwardedPackets.size());
+        if (ended || readyCount == 0) {
+            return;
+        }
+        ByteArrayOutputStream acks = new ByteArrayOutputStream();
+        for (int index = 0; index < readyCount; index++) {
+            PendingPacket packet = unacknowledgedPackets.remove();
+            writer.markAcknowledged(packet.endOffset());
+            acks.writeBytes(DataSocket.encodeMessage(createAck(packet.sequenceNumber(), successReplies))
+                    .array());
+            ended = packet.last();
+        }
+        storedCount -= readyCount;
+        upstream.writeFully(ByteBuffer.wrap(acks.toByteArray()));
+    }
+
+    private synchronized void reportFailure(List<Status> replies, String cause) {
+        if (ended) {
+            return;
+        }
+        ended = true;
+        LOG.warn("The pipeline of block {} ended at length {}: {}", blockId, writer.getLength(), cause);
+        try {
+            upstream.writeMessage(createAck(UNKNOWN_SEQUENCE_NUMBER, replies));
+        } catch (IOException e) {
+            LOG.debug("Cannot report the failure of block {} upstream: {}", blockId, e.toString());
+        }
+    }
+
+    private void restartDownstreamTimeout() {
+        if (downstream != null) {
+            // An idle writer is the first member's to time out; it then closes the connections.
+            downstream.setTimeout(
+                    forwardedPackets.isEmpty()
+                            ? settings.idleTimeout().multipliedBy(2)
+                            : settings.getDownstreamTimeout(downstreamCount));
+        }
+    }
+
+    private static PipelineAckProto createAck(long sequenceNumber, List<Status> replies) {
+        return PipelineAckProto.newBuilder()
+                .setSeqno(sequenceNumber)
+                .addAllReply(replies)
+                .build();
+    }
+}

@@ -1,0 +1,81 @@
+package org.keelfs.hdfs.transfer;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BaseHeaderProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.keelfs.core.token.BlockToken;
+import org.keelfs.core.token.BlockTokens;
+import org.keelfs.core.token.InvalidTokenException;
+import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaException;
+import org.keelfs.storage.replica.ReplicaException.Reason;
+import org.keelfs.storage.replica.ReplicaReader;
+import org.keelfs.storage.replica.ReplicaState;
+import org.keelfs.storage.replica.ReplicaStore;
+
+/**
+ * One node's replicas, and the checks that stand between them and clients.
+ *
+ * @param readGate whether an active metadata server has judged the replica fit to serve
+ */
+public record ReplicaAccess(ReplicaStore store, BlockTokens tokens, Predicate<Replica> readGate) {
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
+    private static final int MAX_RETRY_COUNT = 200;
+
+    BlockToken verifyToken(BaseHeaderProto header) throws InvalidTokenException {
+        return tokens.verifyToken(
+                header.getToken().getIdentifier().toByteArray(),
+                header.getBlock().getBlockId());
+    }
+
+    BlockToken verifyWriteToken(BaseHeaderProto header, long generationStamp) throws InvalidTokenException {
+        BlockToken token = verifyToken(header);
+        if (!token.writable() || generationStamp < 0 || generationStamp > token.maxGenerationStamp()) {
+            throw new InvalidTokenException("The token for block " + token.blockId()
+                    + " does not permit writing with stamp " + generationStamp);
+        }
+        return token;
+    }
+
+    /**
+     * Opens a replica that has at least {@code minLength} bytes. A client can learn of a location, or of a length,
+     * just before this node is ready to serve it, so those refusals are retried for two seconds.
+     */
+    ReplicaReader openReader(ExtendedBlockProto block, long minLength) throws IOException {
+        for (int retryCount = 0; ; retryCount++) {
+            try {
+                return openReaderOnce(block, minLength);
+            } catch (ReplicaException e) {
+                if (e.getReason() != Reason.NOT_READY || retryCount == MAX_RETRY_COUNT) {
+                    throw e;
+                }
+            }
+            try {
+                Thread.sleep(RETRY_INTERVAL);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("Interrupted while waiting for block " + block.getBlockId());
+            }
+        }
+    }
+
+    /** Opens a replica without waiting; the reason NOT_READY marks a refusal that may soon end. */
+    public ReplicaReader openReaderOnce(ExtendedBlockProto block, long minLength) throws IOException {
+        ReplicaReader reader = store.openReader(block.getBlockId(), block.getGenerationStamp());
+        Replica replica = reader.getReplica();
+        if (!readGate.test(replica)) {
+            reader.close();
+            throw new ReplicaException(Reason.NOT_READY, "No active metadata server has accepted " + replica);
+        }
+        if (replica.length() < minLength) {
+            reader.close();
+            throw new ReplicaException(
+                    replica.state() == ReplicaState.OPEN ? Reason.NOT_READY : Reason.MISMATCH,
+                    replica + " is shorter than " + minLength + " bytes");
+        }
+        return reader;
+    }
+}

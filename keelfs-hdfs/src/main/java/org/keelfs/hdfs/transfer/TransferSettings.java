@@ -1,0 +1,58 @@
+package org.keelfs.hdfs.transfer;
+
+import java.time.Duration;
+import java.util.List;
+import org.keelfs.core.config.ConfigKey;
+import org.keelfs.core.config.Configuration;
+
+/** The settings of a storage node's data transfer port. */
+public record TransferSettings(
+        int maxConnections, long maxPacketBytes, Duration pipelineTimeout, Duration idleTimeout, boolean syncOnFlush) {
+    public static final ConfigKey<Integer> MAX_CONNECTIONS = ConfigKey.ofInt(
+            "transfer.max-connections",
+            2048,
+            1,
+            65_536,
+            "Further data connections to a storage node are closed at once.");
+    public static final ConfigKey<Long> MAX_PACKET_BYTES = ConfigKey.ofBytes(
+            "transfer.max-packet-size",
+            "2MiB",
+            128 << 10,
+            "A larger packet fails its write. It must exceed every client's dfs.client-write-packet-size.");
+    public static final ConfigKey<Duration> PIPELINE_TIMEOUT = ConfigKey.ofPositiveDuration(
+            "transfer.pipeline-timeout",
+            "5s",
+            "A pipeline member waits this long, and this long again for each member after it, for an answer from the"
+                    + " next member. Clients wait 5 s for each member on top of dfs.client.socket-timeout.");
+    public static final ConfigKey<Duration> IDLE_TIMEOUT = ConfigKey.ofPositiveDuration(
+            "transfer.idle-timeout",
+            "8m",
+            "A read or write whose client neither sends nor receives for this long is ended.");
+
+    /**
+     * Makes {@code hflush} survive a power loss. It is off because every flush then waits for a disk sync on each
+     * member, and streams slow down on hard disks. Turn it on for applications that flush but never call {@code
+     * hsync}. See journal/0052-sync-policy.md.
+     */
+    public static final ConfigKey<Boolean> SYNC_ON_FLUSH = ConfigKey.ofBoolean(
+            "transfer.sync-on-flush",
+            false,
+            "Sync every packet before acknowledging it, so that hflush saves data as hsync and close do.");
+
+    public static final List<ConfigKey<?>> KEYS =
+            List.of(MAX_CONNECTIONS, MAX_PACKET_BYTES, PIPELINE_TIMEOUT, IDLE_TIMEOUT, SYNC_ON_FLUSH);
+
+    static TransferSettings from(Configuration configuration) {
+        return new TransferSettings(
+                configuration.get(MAX_CONNECTIONS),
+                configuration.get(MAX_PACKET_BYTES),
+                configuration.get(PIPELINE_TIMEOUT),
+                configuration.get(IDLE_TIMEOUT),
+                configuration.get(SYNC_ON_FLUSH));
+    }
+
+    /** Members further upstream wait longer, so the member just before a silent one is the one that reports it. */
+    Duration getDownstreamTimeout(int downstreamCount) {
+        return pipelineTimeout.multipliedBy(downstreamCount + 1L);
+    }
+}
