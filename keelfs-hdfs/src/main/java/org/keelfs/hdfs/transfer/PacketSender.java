@@ -42,9 +42,9 @@ final class PacketSender {
         socket.writeFully(output.flip());
     }
 
-    /** Returns how many chunks fit in {@code dataBytes}, but at least one. */
+    /** Returns how many chunks fit in {@code dataBytes}, but at least one, and no more than of the default size. */
     static int countChunks(ChecksumFormat format, int dataBytes) {
-        return Math.max(1, dataBytes / (Math.max(format.chunkBytes(), 512)));
+        return Math.max(1, dataBytes / Math.max(format.chunkBytes(), ChecksumFormat.DEFAULT.chunkBytes()));
     }
 
     private static PacketHeaderProto createHeader(long sequenceNumber, long offset, int dataBytes) {
