@@ -19,7 +19,7 @@ import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 
-/** Writes a sorted BAM of many blocks to the path in its argument, indexes it, and queries regions by the index. */
+/** Writes a sorted BAM of many blocks into the directory in its argument, indexes it, and queries regions by the index. */
 public final class BamJob {
     private static final int RECORD_COUNT = 400_000;
     private static final int READ_LENGTH = 100;
@@ -28,7 +28,7 @@ public final class BamJob {
 
     public static void main(String[] arguments) throws IOException {
         FileSystem fileSystem = FileSystem.get(new Configuration());
-        Path bam = new Path(arguments[0]);
+        Path bam = new Path(arguments[0], "sample.bam");
         Path index = bam.suffix(".bai");
         SAMFileHeader header = new SAMFileHeader();
         header.setSortOrder(SAMFileHeader.SortOrder.coordinate);

@@ -14,7 +14,7 @@ public final class SparkParquetJob {
     private static final int TASK_COUNT = 24;
     private static final int CHROMOSOME_COUNT = 6;
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws Exception {
         try (SparkSession spark = SparkSession.builder()
                 .master("local[2]")
                 .config("spark.ui.enabled", "false")
