@@ -4,6 +4,7 @@ import org.keelfs.core.net.Port;
 import org.keelfs.core.net.Protocol;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.HeartbeatReply;
+import org.keelfs.core.report.proto.LogPosition;
 import org.keelfs.core.report.proto.NodeReportMessage;
 import org.keelfs.core.report.proto.ServerReportMessage;
 
@@ -28,4 +29,16 @@ public final class ReportProtocols {
     public static final int ACKNOWLEDGEMENT_CHANGE_COUNT = 64;
 
     private ReportProtocols() {}
+
+    /** Returns the position of the higher incarnation or, within one incarnation, the maximum of each field. */
+    public static LogPosition mergePositions(LogPosition first, LogPosition second) {
+        if (first.getIncarnation() != second.getIncarnation()) {
+            return first.getIncarnation() > second.getIncarnation() ? first : second;
+        }
+        return first.toBuilder()
+                .setEpoch(Math.max(first.getEpoch(), second.getEpoch()))
+                .setCommittedTransactionId(
+                        Math.max(first.getCommittedTransactionId(), second.getCommittedTransactionId()))
+                .build();
+    }
 }

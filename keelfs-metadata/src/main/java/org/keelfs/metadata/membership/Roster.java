@@ -53,6 +53,11 @@ public final class Roster implements DurableState {
         return namespaceId;
     }
 
+    /** Returns whether a node's persisted namespace id, or 0 for none, is known to differ from this file system's. */
+    public boolean isForeignNamespace(long nodeNamespaceId) {
+        return nodeNamespaceId != 0 && namespaceId != 0 && nodeNamespaceId != namespaceId;
+    }
+
     /** Returns the journaled time for which active servers have listened to heartbeats. Absences are measured in it. */
     public long getClockMillis() {
         return clockMillis;

@@ -1,0 +1,180 @@
+package org.keelfs.metadata.membership;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.Listener;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.report.proto.Heartbeat;
+import org.keelfs.core.report.proto.HeartbeatReply;
+import org.keelfs.core.report.proto.LogPosition;
+import org.keelfs.core.report.proto.VolumeStatus;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+
+/**
+ * Answers heartbeats on a port and a thread that nothing else uses (I12). It needs no loaded state, so it can listen
+ * from the start of the process.
+ */
+public final class HeartbeatServer implements AutoCloseable {
+    private static final int TICKS_PER_SILENCE_TIMEOUT = 40;
+    private static final int MAX_NAME_LENGTH = 255;
+
+    /**
+     * The highest log positions that the nodes of one namespace have seen.
+     *
+     * @param fromOtherEpochs leaves out the positions that have the epoch of this server while it is active
+     */
+    public record SeenPositions(LogPosition overall, LogPosition fromOtherEpochs) {
+        private static final SeenPositions NONE =
+                new SeenPositions(LogPosition.getDefaultInstance(), LogPosition.getDefaultInstance());
+    }
+
+    private final NodeRuntime runtime;
+    private final Roster roster;
+    private final Liveness liveness;
+    private final EventLoop eventLoop;
+    private final Duration tickInterval;
+    private final Map<Long, SeenPositions> seenPositionsByNamespace = new ConcurrentHashMap<>();
+
+    private volatile HeartbeatReply replyTemplate = HeartbeatReply.getDefaultInstance();
+    private volatile Runnable registrationListener = () -> {};
+    private Listener listener = () -> {};
+    private Cancellable tickTimer = () -> {};
+    private long lastTickNanos;
+
+    public HeartbeatServer(NodeRuntime runtime, Roster roster, Liveness liveness) {
+        this.runtime = runtime;
+        this.roster = roster;
+        this.liveness = liveness;
+        eventLoop = runtime.getEventLoop("heartbeat");
+        tickInterval = liveness.getSilenceTimeout().dividedBy(TICKS_PER_SILENCE_TIMEOUT);
+    }
+
+    public void listen(NodeAddress address) throws IOException {
+        lastTickNanos = runtime.getClock().nowNanos();
+        listener = runtime.getNetwork().listen(address, ReportProtocols.HEARTBEAT, List.of(eventLoop), Handler::new);
+        tickTimer = eventLoop.scheduleRepeating(tickInterval, this::advanceListeningTime);
+    }
+
+    /** Returns what the nodes of this file system have seen. Thread-safe. */
+    public SeenPositions getSeenPositions() {
+        return seenPositionsByNamespace.getOrDefault(roster.getNamespaceId(), SeenPositions.NONE);
+    }
+
+    @Override
+    public void close() {
+        tickTimer.cancel();
+        listener.close();
+    }
+
+    /** Sets what later replies say about this server. */
+    void setReplyTemplate(HeartbeatReply template) {
+        replyTemplate = template;
+    }
+
+    /** Sets what runs, on the heartbeat thread, when a connection brings a new node, address or volume. */
+    void setRegistrationListener(Runnable newListener) {
+        registrationListener = newListener;
+    }
+
+    /** A tick that comes late means that this thread was not running, so it counts for two intervals at most. */
+    private void advanceListeningTime() {
+        long nowNanos = runtime.getClock().nowNanos();
+        long listenedNanos = Math.clamp(nowNanos - lastTickNanos, 0, 2 * tickInterval.toNanos());
+        lastTickNanos = nowNanos;
+        liveness.setListeningNanos(liveness.getListeningNanos() + listenedNanos);
+    }
+
+    private void recordPosition(Heartbeat heartbeat) {
+        LogPosition position = heartbeat.getHighestPosition();
+        SeenPositions seen = seenPositionsByNamespace.getOrDefault(heartbeat.getNamespaceId(), SeenPositions.NONE);
+        boolean fromThisEpoch =
+                position.getEpoch() == replyTemplate.getPosition().getEpoch();
+        seenPositionsByNamespace.put(
+                heartbeat.getNamespaceId(),
+                new SeenPositions(
+                        ReportProtocols.mergePositions(seen.overall(), position),
+                        fromThisEpoch
+                                ? seen.fromOtherEpochs()
+                                : ReportProtocols.mergePositions(seen.fromOtherEpochs(), position)));
+    }
+
+    private static void validateHeartbeat(Heartbeat heartbeat) {
+        validateName("node_name", heartbeat.getNodeName());
+        validateName("rack", heartbeat.getRack());
+        validateName("host", heartbeat.getHost());
+        if (heartbeat.getVolumesCount() > ReportProtocols.MAX_VOLUME_COUNT) {
+            throw new ProtocolViolationException("a node can have at most " + ReportProtocols.MAX_VOLUME_COUNT
+                    + " volumes, got " + heartbeat.getVolumesCount());
+        }
+        heartbeat.getVolumesList().forEach(volume -> validateName("volume_id", volume.getVolumeId()));
+        try {
+            NodeAddress _ = new NodeAddress(heartbeat.getHost(), heartbeat.getPort());
+        } catch (IllegalArgumentException e) {
+            throw new ProtocolViolationException("heartbeat of " + heartbeat.getNodeName() + ": " + e.getMessage());
+        }
+    }
+
+    private static void validateName(String field, String value) {
+        if (value.isBlank() || value.length() > MAX_NAME_LENGTH) {
+            throw new ProtocolViolationException(
+                    field + " must have 1 to " + MAX_NAME_LENGTH + " characters, got " + value.length());
+        }
+    }
+
+    private static List<String> getVolumeIds(Heartbeat heartbeat) {
+        return heartbeat.getVolumesList().stream()
+                .map(VolumeStatus::getVolumeId)
+                .toList();
+    }
+
+    private final class Handler implements ConnectionHandler<Heartbeat> {
+        private final Connection<HeartbeatReply> connection;
+        private @Nullable Heartbeat lastHeartbeat;
+
+        Handler(Connection<HeartbeatReply> connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onMessage(Heartbeat heartbeat) {
+            validateHeartbeat(heartbeat);
+            if (roster.isForeignNamespace(heartbeat.getNamespaceId())) {
+                connection.send(HeartbeatReply.newBuilder()
+                        .setSequence(heartbeat.getSequence())
+                        .setRefusal("node " + heartbeat.getNodeName() + " holds data of namespace "
+                                + heartbeat.getNamespaceId() + ", but this cluster's namespace is "
+                                + roster.getNamespaceId())
+                        .build());
+                return;
+            }
+            if (heartbeat.getNamespaceId() != 0) {
+                recordPosition(heartbeat);
+            }
+            liveness.recordHeartbeat(heartbeat);
+            connection.send(replyTemplate.toBuilder()
+                    .setSequence(heartbeat.getSequence())
+                    .build());
+            if (lastHeartbeat == null || !getVolumeIds(heartbeat).equals(getVolumeIds(lastHeartbeat))) {
+                registrationListener.run();
+            }
+            lastHeartbeat = heartbeat;
+        }
+
+        @Override
+        public void onClosed(String reason) {
+            if (lastHeartbeat != null) {
+                liveness.recordDisconnection(lastHeartbeat);
+            }
+        }
+    }
+}

@@ -1,0 +1,294 @@
+package org.keelfs.metadata.membership;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.report.proto.Heartbeat;
+import org.keelfs.core.report.proto.HeartbeatReply;
+import org.keelfs.core.report.proto.LogPosition;
+import org.keelfs.core.report.proto.VolumeStatus;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.metadata.block.ReplicaUpdater;
+import org.keelfs.metadata.block.StampCounter;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.membership.RosterVolume.Presence;
+import org.keelfs.metadata.membership.VolumeAccounting.ReportState;
+import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.proto.NodeRegistration;
+import org.keelfs.metadata.proto.RosterEdit;
+import org.keelfs.metadata.proto.ServiceState;
+import org.keelfs.metadata.proto.VolumeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Journals what happens to storage nodes: registrations, absences, returns and losses. It exists while the server is
+ * active, and is used on the apply thread only.
+ */
+public final class RosterMonitor implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RosterMonitor.class);
+    private static final int CHECKS_PER_SILENCE_TIMEOUT = 10;
+    private static final Duration REGISTRATION_DELAY = Duration.ofMillis(20);
+
+    private final NodeRuntime runtime;
+    private final Configuration configuration;
+    private final EventLoop applyLoop;
+    private final EditLog editLog;
+    private final Roster roster;
+    private final Liveness liveness;
+    private final VolumeAccounting accounting;
+    private final HeartbeatServer heartbeatServer;
+    private final StampCounter stamps;
+    private final AtomicBoolean registrationScheduled = new AtomicBoolean();
+
+    /** For each volume, the listening time of the last check at which it was streaming, or of the first check. */
+    private final LongArrayList lastStreamingNanos = new LongArrayList();
+
+    private Cancellable checkTimer = () -> {};
+    private long clockNanos;
+    private long lastCheckNanos;
+    private boolean massAbsence;
+    private boolean closed;
+
+    public RosterMonitor(
+            NodeRuntime runtime,
+            Configuration configuration,
+            EventLoop applyLoop,
+            EditLog editLog,
+            Roster roster,
+            Liveness liveness,
+            VolumeAccounting accounting,
+            HeartbeatServer heartbeatServer,
+            StampCounter stamps) {
+        this.runtime = runtime;
+        this.configuration = configuration;
+        this.applyLoop = applyLoop;
+        this.editLog = editLog;
+        this.roster = roster;
+        this.liveness = liveness;
+        this.accounting = accounting;
+        this.heartbeatServer = heartbeatServer;
+        this.stamps = stamps;
+    }
+
+    /** Journals the namespace id if there is none, and starts the periodic checks. */
+    public void start() {
+        clockNanos = Duration.ofMillis(roster.getClockMillis()).toNanos();
+        lastCheckNanos = liveness.getListeningNanos();
+        if (roster.getNamespaceId() == 0) {
+            appendEdit(RosterEdit.newBuilder()
+                    .setNamespaceId(runtime.createRandom().nextLong(1, Long.MAX_VALUE)));
+        }
+        heartbeatServer.setRegistrationListener(this::scheduleRegistration);
+        scheduleRegistration();
+        publishPosition();
+        checkTimer = applyLoop.scheduleRepeating(
+                liveness.getSilenceTimeout().dividedBy(CHECKS_PER_SILENCE_TIMEOUT), this::checkNodes);
+    }
+
+    /** Evaluates the absence timeouts for this moment. */
+    public AbsencePolicy evaluateAbsences() {
+        return new AbsencePolicy(
+                configuration,
+                roster,
+                liveness,
+                getClockMillis(),
+                runtime.getClock().wallTimeMillis());
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        checkTimer.cancel();
+        heartbeatServer.setRegistrationListener(() -> {});
+        heartbeatServer.setReplyTemplate(HeartbeatReply.getDefaultInstance());
+    }
+
+    private void scheduleRegistration() {
+        if (registrationScheduled.compareAndSet(false, true)) {
+            applyLoop.schedule(REGISTRATION_DELAY, this::registerNodes);
+        }
+    }
+
+    private void registerNodes() {
+        registrationScheduled.set(false);
+        if (closed) {
+            return;
+        }
+        List<Heartbeat> unregistered = liveness.getHeartbeats().stream()
+                .map(NodeHeartbeat::message)
+                .filter(this::needsRegistration)
+                .sorted(Comparator.comparing(Heartbeat::getNodeName))
+                .toList();
+        for (Heartbeat heartbeat : unregistered) {
+            if (roster.getVolumeCount() + heartbeat.getVolumesCount() > ReplicaUpdater.MAX_VOLUME_COUNT) {
+                LOGGER.error(
+                        "Cannot register {}: the roster has {} volumes",
+                        heartbeat.getNodeName(),
+                        roster.getVolumeCount());
+                continue;
+            }
+            LOGGER.info("Registering {} with {} volumes", heartbeat.getNodeName(), heartbeat.getVolumesCount());
+            appendEdit(RosterEdit.newBuilder()
+                    .setRegistration(NodeRegistration.newBuilder()
+                            .setName(heartbeat.getNodeName())
+                            .setRack(heartbeat.getRack())
+                            .setHost(heartbeat.getHost())
+                            .setPort(heartbeat.getPort())
+                            .addAllVolumeIds(heartbeat.getVolumesList().stream()
+                                    .map(VolumeStatus::getVolumeId)
+                                    .toList())));
+        }
+    }
+
+    private boolean needsRegistration(Heartbeat heartbeat) {
+        RosterNode node = roster.findNode(heartbeat.getNodeName());
+        if (roster.isForeignNamespace(heartbeat.getNamespaceId())) {
+            return false;
+        }
+        if (node == null) {
+            return heartbeat.getVolumesCount() > 0;
+        }
+        return !node.rack().equals(heartbeat.getRack())
+                || !node.address().equals(new NodeAddress(heartbeat.getHost(), heartbeat.getPort()))
+                || heartbeat.getVolumesList().stream()
+                        .anyMatch(volume -> roster.findVolume(node, volume.getVolumeId()) == null);
+    }
+
+    private void checkNodes() {
+        long nowNanos = liveness.getListeningNanos();
+        // The clock stands still during a mass absence. Otherwise its end would make the last nodes lost at once.
+        clockNanos += massAbsence ? 0 : nowNanos - lastCheckNanos;
+        lastCheckNanos = nowNanos;
+        endMaintenanceWindows();
+        if (updatePresence(nowNanos)) {
+            enforceTimeouts();
+        } else {
+            massAbsence = false;
+        }
+        publishPosition();
+    }
+
+    private void endMaintenanceWindows() {
+        long wallTimeMillis = runtime.getClock().wallTimeMillis();
+        List<RosterNode> nodes = roster.getNodes().stream()
+                .filter(node -> node.serviceState() == ServiceState.MAINTENANCE
+                        && node.maintenanceEndMillis() <= wallTimeMillis)
+                .toList();
+        if (!nodes.isEmpty()) {
+            appendEdit(roster.createServiceStateEdit(nodes, ServiceState.IN_SERVICE, 0).toBuilder());
+        }
+    }
+
+    /** Journals the absences that begin and end, and returns whether any volume is absent. */
+    private boolean updatePresence(long nowNanos) {
+        long silenceNanos = liveness.getSilenceTimeout().toNanos();
+        IntList absent = new IntArrayList();
+        IntList returned = new IntArrayList();
+        boolean anyAbsent = false;
+        while (lastStreamingNanos.size() < roster.getVolumeCount()) {
+            lastStreamingNanos.add(nowNanos);
+        }
+        for (RosterNode node : roster.getNodes()) {
+            boolean silent = liveness.isSilent(node.index());
+            for (int position = 0; position < node.volumeIndexes().size(); position++) {
+                RosterVolume volume = roster.getVolume(node.volumeIndexes().getInt(position));
+                boolean present = volume.presence() == Presence.PRESENT;
+                if (!silent && accounting.getReportState(volume.index()) == ReportState.STREAMING) {
+                    lastStreamingNanos.set(volume.index(), nowNanos);
+                    if (!present) {
+                        returned.add(volume.index());
+                    }
+                } else if (present
+                        && (silent || nowNanos - lastStreamingNanos.getLong(volume.index()) >= silenceNanos)) {
+                    absent.add(volume.index());
+                } else {
+                    anyAbsent |= volume.isAbsent();
+                }
+            }
+        }
+        appendVolumeEdit("have returned", returned, RosterEdit.Builder::setReturned);
+        appendVolumeEdit("are absent", absent, RosterEdit.Builder::setAbsent);
+        return anyAbsent || !absent.isEmpty();
+    }
+
+    private void enforceTimeouts() {
+        AbsencePolicy policy = evaluateAbsences();
+        if (policy.isMassAbsence() && !massAbsence) {
+            LOGGER.error("More than a third of all storage nodes are absent. Only an operator can declare them lost.");
+        }
+        massAbsence = policy.isMassAbsence();
+        appendVolumeEdit(
+                "are absent together",
+                findVolumes(policy.getCorrelatedNodes(), volume -> volume.presence() == Presence.ABSENT),
+                RosterEdit.Builder::setCorrelated);
+        appendVolumeEdit(
+                "are declared lost",
+                findVolumes(
+                        roster.getNodes(),
+                        volume -> volume.isAbsent()
+                                && policy.getTimeUntilLoss(volume).equals(Optional.of(Duration.ZERO))),
+                RosterEdit.Builder::setLost);
+        if (getClockMillis() > roster.getClockMillis()) {
+            appendEdit(RosterEdit.newBuilder());
+        }
+    }
+
+    private IntList findVolumes(List<RosterNode> nodes, Predicate<RosterVolume> filter) {
+        return IntArrayList.toList(
+                nodes.stream().flatMap(roster::streamVolumes).filter(filter).mapToInt(RosterVolume::index));
+    }
+
+    private void appendVolumeEdit(
+            String event, IntList volumeIndexes, BiFunction<RosterEdit.Builder, VolumeSet, RosterEdit.Builder> setter) {
+        if (volumeIndexes.isEmpty()) {
+            return;
+        }
+        List<String> nodeNames = volumeIndexes
+                .intStream()
+                .mapToObj(volumeIndex ->
+                        roster.getNode(roster.getNodeIndexOfVolume(volumeIndex)).name())
+                .distinct()
+                .toList();
+        LOGGER.warn("{} volumes {}, on {}", volumeIndexes.size(), event, nodeNames);
+        appendEdit(setter.apply(
+                RosterEdit.newBuilder(),
+                VolumeSet.newBuilder().addAllVolumeIndexes(volumeIndexes).build()));
+    }
+
+    private void appendEdit(RosterEdit.Builder edit) {
+        editLog.append(EditRecord.newBuilder().setRoster(edit.setClockMillis(getClockMillis())));
+    }
+
+    private long getClockMillis() {
+        return Duration.ofNanos(clockNanos).toMillis();
+    }
+
+    /** Tells the nodes, through heartbeat replies, how far the log has committed. */
+    private void publishPosition() {
+        HeartbeatReply reply = HeartbeatReply.newBuilder()
+                .setActive(true)
+                .setNamespaceId(roster.getNamespaceId())
+                .setPosition(LogPosition.newBuilder()
+                        .setIncarnation(stamps.getIncarnation())
+                        .setEpoch(editLog.getEpoch())
+                        .setCommittedTransactionId(editLog.getLastAppliedTransactionId()))
+                .build();
+        editLog.runWhenCommitted(() -> {
+            if (!closed) {
+                heartbeatServer.setReplyTemplate(reply);
+            }
+        });
+    }
+}

@@ -1,0 +1,277 @@
+package org.keelfs.metadata.report;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.report.proto.NodeReportMessage;
+import org.keelfs.core.report.proto.ReplicaChange;
+import org.keelfs.core.report.proto.ReplicaChanges;
+import org.keelfs.core.report.proto.ReplicaStatus;
+import org.keelfs.core.report.proto.ReportAcknowledgement;
+import org.keelfs.core.report.proto.ReportHello;
+import org.keelfs.core.report.proto.ReportWelcome;
+import org.keelfs.core.report.proto.ServerReportMessage;
+import org.keelfs.core.report.proto.SnapshotBegin;
+import org.keelfs.core.report.proto.SnapshotRequest;
+import org.keelfs.core.report.proto.VolumeDigest;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.RosterVolume;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies one node's report messages in order, across its connections. A message waits until the checkpoint is loaded
+ * and the roster has its volume. Every method but {@link #getExecutor} is called on that executor.
+ */
+final class NodeReportStream {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeReportStream.class);
+
+    /** What may wait besides chunks: unacknowledged changes sent one by one, and a few messages for each volume. */
+    private static final int MAX_WAITING_MESSAGE_COUNT =
+            ReportProtocols.MAX_UNACKNOWLEDGED_CHANGE_COUNT + 8 * ReportProtocols.MAX_VOLUME_COUNT;
+
+    private final ReportContext context;
+    private final String nodeName;
+    private final Executor executor;
+    private final Map<String, VolumeReport> volumesById = new LinkedHashMap<>();
+    private final Deque<NodeReportMessage> waitingMessages = new ArrayDeque<>();
+
+    /** The session whose changes up to {@code appliedSequence} are in the map, or 0. */
+    private long sessionId;
+
+    private long appliedSequence;
+
+    // The state of the latest connection.
+    private @Nullable Connection<ServerReportMessage> connection;
+    private ReportHello hello = ReportHello.getDefaultInstance();
+    private boolean started;
+    private long receivedChunkCount;
+    private long appliedChunkCount;
+    private long acknowledgedSequence;
+
+    NodeReportStream(ReportContext context, String nodeName, Executor pool) {
+        this.context = context;
+        this.nodeName = nodeName;
+        executor = new SerialExecutor(pool);
+    }
+
+    Executor getExecutor() {
+        return executor;
+    }
+
+    /** Makes {@code newConnection} the node's only one. What an older one had not had applied is dropped. */
+    void openConnection(Connection<ServerReportMessage> newConnection, ReportHello newHello) {
+        closeConnection(connection);
+        connection = newConnection;
+        hello = newHello;
+        started = false;
+        receivedChunkCount = 0;
+        appliedChunkCount = 0;
+        ReportWelcome.Builder welcome = ReportWelcome.newBuilder().setChunkWindow(context.chunkWindow());
+        if (hello.getSessionId() == sessionId) {
+            welcome.setResumable(true).setAppliedSequence(appliedSequence);
+            volumesById.values().stream()
+                    .filter(VolumeReport::isComplete)
+                    .forEach(volume -> welcome.addCompleteVolumeIds(volume.getVolumeId()));
+        }
+        send(ServerReportMessage.newBuilder().setWelcome(welcome));
+    }
+
+    void closeConnection(@Nullable Connection<ServerReportMessage> closedConnection) {
+        if (closedConnection != null && closedConnection == connection) {
+            closedConnection.close();
+            connection = null;
+            waitingMessages.clear();
+            volumesById.values().forEach(VolumeReport::interrupt);
+        }
+    }
+
+    void receiveMessage(Connection<ServerReportMessage> source, NodeReportMessage message) {
+        if (source != connection) {
+            return;
+        }
+        receivedChunkCount += message.hasSnapshotChunk() ? 1 : 0;
+        if (receivedChunkCount - appliedChunkCount > context.chunkWindow()
+                || waitingMessages.size() >= MAX_WAITING_MESSAGE_COUNT + context.chunkWindow()) {
+            rejectConnection("it sent more than the server has granted credit for");
+            return;
+        }
+        waitingMessages.add(message);
+        applyWaitingMessages();
+    }
+
+    /** Applies the messages that no longer have to wait. */
+    void applyWaitingMessages() {
+        try {
+            while (!waitingMessages.isEmpty() && isApplicable(waitingMessages.element())) {
+                applyMessage(waitingMessages.remove());
+            }
+        } catch (ProtocolViolationException e) {
+            // The message may be partly applied, so the stream cannot resume.
+            sessionId = 0;
+            rejectConnection(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Forgets the replicas of a volume that is declared lost, and asks for them again in case the node is alive. */
+    void purgeLostVolume(RosterVolume rosterVolume) {
+        VolumeReport volume = volumesById.get(rosterVolume.id());
+        if (volume != null) {
+            volume.purge();
+            requestSnapshot(volume);
+        }
+    }
+
+    /** Forgets what a lost volume has reported since, because its node fell silent before its return was journaled. */
+    void purgeUnfinishedReturn(RosterVolume rosterVolume) {
+        VolumeReport volume = volumesById.get(rosterVolume.id());
+        if (volume != null && volume.needsPurge()) {
+            purgeLostVolume(rosterVolume);
+        }
+    }
+
+    private boolean isApplicable(NodeReportMessage message) {
+        if (!context.loaded().getAsBoolean() || context.roster().getNamespaceId() == 0) {
+            return false;
+        }
+        return switch (message.getMessageCase()) {
+            case CHANGES ->
+                message.getChanges().getChangesList().stream()
+                        .allMatch(change -> findVolume(change.getVolumeId()) != null);
+            case SNAPSHOT_BEGIN -> findVolume(message.getSnapshotBegin().getVolumeId()) != null;
+            default -> true;
+        };
+    }
+
+    private void applyMessage(NodeReportMessage message) {
+        if (started == message.hasStreamStart()) {
+            throw new ProtocolViolationException(
+                    "expected exactly one STREAM_START, first, got " + message.getMessageCase());
+        }
+        switch (message.getMessageCase()) {
+            case STREAM_START -> startStream(message.getStreamStart().getNextSequence());
+            case CHANGES -> applyChanges(message.getChanges());
+            case SNAPSHOT_BEGIN -> {
+                SnapshotBegin begin = message.getSnapshotBegin();
+                getVolume(begin.getVolumeId()).beginSnapshot(begin.getVerdictRequested() ? connection : null);
+            }
+            case SNAPSHOT_CHUNK -> {
+                getVolume(message.getSnapshotChunk().getVolumeId()).applyChunk(message.getSnapshotChunk());
+                appliedChunkCount++;
+                sendAcknowledgement();
+            }
+            case SNAPSHOT_END -> {
+                VolumeDigest digest = message.getSnapshotEnd().getDigest();
+                if (!getVolume(digest.getVolumeId()).endSnapshot(digest)) {
+                    handleDigestMismatch(digest);
+                }
+            }
+            case DIGEST_CHECK -> {
+                VolumeReport volume = findVolume(message.getDigestCheck().getVolumeId());
+                if (volume != null && !volume.checkDigest(message.getDigestCheck())) {
+                    handleDigestMismatch(message.getDigestCheck());
+                }
+            }
+            case VOLUME_FAILURE -> {
+                VolumeReport volume = findVolume(message.getVolumeFailure().getVolumeId());
+                if (volume != null) {
+                    volume.purge();
+                }
+            }
+            case HELLO, MESSAGE_NOT_SET ->
+                throw new ProtocolViolationException("unexpected " + message.getMessageCase());
+        }
+    }
+
+    private void startStream(long nextSequence) {
+        if (context.roster().isForeignNamespace(hello.getNamespaceId())) {
+            throw new ProtocolViolationException("it holds data of namespace " + hello.getNamespaceId()
+                    + ", but this cluster's namespace is " + context.roster().getNamespaceId());
+        }
+        boolean resumed = hello.getSessionId() == sessionId && nextSequence == appliedSequence + 1;
+        volumesById.values().forEach(resumed ? VolumeReport::resume : VolumeReport::invalidate);
+        started = true;
+        sessionId = hello.getSessionId();
+        appliedSequence = nextSequence - 1;
+        acknowledgedSequence = appliedSequence;
+    }
+
+    private void applyChanges(ReplicaChanges message) {
+        List<ReplicaChange> changes = message.getChangesList();
+        if (message.getFirstSequence() != appliedSequence + 1
+                || changes.size() > ReportProtocols.MAX_MESSAGE_CHANGE_COUNT) {
+            throw new ProtocolViolationException("expected at most " + ReportProtocols.MAX_MESSAGE_CHANGE_COUNT
+                    + " changes from " + (appliedSequence + 1) + ", got " + changes.size() + " from "
+                    + message.getFirstSequence());
+        }
+        for (ReplicaChange change : changes) {
+            if (change.getStatus() == ReplicaStatus.UNRECOGNIZED) {
+                throw new ProtocolViolationException("unknown replica status " + change.getStatusValue());
+            }
+            getVolume(change.getVolumeId()).applyChange(change);
+            appliedSequence++;
+        }
+        context.applyLoop()
+                .execute(() -> context.locations()
+                        .notifyReceiptListeners(
+                                listener -> changes.forEach(change -> listener.onReplicaChanged(change.getBlockId()))));
+        if (appliedSequence - acknowledgedSequence >= ReportProtocols.ACKNOWLEDGEMENT_CHANGE_COUNT) {
+            sendAcknowledgement();
+        }
+    }
+
+    private void handleDigestMismatch(VolumeDigest digest) {
+        LOGGER.warn(
+                "The digest of volume {} on {} does not match; requesting a snapshot", digest.getVolumeId(), nodeName);
+        requestSnapshot(getVolume(digest.getVolumeId()));
+    }
+
+    private void requestSnapshot(VolumeReport volume) {
+        send(ServerReportMessage.newBuilder()
+                .setSnapshotRequest(SnapshotRequest.newBuilder().setVolumeId(volume.getVolumeId())));
+    }
+
+    private void sendAcknowledgement() {
+        acknowledgedSequence = appliedSequence;
+        send(ServerReportMessage.newBuilder()
+                .setAcknowledgement(ReportAcknowledgement.newBuilder()
+                        .setAppliedSequence(appliedSequence)
+                        .setAppliedChunkCount(appliedChunkCount)));
+    }
+
+    private void send(ServerReportMessage.Builder message) {
+        if (connection != null) {
+            connection.send(message.build());
+        }
+    }
+
+    private void rejectConnection(String reason) {
+        LOGGER.warn("Closing the report connection of {}: {}", nodeName, reason);
+        closeConnection(Objects.requireNonNull(connection));
+    }
+
+    private VolumeReport getVolume(String volumeId) {
+        VolumeReport volume = findVolume(volumeId);
+        if (volume == null) {
+            throw new ProtocolViolationException("volume '" + volumeId + "' has no snapshot in progress");
+        }
+        return volume;
+    }
+
+    /** Returns null if the roster does not have the volume yet. */
+    private @Nullable VolumeReport findVolume(String volumeId) {
+        return volumesById.computeIfAbsent(volumeId, _ -> {
+            RosterNode node = context.roster().findNode(nodeName);
+            RosterVolume volume = node == null ? null : context.roster().findVolume(node, volumeId);
+            return volume == null ? null : new VolumeReport(context, executor, volume);
+        });
+    }
+}

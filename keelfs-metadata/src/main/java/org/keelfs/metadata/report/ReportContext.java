@@ -1,0 +1,25 @@
+package org.keelfs.metadata.report;
+
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.keelfs.metadata.block.ReplicaLocations;
+import org.keelfs.metadata.block.ReplicaUpdater;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.VolumeAccounting;
+
+/**
+ * What all report streams share.
+ *
+ * @param applyLoop the only place where {@code accounting}, {@code judge} and receipt listeners may be called
+ * @param loaded whether the checkpoint is loaded, before which the roster and the block table must not be used
+ */
+record ReportContext(
+        Executor applyLoop,
+        Roster roster,
+        VolumeAccounting accounting,
+        ReplicaLocations locations,
+        ReplicaUpdater updater,
+        SharedScan scan,
+        SnapshotJudge judge,
+        BooleanSupplier loaded,
+        int chunkWindow) {}

@@ -1,0 +1,183 @@
+package org.keelfs.metadata.report;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.Listener;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.report.proto.NodeReportMessage;
+import org.keelfs.core.report.proto.ReportHello;
+import org.keelfs.core.report.proto.ServerReportMessage;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.metadata.block.ReplicaLocations;
+import org.keelfs.metadata.block.ReplicaScanner;
+import org.keelfs.metadata.block.ReplicaUpdater;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.membership.MembershipSettings;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.RosterListener;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.RosterVolume;
+import org.keelfs.metadata.membership.VolumeAccounting;
+
+/**
+ * Accepts the report streams, on active and standby servers alike. Each node's stream is applied in order, and different
+ * nodes' streams in parallel. Its public methods are called on the apply thread.
+ */
+public final class ReportServer implements AutoCloseable {
+    private static final int PROCESSORS_PER_NETWORK_THREAD = 4;
+
+    private final NodeRuntime runtime;
+    private final Roster roster;
+    private final Liveness liveness;
+    private final ReportContext context;
+    private final Executor workerPool;
+    private final Cancellable purgeTimer;
+    private final Map<String, NodeReportStream> streamsByName = new ConcurrentSkipListMap<>();
+
+    private Listener listener = () -> {};
+    private volatile boolean loaded;
+    private volatile boolean closed;
+
+    public ReportServer(
+            NodeRuntime runtime,
+            Configuration configuration,
+            EventLoop applyLoop,
+            Roster roster,
+            Liveness liveness,
+            VolumeAccounting accounting,
+            ReplicaLocations locations,
+            ReplicaUpdater updater,
+            ReplicaScanner scanner) {
+        this.runtime = runtime;
+        this.roster = roster;
+        this.liveness = liveness;
+        workerPool = skipWhenClosed(runtime.getWorkerPool("report", runtime.getProcessorCount()));
+        Executor scanThread = skipWhenClosed(runtime.getWorkerPool("report-scan", 1));
+        Executor applyThread = skipWhenClosed(applyLoop);
+        context = new ReportContext(
+                applyThread,
+                roster,
+                accounting,
+                locations,
+                updater,
+                new SharedScan(scanThread, scanner),
+                new SnapshotJudge(applyThread, scanThread, scanner),
+                () -> loaded,
+                configuration.get(ReportServerSettings.CHUNK_WINDOW));
+        roster.addListener(new RosterListener() {
+            @Override
+            public void onNodeRegistered(RosterNode node) {
+                runOnStream(node, NodeReportStream::applyWaitingMessages);
+            }
+
+            @Override
+            public void onVolumeLost(RosterVolume volume) {
+                runOnStream(roster.getNode(volume.nodeIndex()), stream -> stream.purgeLostVolume(volume));
+            }
+        });
+        purgeTimer = applyLoop.scheduleRepeating(
+                configuration.get(MembershipSettings.SILENCE_TIMEOUT), this::purgeUnfinishedReturns);
+    }
+
+    /** Starts receiving. This needs no loaded state: each node can send its first chunks while the checkpoint loads. */
+    public void listen(NodeAddress address) throws IOException {
+        List<EventLoop> eventLoops = IntStream.range(
+                        0, Math.ceilDiv(runtime.getProcessorCount(), PROCESSORS_PER_NETWORK_THREAD))
+                .mapToObj(index -> runtime.getEventLoop("report-network-" + index))
+                .toList();
+        listener = runtime.getNetwork().listen(address, ReportProtocols.REPORT, eventLoops, Handler::new);
+    }
+
+    /** Starts applying reports, as soon as the checkpoint is loaded or known not to exist. Replay runs alongside. */
+    public void onCheckpointLoaded() {
+        loaded = true;
+        streamsByName.values().forEach(stream -> stream.getExecutor().execute(stream::applyWaitingMessages));
+    }
+
+    /** Sets the log at promotion, and null at demotion. Only an active server judges a restarted node's snapshots. */
+    public void setEditLog(@Nullable EditLog editLog) {
+        context.judge().setEditLog(editLog);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        purgeTimer.cancel();
+        listener.close();
+    }
+
+    private void purgeUnfinishedReturns() {
+        for (RosterNode node : roster.getNodes()) {
+            if (liveness.isSilent(node.index())) {
+                roster.streamVolumes(node)
+                        .filter(RosterVolume::isLost)
+                        .forEach(volume -> runOnStream(node, stream -> stream.purgeUnfinishedReturn(volume)));
+            }
+        }
+    }
+
+    private void runOnStream(RosterNode node, Consumer<NodeReportStream> task) {
+        NodeReportStream stream = streamsByName.get(node.name());
+        if (stream != null) {
+            stream.getExecutor().execute(() -> task.accept(stream));
+        }
+    }
+
+    private Executor skipWhenClosed(Executor executor) {
+        return task -> executor.execute(() -> {
+            if (!closed) {
+                task.run();
+            }
+        });
+    }
+
+    /** Hands one connection's messages to its node's stream. */
+    private final class Handler implements ConnectionHandler<NodeReportMessage> {
+        private final Connection<ServerReportMessage> connection;
+        private @Nullable NodeReportStream stream;
+
+        Handler(Connection<ServerReportMessage> connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onMessage(NodeReportMessage message) {
+            NodeReportStream target = stream;
+            if (target != null) {
+                target.getExecutor().execute(() -> target.receiveMessage(connection, message));
+                return;
+            }
+            ReportHello hello = message.getHello();
+            if (hello.getNodeName().isEmpty() || hello.getSessionId() == 0) {
+                throw new ProtocolViolationException(
+                        "expected a HELLO with node_name and session_id, got " + message.getMessageCase());
+            }
+            NodeReportStream opened = streamsByName.computeIfAbsent(
+                    hello.getNodeName(), name -> new NodeReportStream(context, name, workerPool));
+            stream = opened;
+            opened.getExecutor().execute(() -> opened.openConnection(connection, hello));
+        }
+
+        @Override
+        public void onClosed(String reason) {
+            NodeReportStream target = stream;
+            if (target != null) {
+                target.getExecutor().execute(() -> target.closeConnection(connection));
+            }
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package org.keelfs.metadata.report;
+
+import java.util.List;
+import org.keelfs.core.config.ConfigKey;
+
+/** How a metadata server receives block reports. */
+public final class ReportServerSettings {
+    public static final ConfigKey<Integer> CHUNK_WINDOW = ConfigKey.ofInt(
+            "report.chunk-window",
+            4,
+            1,
+            256,
+            "The snapshot chunks, of about 40 kB each, that one storage node may send ahead of the server.");
+
+    public static final List<ConfigKey<?>> KEYS = List.of(CHUNK_WINDOW);
+
+    private ReportServerSettings() {}
+}

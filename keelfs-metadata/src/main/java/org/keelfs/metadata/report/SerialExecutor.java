@@ -1,0 +1,36 @@
+package org.keelfs.metadata.report;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Runs tasks one at a time, in order, on a shared pool. */
+final class SerialExecutor implements Executor {
+    private final Executor pool;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger taskCount = new AtomicInteger();
+
+    SerialExecutor(Executor pool) {
+        this.pool = pool;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+        if (taskCount.getAndIncrement() == 0) {
+            pool.execute(this::runQueuedTasks);
+        }
+    }
+
+    /** Tasks that arrive meanwhile wait for another turn, so that a busy executor cannot keep a pool thread. */
+    private void runQueuedTasks() {
+        int runCount = taskCount.get();
+        for (int index = 0; index < runCount; index++) {
+            tasks.remove().run();
+        }
+        if (taskCount.addAndGet(-runCount) > 0) {
+            pool.execute(this::runQueuedTasks);
+        }
+    }
+}

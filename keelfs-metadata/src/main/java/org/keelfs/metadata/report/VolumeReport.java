@@ -1,0 +1,206 @@
+package org.keelfs.metadata.report;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.report.ReplicaBatch;
+import org.keelfs.core.report.ReplicaDigest;
+import org.keelfs.core.report.SnapshotChunkCodec;
+import org.keelfs.core.report.proto.ReplicaChange;
+import org.keelfs.core.report.proto.ReplicaStatus;
+import org.keelfs.core.report.proto.ServerReportMessage;
+import org.keelfs.core.report.proto.SnapshotChunk;
+import org.keelfs.core.report.proto.VolumeDigest;
+import org.keelfs.metadata.block.Replica;
+import org.keelfs.metadata.membership.RosterVolume;
+import org.keelfs.metadata.membership.VolumeAccounting.ReportState;
+
+/** Keeps the replica map equal to one volume's inventory. Used on its node's serial executor only. */
+final class VolumeReport {
+    private static final ThreadLocal<ReplicaBatch> BATCH = ThreadLocal.withInitial(ReplicaBatch::new);
+
+    private enum Phase {
+        /** The map may differ from the inventory, until a snapshot arrives. */
+        INCOMPLETE,
+        RECEIVING,
+        /** The snapshot has ended, and the replicas that it lacks are being removed. */
+        SWEEPING,
+        /** The volume has failed or is lost, and all its replicas are being removed. */
+        PURGING,
+        COMPLETE
+    }
+
+    private final ReportContext context;
+    private final Executor nodeExecutor;
+    private final int volumeIndex;
+    private final String volumeId;
+
+    /** The digest of the volume's replicas in the map. */
+    private final ReplicaDigest mappedDigest = new ReplicaDigest();
+
+    private Phase phase = Phase.INCOMPLETE;
+    private ReportState reportState = ReportState.UNREPORTED;
+    private @Nullable Snapshot snapshot;
+    private @Nullable Connection<ServerReportMessage> verdictConnection;
+
+    VolumeReport(ReportContext context, Executor nodeExecutor, RosterVolume volume) {
+        this.context = context;
+        this.nodeExecutor = nodeExecutor;
+        volumeIndex = volume.index();
+        volumeId = volume.id();
+    }
+
+    String getVolumeId() {
+        return volumeId;
+    }
+
+    boolean isComplete() {
+        return phase == Phase.COMPLETE;
+    }
+
+    /** Returns whether the map has replicas of the volume that no purge is removing yet. */
+    boolean needsPurge() {
+        return mappedDigest.getReplicaCount() > 0 && phase != Phase.PURGING;
+    }
+
+    void applyChange(ReplicaChange change) {
+        if (snapshot != null) {
+            snapshot.markChange(change.getBlockId(), change.getStatus() == ReplicaStatus.REPLICA_STATUS_REMOVED);
+        }
+        context.updater()
+                .applyChange(
+                        new Replica(
+                                volumeIndex,
+                                change.getBlockId(),
+                                change.getStamp(),
+                                change.getLength(),
+                                change.getStatus()),
+                        mappedDigest);
+    }
+
+    /** Starts a snapshot, whose verdict goes to {@code newVerdictConnection} unless that is null. */
+    void beginSnapshot(@Nullable Connection<ServerReportMessage> newVerdictConnection) {
+        enterPhase(Phase.RECEIVING, new Snapshot(mappedDigest.getReplicaCount() > 0));
+        verdictConnection = newVerdictConnection;
+    }
+
+    /** Ignores the chunks of a snapshot that a purge has cancelled. */
+    void applyChunk(SnapshotChunk chunk) {
+        if (phase == Phase.RECEIVING && snapshot != null) {
+            ReplicaBatch batch = BATCH.get();
+            SnapshotChunkCodec.decode(chunk, batch);
+            snapshot.markChunk(
+                    batch,
+                    context.updater().applyBatch(volumeIndex, batch, snapshot.getChangedBlockIds(), mappedDigest));
+        }
+    }
+
+    /** Returns false if the snapshot does not match {@code digest}, so that the node has to send another. */
+    boolean endSnapshot(VolumeDigest digest) {
+        if (phase != Phase.RECEIVING || snapshot == null) {
+            return true;
+        }
+        if (!snapshot.matches(digest)) {
+            invalidate();
+            return false;
+        }
+        if (snapshot.needsSweep(mappedDigest.getReplicaCount())) {
+            startSweep(Phase.SWEEPING, snapshot);
+        } else {
+            completeSnapshot();
+        }
+        return true;
+    }
+
+    /** Returns false if the map differs from the inventory, so that the node has to send a snapshot. */
+    boolean checkDigest(VolumeDigest digest) {
+        boolean consistent = phase != Phase.COMPLETE || mappedDigest.matches(digest);
+        if (!consistent) {
+            invalidate();
+        }
+        return consistent;
+    }
+
+    /** Removes every replica of the volume from the map. */
+    void purge() {
+        setReportState(ReportState.UNREPORTED);
+        if (mappedDigest.getReplicaCount() == 0) {
+            invalidate();
+        } else if (phase != Phase.PURGING) {
+            startSweep(Phase.PURGING, new Snapshot(true));
+        }
+    }
+
+    /** The connection is gone. A complete snapshot stays valid in case the stream resumes. */
+    void interrupt() {
+        if (phase == Phase.COMPLETE) {
+            setReportState(ReportState.INTERRUPTED);
+        } else {
+            invalidate();
+        }
+    }
+
+    void resume() {
+        if (phase == Phase.COMPLETE) {
+            setReportState(ReportState.STREAMING);
+        }
+    }
+
+    /** Requires a new snapshot. The known replicas keep counting until it ends, so counts never dip. */
+    void invalidate() {
+        if (phase != Phase.PURGING) {
+            enterPhase(Phase.INCOMPLETE, null);
+        }
+    }
+
+    private void startSweep(Phase sweepPhase, Snapshot marks) {
+        enterPhase(sweepPhase, marks);
+        context.scan().findBlocks(volumeIndex, blockIds -> nodeExecutor.execute(() -> finishSweep(marks, blockIds)));
+    }
+
+    private void finishSweep(Snapshot marks, LongList mappedBlockIds) {
+        if (snapshot != marks) {
+            return;
+        }
+        mappedBlockIds
+                .longStream()
+                .filter(marks.createUnmarkedFilter())
+                .forEach(blockId -> context.updater()
+                        .applyChange(
+                                new Replica(volumeIndex, blockId, 0, 0, ReplicaStatus.REPLICA_STATUS_REMOVED),
+                                mappedDigest));
+        if (phase == Phase.SWEEPING) {
+            completeSnapshot();
+        } else {
+            enterPhase(Phase.INCOMPLETE, null);
+        }
+    }
+
+    private void completeSnapshot() {
+        enterPhase(Phase.COMPLETE, null);
+        setReportState(ReportState.STREAMING);
+        Connection<ServerReportMessage> connection = verdictConnection;
+        context.applyLoop().execute(() -> {
+            if (connection != null) {
+                context.judge().requestVerdict(volumeIndex, volumeId, connection);
+            }
+            context.locations().notifyReceiptListeners(listener -> listener.onSnapshotApplied(volumeIndex));
+        });
+    }
+
+    private void enterPhase(Phase newPhase, @Nullable Snapshot newSnapshot) {
+        phase = newPhase;
+        snapshot = newSnapshot;
+        if (reportState == ReportState.STREAMING) {
+            setReportState(ReportState.INTERRUPTED);
+        }
+    }
+
+    private void setReportState(ReportState state) {
+        if (state != reportState) {
+            reportState = state;
+            context.applyLoop().execute(() -> context.accounting().setReportState(volumeIndex, state));
+        }
+    }
+}
