@@ -1,0 +1,107 @@
+package org.keelfs.metadata.checkpoint;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.journal.checkpoint.Checkpoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when to write a checkpoint, and keeps the local cache current. A standby writes after the configured number of
+ * records. The active waits for twice as many, so it writes only when no standby does. Runs on the apply thread.
+ */
+public final class CheckpointScheduler implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointScheduler.class);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+    /** The server whose state is checkpointed. */
+    public interface Source {
+        boolean isActive();
+
+        long getAppliedTransactionId();
+
+        /** Returns a future that completes when everything applied so far is committed, or fails if it may not be. */
+        CompletableFuture<?> awaitCommit();
+    }
+
+    private final CheckpointStore store;
+    private final Source source;
+    private final long intervalRecords;
+    private final Cancellable timer;
+    private final List<CompletableFuture<Long>> requests = new ArrayList<>();
+    private long newestTransactionId;
+    private long cachedTransactionId;
+    private boolean busy;
+
+    public CheckpointScheduler(EventLoop applyLoop, Configuration configuration, CheckpointStore store, Source source) {
+        this.store = store;
+        this.source = source;
+        intervalRecords = configuration.get(CheckpointSettings.INTERVAL_RECORDS);
+        timer = applyLoop.scheduleRepeating(POLL_INTERVAL, this::poll);
+    }
+
+    /** Completes, on the apply thread, with the transaction id of a stored checkpoint of everything applied so far. */
+    public CompletableFuture<Long> requestCheckpoint() {
+        CompletableFuture<Long> request = new CompletableFuture<>();
+        requests.add(request);
+        poll();
+        return request;
+    }
+
+    /** Returns the transaction id of the newest checkpoint known to be stored, or 0. */
+    public long getNewestTransactionId() {
+        return newestTransactionId;
+    }
+
+    @Override
+    public void close() {
+        timer.cancel();
+        requests.forEach(request ->
+                request.completeExceptionally(new IllegalStateException("the server is reloading its state")));
+    }
+
+    private void poll() {
+        if (busy) {
+            return;
+        }
+        busy = true;
+        List<CompletableFuture<Long>> servedRequests = List.copyOf(requests);
+        store.list()
+                .thenCompose(checkpoints -> startWork(checkpoints, !servedRequests.isEmpty()))
+                .whenComplete((_, failure) -> {
+                    busy = false;
+                    requests.removeAll(servedRequests);
+                    if (failure == null) {
+                        servedRequests.forEach(request -> request.complete(newestTransactionId));
+                    } else {
+                        LOG.warn("Checkpoint work failed and will be retried: {}", failure.getMessage());
+                        servedRequests.forEach(request -> request.completeExceptionally(failure));
+                    }
+                    if (!requests.isEmpty()) {
+                        poll();
+                    }
+                });
+    }
+
+    private CompletableFuture<?> startWork(List<Checkpoint> checkpoints, boolean requested) {
+        newestTransactionId = checkpoints.isEmpty() ? 0 : checkpoints.getFirst().transactionId();
+        long transactionId = source.getAppliedTransactionId();
+        long dueRecordCount = requested ? 1 : intervalRecords * (source.isActive() ? 2 : 1);
+        if (transactionId - newestTransactionId >= dueRecordCount) {
+            LOG.info("Writing a checkpoint at transaction {}", transactionId);
+            return store.write(transactionId, source.awaitCommit()).thenRun(() -> {
+                newestTransactionId = transactionId;
+                LOG.info("Stored the checkpoint at transaction {}", transactionId);
+            });
+        }
+        if (!checkpoints.isEmpty() && cachedTransactionId != newestTransactionId) {
+            return store.refreshCache(checkpoints.getFirst()).thenRun(() -> cachedTransactionId = newestTransactionId);
+        }
+        return CompletableFuture.completedFuture(true);
+    }
+}

@@ -1,0 +1,24 @@
+package org.keelfs.metadata.checkpoint;
+
+import java.util.List;
+import org.keelfs.core.config.ConfigKey;
+
+/** When and how fast a metadata server writes checkpoints. */
+public final class CheckpointSettings {
+    public static final ConfigKey<Long> INTERVAL_RECORDS = ConfigKey.ofLong(
+            "checkpoint.interval-records",
+            400_000,
+            1,
+            1_000_000_000,
+            "A standby writes a checkpoint after this many edit records, and the active after twice as many.");
+
+    public static final ConfigKey<Long> CACHE_BANDWIDTH = ConfigKey.ofBytes(
+            "checkpoint.cache-bandwidth",
+            "400MB",
+            1024,
+            "The bytes per second at which a metadata server writes checkpoint chunks to its own disk.");
+
+    public static final List<ConfigKey<?>> KEYS = List.of(INTERVAL_RECORDS, CACHE_BANDWIDTH);
+
+    private CheckpointSettings() {}
+}

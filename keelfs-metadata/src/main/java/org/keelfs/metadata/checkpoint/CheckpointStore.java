@@ -1,0 +1,198 @@
+package org.keelfs.metadata.checkpoint;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.checkpoint.Checkpoint;
+import org.keelfs.journal.checkpoint.CheckpointClient;
+
+/**
+ * Moves one server's durable state to and from the journal nodes, through its local chunk cache.
+ *
+ * <p>Methods are called on the apply thread, and their futures complete there. At most one of {@link #load},
+ * {@link #write} and {@link #refreshCache} runs at a time.
+ */
+public final class CheckpointStore implements AutoCloseable {
+    private final NodeRuntime runtime;
+    private final EventLoop applyLoop;
+    private final CheckpointLayout layout;
+    private final ChunkCache cache;
+    private final CheckpointClient client;
+    private final CheckpointLoader loader;
+    private final Executor writerThread;
+    private final long chunkIntervalNanos;
+    private final List<List<@Nullable String>> keysByTable = new ArrayList<>();
+    private volatile boolean closed;
+
+    public CheckpointStore(
+            NodeRuntime runtime,
+            EventLoop applyLoop,
+            Configuration configuration,
+            List<DurableState> components,
+            ChunkCache cache,
+            CheckpointClient client) {
+        this.runtime = runtime;
+        this.applyLoop = applyLoop;
+        this.cache = cache;
+        this.client = client;
+        layout = new CheckpointLayout(components);
+        loader = new CheckpointLoader(runtime, layout, cache, client);
+        writerThread = runtime.getWorkerPool("checkpoint-write", 1);
+        chunkIntervalNanos =
+                layout.getChunkBytes() * 1_000_000_000L / configuration.get(CheckpointSettings.CACHE_BANDWIDTH);
+        layout.getTables().forEach(_ -> keysByTable.add(new ArrayList<>()));
+    }
+
+    /** Returns the stored checkpoints, newest first, once a majority of journal nodes have answered. */
+    public CompletableFuture<List<Checkpoint>> list() {
+        return completeOnApplyThread(client.list());
+    }
+
+    /** Loads {@code checkpoint} into state that is still empty. After a failure the state must be discarded. */
+    public CompletableFuture<?> load(Checkpoint checkpoint) {
+        List<List<String>> keyLists;
+        try {
+            keyLists = layout.splitChunkKeys(checkpoint);
+        } catch (IOException e) {
+            return completeOnApplyThread(CompletableFuture.failedFuture(e));
+        }
+        for (int tableIndex = 0; tableIndex < keysByTable.size(); tableIndex++) {
+            keysByTable.get(tableIndex).addAll(keyLists.get(tableIndex));
+        }
+        return completeOnApplyThread(loader.loadChunks(checkpoint, keyLists))
+                .thenApply(sections -> callUnchecked(() -> {
+                    layout.loadSections(sections);
+                    return true;
+                }));
+    }
+
+    /**
+     * Captures the state now, and stores it on a majority of journal nodes.
+     *
+     * @param transactionId the last applied transaction
+     * @param committed completes when that transaction is known to be committed; nothing is stored before
+     */
+    public CompletableFuture<?> write(long transactionId, CompletableFuture<?> committed) {
+        StateSnapshot snapshot = new StateSnapshot(layout, transactionId, keysByTable);
+        return completeOnApplyThread(repeatThrottled(() -> runOnWriter(() -> snapshot.writeNextChunk(cache)))
+                .whenComplete((_, _) -> snapshot.close())
+                .thenCompose(_ -> committed)
+                .thenCompose(_ -> {
+                    requireOpen();
+                    return client.write(snapshot.toCheckpoint(), cache::read);
+                }));
+    }
+
+    /** Makes the cache hold exactly {@code checkpoint}, so that a restart reads only the local disk. */
+    public CompletableFuture<?> refreshCache(Checkpoint checkpoint) {
+        Set<String> retainedKeys = checkpoint.chunkKeys().stream().collect(Collectors.toUnmodifiableSet());
+        Iterator<String> keys = checkpoint.chunkKeys().iterator();
+        return runOnWriter(() -> {
+                    cache.retainOnly(retainedKeys);
+                    return true;
+                })
+                .thenCompose(_ -> repeatThrottled(() -> fetchNextMissingChunk(keys)));
+    }
+
+    /** Stops the running operation. The tables' memory may be released as soon as this returns. */
+    @Override
+    public void close() {
+        closed = true;
+    }
+
+    private CompletableFuture<Boolean> fetchNextMissingChunk(Iterator<String> keys) {
+        return runOnWriter(() -> {
+                    while (keys.hasNext()) {
+                        String key = keys.next();
+                        if (!cache.contains(key)) {
+                            return loader.fetchChunk(key)
+                                    .thenCompose(contents -> runOnWriter(() -> {
+                                        cache.write(key, contents.asReadOnlyByteBuffer());
+                                        return true;
+                                    }));
+                        }
+                    }
+                    return CompletableFuture.completedFuture(false);
+                })
+                .thenCompose(fetch -> fetch);
+    }
+
+    /** Runs {@code step}, which handles one chunk, at the configured bandwidth until it yields false. */
+    private CompletableFuture<Boolean> repeatThrottled(Supplier<CompletableFuture<Boolean>> step) {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        runStep(step, result);
+        return result;
+    }
+
+    private void runStep(Supplier<CompletableFuture<Boolean>> step, CompletableFuture<Boolean> result) {
+        long nextStartNanos = runtime.getClock().nowNanos() + chunkIntervalNanos;
+        completeOnApplyThread(step.get()).whenComplete((hasNext, failure) -> {
+            if (failure != null) {
+                result.completeExceptionally(failure);
+            } else if (hasNext) {
+                long delayNanos =
+                        Math.max(0, nextStartNanos - runtime.getClock().nowNanos());
+                applyLoop.schedule(Duration.ofNanos(delayNanos), () -> runStep(step, result));
+            } else {
+                result.complete(true);
+            }
+        });
+    }
+
+    private <T> CompletableFuture<T> runOnWriter(Callable<T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        writerThread.execute(() -> {
+            try {
+                requireOpen();
+                result.complete(task.call());
+            } catch (Exception e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return completeOnApplyThread(result);
+    }
+
+    /** Returns a future with the outcome of {@code future}, which never completes if this store is closed first. */
+    private <T> CompletableFuture<T> completeOnApplyThread(CompletableFuture<T> future) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        future.whenComplete((value, failure) -> applyLoop.execute(() -> {
+            if (closed) {
+                return;
+            }
+            if (failure == null) {
+                result.complete(value);
+            } else {
+                result.completeExceptionally(failure);
+            }
+        }));
+        return result;
+    }
+
+    private void requireOpen() {
+        if (closed) {
+            throw new CancellationException("the checkpoint store is closed");
+        }
+    }
+
+    private static <T> T callUnchecked(Callable<T> task) {
+        try {
+            return task.call();
+        } catch (Exception e) {
+            throw new CompletionException(e);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package org.keelfs.metadata.checkpoint;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Set;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.DiskFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A metadata server's local copies of checkpoint chunks, one file per key. Any of them can be missing or damaged: a read
+ * verifies the chunk and removes a damaged file. Every method blocks and is thread-safe.
+ */
+public final class ChunkCache {
+    private static final Logger LOG = LoggerFactory.getLogger(ChunkCache.class);
+
+    private final Disk disk;
+    private final Path directory;
+
+    public ChunkCache(Disk disk, Path dataDirectory) throws IOException {
+        this.disk = disk;
+        directory = dataDirectory.resolve("checkpoint-cache");
+        disk.createDirectories(directory);
+    }
+
+    boolean contains(String key) throws IOException {
+        return disk.exists(directory.resolve(key));
+    }
+
+    /** Fills {@code target} with the chunk, and returns false if there is no intact copy. */
+    boolean readInto(String key, MemorySegment target) {
+        try {
+            if (target.isNative()) {
+                readVerified(key, target.asByteBuffer());
+            } else {
+                target.copyFrom(MemorySegment.ofArray(read(key).toByteArray()));
+            }
+            return true;
+        } catch (NoSuchFileException e) {
+            return false;
+        } catch (IOException e) {
+            LOG.warn("Ignoring the cached checkpoint chunk {}: {}", directory.resolve(key), e.toString());
+            return false;
+        }
+    }
+
+    ByteString read(String key) throws IOException {
+        ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(disk.getSize(directory.resolve(key))));
+        readVerified(key, contents);
+        return UnsafeByteOperations.unsafeWrap(contents.array());
+    }
+
+    /** Writes and syncs a chunk; the sync keeps the kernel from flushing gigabytes at once. */
+    void write(String key, ByteBuffer contents) throws IOException {
+        try (DiskFile file = disk.open(directory.resolve(key), Disk.OpenMode.OVERWRITE)) {
+            file.write(contents, 0);
+            file.sync();
+        } catch (IOException e) {
+            disk.delete(directory.resolve(key));
+            throw e;
+        }
+    }
+
+    void retainOnly(Set<String> keys) throws IOException {
+        for (String key : disk.list(directory)) {
+            if (!keys.contains(key)) {
+                disk.delete(directory.resolve(key));
+            }
+        }
+    }
+
+    private void readVerified(String key, ByteBuffer target) throws IOException {
+        Path path = directory.resolve(key);
+        try (DiskFile file = disk.open(path, Disk.OpenMode.READ)) {
+            file.readFully(target, 0);
+            if (!ChunkKeys.matches(key, target.flip())) {
+                throw new IOException("checksum mismatch in " + path);
+            }
+        } catch (IOException e) {
+            disk.delete(path);
+            throw e;
+        }
+    }
+}

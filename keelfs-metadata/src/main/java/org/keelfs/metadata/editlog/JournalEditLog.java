@@ -1,0 +1,75 @@
+package org.keelfs.metadata.editlog;
+
+import java.util.function.Consumer;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.client.Journal;
+import org.keelfs.metadata.proto.EditRecord;
+
+/** The edit log of one epoch, on the journal. */
+public final class JournalEditLog implements EditLog, AutoCloseable {
+    private final NodeRuntime runtime;
+    private final Journal journal;
+    private final long epoch;
+    private final Consumer<EditRecord> applier;
+    private boolean applying;
+    private boolean closed;
+
+    public JournalEditLog(NodeRuntime runtime, Journal journal, long epoch, Consumer<EditRecord> applier) {
+        this.runtime = runtime;
+        this.journal = journal;
+        this.epoch = epoch;
+        this.applier = applier;
+    }
+
+    @Override
+    public long append(EditRecord.Builder builder) {
+        EditRecord record = builder.setFormatVersion(EditRecords.FORMAT_VERSION)
+                .setTimeMillis(runtime.getClock().wallTimeMillis())
+                .build();
+        if (closed || applying) {
+            throw runtime.halt("record appended " + (closed ? "after its epoch" : "within another") + ": " + record);
+        }
+        // The record is applied first, so that one that cannot be applied never reaches the other servers.
+        applying = true;
+        try {
+            applier.accept(record);
+        } catch (RuntimeException e) {
+            throw runtime.halt("cannot apply " + record, e);
+        }
+        applying = false;
+        return journal.append(record.toByteString());
+    }
+
+    @Override
+    public void runWhenCommitted(Runnable action) {
+        if (!closed) {
+            journal.runWhenCommitted(action);
+        }
+    }
+
+    @Override
+    public long getEpoch() {
+        return epoch;
+    }
+
+    @Override
+    public long getLastAppliedTransactionId() {
+        return journal.getAppliedTransactionId();
+    }
+
+    @Override
+    public long getCommittedTransactionId() {
+        return journal.getStatus().committedTransactionId();
+    }
+
+    /** Returns the size of the records that await a majority. */
+    public long getUncommittedBytes() {
+        return journal.getUncommittedBytes();
+    }
+
+    /** Ends the epoch. Actions that are already waiting may still run. */
+    @Override
+    public void close() {
+        closed = true;
+    }
+}

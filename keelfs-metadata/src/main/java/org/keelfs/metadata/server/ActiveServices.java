@@ -1,0 +1,90 @@
+package org.keelfs.metadata.server;
+
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.metadata.admin.AdminHandlers;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.block.ReceiptListener;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.namespace.LiveStorageCluster;
+import org.keelfs.metadata.namespace.NamespaceService;
+import org.keelfs.metadata.order.OrderDispatcher;
+import org.keelfs.metadata.placement.BlockPlacement;
+import org.keelfs.metadata.recovery.BlockRecovery;
+import org.keelfs.metadata.recovery.MemberStates;
+import org.keelfs.metadata.recovery.PrefixCopier;
+import org.keelfs.metadata.recovery.ReplicaVerifier;
+
+/** Wires the services that append records or send orders. They live for one epoch, and start without bulk work. */
+public final class ActiveServices implements AutoCloseable {
+    private final MetadataState state;
+    private final AdminHandlers adminHandlers = new AdminHandlers();
+    private final OrderDispatcher orders;
+    private final BlockPlacement placement;
+    private final BlockRecovery recovery;
+    private final NamespaceService namespace;
+    private final ReceiptListener receiptListener;
+
+    ActiveServices(ServerContext context, MetadataState state, StandingServices standing, EditLog editLog) {
+        this.state = state;
+        NodeRuntime runtime = context.runtime();
+        EventLoop applyLoop = context.getApplyLoop();
+        Liveness liveness = standing.getLiveness();
+        VolumeAccounting accounting = standing.getAccounting();
+        orders = new OrderDispatcher(
+                runtime,
+                applyLoop,
+                context.configuration(),
+                editLog,
+                state.roster(),
+                liveness,
+                state.blocks().getStampCounter());
+        placement = new BlockPlacement(runtime, state.roster(), liveness, accounting);
+        recovery = new BlockRecovery(
+                applyLoop, orders, new MemberStates(state.roster()::isLost, accounting::isNodeAccounted));
+        LiveStorageCluster cluster = new LiveStorageCluster(
+                state.roster(),
+                liveness,
+                accounting,
+                state.safeMode(),
+                state.locations(),
+                placement,
+                recovery,
+                new PrefixCopier(orders),
+                new ReplicaVerifier(orders));
+        namespace = new NamespaceService(
+                context.configuration(),
+                state.namespace(),
+                cluster,
+                context.tokens(),
+                editLog,
+                applyLoop,
+                runtime.getClock());
+        receiptListener = namespace::onReceipt;
+        state.locations().addReceiptListener(receiptListener);
+    }
+
+    public OrderDispatcher getOrders() {
+        return orders;
+    }
+
+    /** Returns the handler of client calls, whose replies have not passed the commit gate yet. */
+    ClientService getClientService() {
+        return namespace::handle;
+    }
+
+    AdminHandlers getAdminHandlers() {
+        return adminHandlers;
+    }
+
+    @Override
+    public void close() {
+        state.locations().removeReceiptListener(receiptListener);
+        namespace.close();
+        recovery.close();
+        placement.close();
+        orders.close();
+    }
+}

@@ -1,0 +1,114 @@
+package org.keelfs.metadata.server;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.editlog.EditLog;
+
+/**
+ * Enforces I1 for the client calls of one epoch: a result or an error leaves only after a journal round that began after
+ * it was computed. Used on the apply thread.
+ */
+final class CommitGate implements ClientService {
+    private final EditLog editLog;
+    private final ClientService handler;
+    private final Runnable onChangeCommitted;
+
+    /** The calls that the handler has not answered yet. */
+    private final Set<GatedReply<?>> heldReplies = new LinkedHashSet<>();
+
+    private int uncommittedReplyCount;
+
+    CommitGate(EditLog editLog, ClientService handler, Runnable onChangeCommitted) {
+        this.editLog = editLog;
+        this.handler = handler;
+        this.onChangeCommitted = onChangeCommitted;
+    }
+
+    @Override
+    public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+        GatedReply<R> gatedReply = new GatedReply<>(reply, request instanceof ClientRequest.Change);
+        handler.submit(context, request, gatedReply);
+        if (!gatedReply.answered) {
+            gatedReply.held = true;
+            heldReplies.add(gatedReply);
+        }
+    }
+
+    /** Sends the calls that the handler still holds to another server, once the handler has stopped. */
+    void refuseHeldCalls() {
+        for (GatedReply<?> gatedReply : List.copyOf(heldReplies)) {
+            gatedReply.answered = true;
+            gatedReply.reply.fail(new ClientException(ErrorKind.STANDBY, "This metadata server is no longer active"));
+        }
+        heldReplies.clear();
+    }
+
+    /** Returns whether a call has run whose outcome is still unknown, so that it can be neither answered nor refused. */
+    boolean hasUncommittedReplies() {
+        return uncommittedReplyCount > 0;
+    }
+
+    private final class GatedReply<R> implements Reply<R>, Runnable {
+        private final Reply<R> reply;
+        private final boolean change;
+        private @Nullable R result;
+        private @Nullable ClientException error;
+        private boolean answered;
+        private boolean held;
+
+        GatedReply(Reply<R> reply, boolean change) {
+            this.reply = reply;
+            this.change = change;
+        }
+
+        @Override
+        public void succeed(R value) {
+            result = value;
+            awaitCommit();
+        }
+
+        @Override
+        public void fail(ClientException failure) {
+            error = failure;
+            awaitCommit();
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return reply.isAbandoned();
+        }
+
+        @Override
+        public void run() {
+            uncommittedReplyCount--;
+            if (error != null) {
+                reply.fail(error);
+            } else if (result != null) {
+                reply.succeed(result);
+                if (change) {
+                    onChangeCommitted.run();
+                }
+            }
+        }
+
+        private void awaitCommit() {
+            if (answered) {
+                return;
+            }
+            answered = true;
+            if (held) {
+                heldReplies.remove(this);
+            }
+            uncommittedReplyCount++;
+            editLog.runWhenCommitted(this);
+        }
+    }
+}

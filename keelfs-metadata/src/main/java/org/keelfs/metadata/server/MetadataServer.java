@@ -1,0 +1,188 @@
+package org.keelfs.metadata.server;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.net.Listener;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.checkpoint.Checkpoint;
+import org.keelfs.journal.checkpoint.CheckpointClient;
+import org.keelfs.metadata.admin.AdminDispatcher;
+import org.keelfs.metadata.admin.AdminHandlers;
+import org.keelfs.metadata.admin.AdminListener;
+import org.keelfs.metadata.admin.AdminService;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.checkpoint.CheckpointStore;
+import org.keelfs.metadata.checkpoint.ChunkCache;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.server.StartTimeline.Milestone;
+import org.keelfs.metadata.table.TableMemory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A metadata server. It takes calls for the life of the process, and replaces its {@link ServerInstance} whenever the
+ * state in memory cannot be continued.
+ */
+public final class MetadataServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataServer.class);
+    private static final Duration REJECTED_CHECKPOINT_DELAY = Duration.ofMillis(500);
+
+    private final ServerContext context;
+    private final Supplier<TableMemory> memoryFactory;
+    private final Runnable clientDisconnector;
+    private final Closeable directoryLock;
+    private final ChunkCache chunkCache;
+    private final CheckpointClient checkpointClient;
+    private final StartTimeline timeline;
+    private final CallDispatcher callDispatcher;
+    private final AdminDispatcher adminDispatcher;
+    private final Listener adminListener;
+    private final Set<Long> rejectedCheckpointIds = new HashSet<>();
+    private ServerInstance instance;
+
+    private MetadataServer(
+            ServerContext context,
+            Supplier<TableMemory> memoryFactory,
+            Runnable clientDisconnector,
+            Duration processAge)
+            throws IOException {
+        this.context = context;
+        this.memoryFactory = memoryFactory;
+        this.clientDisconnector = clientDisconnector;
+        NodeRuntime runtime = context.runtime();
+        timeline = new StartTimeline(runtime.getClock(), processAge);
+        timeline.recordMilestone(Milestone.JVM_STARTED);
+        directoryLock = DataDirectory.lockDirectory(
+                runtime.getDisk(),
+                context.dataDirectory(),
+                context.configuration().get(ClusterSettings.CLUSTER_ID));
+        chunkCache = new ChunkCache(runtime.getDisk(), context.dataDirectory());
+        checkpointClient = new CheckpointClient(runtime, context.configuration());
+        callDispatcher = new CallDispatcher(
+                context.getApplyLoop(), runtime.getClock(), () -> getInstance().getRoute());
+        adminDispatcher = new AdminDispatcher(context.getApplyLoop(), new AdminHandlers());
+        instance = new ServerInstance(this, context, memoryFactory.get());
+        adminListener = AdminListener.listen(runtime, context.getAddress(), adminDispatcher);
+        instance.load();
+    }
+
+    /**
+     * Binds the server's internal ports and starts loading. Call it on {@link ServerContext#getApplyLoop}.
+     *
+     * @param memoryFactory returns new memory for each copy of the state
+     * @param clientDisconnector closes every client connection; called when the outcome of calls is unknown
+     * @param processAge how long the process has been running, for the start timeline
+     * @throws IOException if the data directory is unusable or a port cannot be bound
+     */
+    public static MetadataServer start(
+            ServerContext context,
+            Supplier<TableMemory> memoryFactory,
+            Runnable clientDisconnector,
+            Duration processAge)
+            throws IOException {
+        return new MetadataServer(context, memoryFactory, clientDisconnector, processAge);
+    }
+
+    /** Thread-safe. */
+    public ClientService getClientService() {
+        return callDispatcher;
+    }
+
+    /** Thread-safe. */
+    public AdminService getAdminService() {
+        return adminDispatcher;
+    }
+
+    /** Returns the current copy of the state. Apply thread only. */
+    public ServerInstance getInstance() {
+        return instance;
+    }
+
+    /** Apply thread only. */
+    public StartTimeline getTimeline() {
+        return timeline;
+    }
+
+    public ServerContext getContext() {
+        return context;
+    }
+
+    /** Stops the server without a handover. Apply thread only. */
+    @Override
+    public void close() {
+        adminListener.close();
+        instance.close();
+        checkpointClient.close();
+        try {
+            directoryLock.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    CheckpointStore createCheckpointStore(MetadataState state) {
+        return new CheckpointStore(
+                context.runtime(),
+                context.getApplyLoop(),
+                context.configuration(),
+                state.getDurableComponents(),
+                chunkCache,
+                checkpointClient);
+    }
+
+    /**
+     * Returns the newest checkpoint that has not just failed to load, or null to replay the log from its start. After
+     * that last resort every checkpoint gets another try, since a failure can be a journal node that was down.
+     */
+    @Nullable
+    Checkpoint chooseCheckpoint(List<Checkpoint> checkpoints) {
+        Checkpoint chosen = checkpoints.stream()
+                .filter(checkpoint -> !rejectedCheckpointIds.contains(checkpoint.transactionId()))
+                .findFirst()
+                .orElse(null);
+        if (chosen == null) {
+            rejectedCheckpointIds.clear();
+        }
+        return chosen;
+    }
+
+    void rejectCheckpoint(Checkpoint checkpoint, Throwable failure) {
+        LOG.error("Cannot load the checkpoint at transaction {}", checkpoint.transactionId(), failure);
+        rejectedCheckpointIds.add(checkpoint.transactionId());
+        context.getApplyLoop()
+                .schedule(REJECTED_CHECKPOINT_DELAY, () -> replaceInstance("falling back to an older checkpoint"));
+    }
+
+    void replaceInstance(String reason) {
+        LOG.warn("Reloading the state: {}", reason);
+        instance.close();
+        try {
+            instance = new ServerInstance(this, context, memoryFactory.get());
+        } catch (IOException e) {
+            throw context.runtime().halt("cannot reload the state", e);
+        }
+        instance.load();
+    }
+
+    void handlePromotion(EditLog editLog, ActiveServices services) {
+        rejectedCheckpointIds.clear();
+        adminDispatcher.activate(editLog, services.getAdminHandlers());
+        callDispatcher.scheduleDrain();
+    }
+
+    void handleEpochEnd() {
+        adminDispatcher.deactivate();
+    }
+
+    void disconnectClients() {
+        clientDisconnector.run();
+    }
+}

@@ -1,0 +1,60 @@
+package org.keelfs.metadata.server;
+
+import java.util.List;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.Clock;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.metadata.admin.AuditTrail;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.block.ReplicaLocations;
+import org.keelfs.metadata.checkpoint.DurableState;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.safemode.SafeMode;
+import org.keelfs.metadata.table.TableMemory;
+
+/** All state that edit records change, with the replica locations that follow the block table. */
+public record MetadataState(
+        BlockTable blocks,
+        Roster roster,
+        ReplicaLocations locations,
+        SafeMode safeMode,
+        NamespaceState namespace,
+        AuditTrail auditTrail) {
+
+    /** Returns the state before the first record. */
+    public static MetadataState createEmpty(
+            Configuration configuration, Clock clock, EventLoop applyLoop, TableMemory memory) {
+        BlockTable blocks = new BlockTable(memory);
+        Roster roster = new Roster();
+        ReplicaLocations locations = new ReplicaLocations(blocks, roster::getNodeIndexOfVolume);
+        return new MetadataState(
+                blocks,
+                roster,
+                locations,
+                new SafeMode(configuration, clock, applyLoop, blocks, locations),
+                new NamespaceState(memory, blocks),
+                new AuditTrail());
+    }
+
+    /** Returns what a checkpoint stores, in dependency order. */
+    public List<DurableState> getDurableComponents() {
+        return List.of(blocks, roster, safeMode, namespace, auditTrail);
+    }
+
+    /** Applies one record. The active, a standby and a restart all use this method (I3). */
+    public void apply(EditRecord record) {
+        switch (record.getEditCase()) {
+            case NAMESPACE -> namespace.apply(record);
+            case ROSTER -> roster.apply(record.getRoster());
+            case SAFE_MODE -> safeMode.apply(record.getSafeMode());
+            case EDIT_NOT_SET -> {
+                if (!record.hasOperatorAction()) {
+                    throw new IllegalArgumentException("edit record has no known edit: " + record);
+                }
+            }
+        }
+        auditTrail.apply(record);
+    }
+}

@@ -1,0 +1,273 @@
+package org.keelfs.metadata.server;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.journal.checkpoint.Checkpoint;
+import org.keelfs.journal.client.Journal;
+import org.keelfs.journal.client.JournalClient;
+import org.keelfs.journal.client.JournalListener;
+import org.keelfs.journal.client.Readiness;
+import org.keelfs.metadata.checkpoint.CheckpointScheduler;
+import org.keelfs.metadata.checkpoint.CheckpointStore;
+import org.keelfs.metadata.editlog.EditRecords;
+import org.keelfs.metadata.editlog.JournalEditLog;
+import org.keelfs.metadata.safemode.SafeModeStatus.StartupPhase;
+import org.keelfs.metadata.server.CallDispatcher.Route;
+import org.keelfs.metadata.server.StartTimeline.Milestone;
+import org.keelfs.metadata.table.TableMemory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One copy of the metadata, from its checkpoint through any number of promotions and demotions. When it cannot be
+ * continued, {@link MetadataServer} replaces it. Used on the apply thread.
+ */
+public final class ServerInstance implements JournalListener, CheckpointScheduler.Source {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerInstance.class);
+    private static final long MAX_UNCOMMITTED_BYTES = 32 << 20;
+
+    private static final Route LOADING = createHold("is loading its state", Duration.ofSeconds(10));
+    private static final Route ELECTING = createHold("is waiting for an election", Duration.ofSeconds(2));
+    private static final Route BACKLOGGED = createHold("is waiting for the journal", Duration.ofSeconds(10));
+    private static final Route NO_QUORUM = createHold("has no journal majority", Duration.ZERO);
+
+    /** A retry suggests that the active has just failed, which this server may learn a moment after the client. */
+    private static final Route STANDBY =
+            new Route.Hold("This metadata server is a standby", Duration.ZERO, Duration.ofMillis(50));
+
+    private final MetadataServer server;
+    private final ServerContext context;
+    private final TableMemory memory;
+    private final MetadataState state;
+    private final StandingServices standingServices;
+    private final CheckpointStore checkpointStore;
+    private final Journal journal;
+    private @Nullable CheckpointScheduler checkpointScheduler;
+    private @Nullable ActiveServices activeServices;
+    private @Nullable JournalEditLog editLog;
+
+    /** The gate of the current epoch, or of the one that is ending until its fate is known. */
+    private @Nullable CommitGate commitGate;
+
+    /** Completes when the records applied in the last epoch are known to be committed. */
+    private CompletableFuture<Boolean> epochSettled = CompletableFuture.completedFuture(true);
+
+    private boolean hasQuorum;
+
+    ServerInstance(MetadataServer server, ServerContext context, TableMemory memory) throws IOException {
+        this.server = server;
+        this.context = context;
+        this.memory = memory;
+        state = MetadataState.createEmpty(
+                context.configuration(), context.runtime().getClock(), context.getApplyLoop(), memory);
+        state.safeMode().addListener(this::handleSafeModeChange);
+        checkpointStore = server.createCheckpointStore(state);
+        standingServices = new StandingServices(context, state);
+        journal = JournalClient.start(
+                context.runtime(),
+                context.getApplyLoop(),
+                context.configuration(),
+                context.serverIndex(),
+                context.dataDirectory(),
+                this);
+    }
+
+    public MetadataState getState() {
+        return state;
+    }
+
+    public StandingServices getStandingServices() {
+        return standingServices;
+    }
+
+    /** Returns the services of the current epoch, or null unless this server is active. */
+    public @Nullable ActiveServices getActiveServices() {
+        return activeServices;
+    }
+
+    public Journal getJournal() {
+        return journal;
+    }
+
+    /** Returns null until the log has been replayed. */
+    public @Nullable CheckpointScheduler getCheckpointScheduler() {
+        return checkpointScheduler;
+    }
+
+    @Override
+    public boolean isActive() {
+        return activeServices != null;
+    }
+
+    @Override
+    public long getAppliedTransactionId() {
+        return journal.getAppliedTransactionId();
+    }
+
+    @Override
+    public CompletableFuture<?> awaitCommit() {
+        CompletableFuture<Boolean> committed = epochSettled.copy();
+        if (editLog != null) {
+            editLog.runWhenCommitted(() -> committed.complete(true));
+        }
+        return committed;
+    }
+
+    @Override
+    public void applyRecord(long transactionId, ByteString record) {
+        try {
+            state.apply(EditRecords.parseRecord(record));
+        } catch (InvalidProtocolBufferException | RuntimeException e) {
+            throw context.runtime().halt("cannot apply transaction " + transactionId, e);
+        }
+    }
+
+    @Override
+    public void onCaughtUp() {
+        server.getTimeline().recordMilestone(Milestone.LOG_REPLAYED);
+        checkpointScheduler =
+                new CheckpointScheduler(context.getApplyLoop(), context.configuration(), checkpointStore, this);
+        standingServices.onCaughtUp();
+    }
+
+    @Override
+    public void onPromoted(long epoch) {
+        LOG.info("Active in epoch {} at transaction {}", epoch, journal.getAppliedTransactionId());
+        server.getTimeline().recordMilestone(Milestone.ELECTED);
+        hasQuorum = true;
+        epochSettled = new CompletableFuture<>();
+        editLog = new JournalEditLog(context.runtime(), journal, epoch, state::apply);
+        activeServices = new ActiveServices(context, state, standingServices, editLog);
+        commitGate = new CommitGate(
+                editLog,
+                activeServices.getClientService(),
+                () -> server.getTimeline().recordMilestone(Milestone.FIRST_WRITE));
+        server.handlePromotion(editLog, activeServices);
+    }
+
+    @Override
+    public void onQuorumChanged(boolean quorumReached) {
+        LOG.warn("The journal majority is {}", quorumReached ? "reachable again" : "unreachable");
+        hasQuorum = quorumReached;
+        if (!quorumReached) {
+            server.disconnectClients();
+        }
+    }
+
+    @Override
+    public void onDemoted() {
+        if (activeServices == null || editLog == null || commitGate == null) {
+            return;
+        }
+        LOG.info("No longer active in epoch {}", editLog.getEpoch());
+        editLog.close();
+        activeServices.close();
+        editLog = null;
+        activeServices = null;
+        commitGate.refuseHeldCalls();
+    }
+
+    @Override
+    public void onStandby() {
+        epochSettled.complete(true);
+        endEpoch();
+    }
+
+    @Override
+    public void onReloadRequired(String reason) {
+        server.replaceInstance(reason);
+    }
+
+    /** Loads the newest usable checkpoint, and then replays and follows the log. */
+    void load() {
+        checkpointStore.list().whenComplete((checkpoints, failure) -> {
+            if (failure != null) {
+                server.replaceInstance("cannot list the checkpoints: " + failure);
+            } else {
+                // A task of its own, because a future would swallow an exception.
+                context.getApplyLoop().execute(() -> loadNewest(checkpoints));
+            }
+        });
+    }
+
+    Route getRoute() {
+        if (editLog != null && commitGate != null) {
+            if (!hasQuorum) {
+                return NO_QUORUM;
+            }
+            return editLog.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES ? BACKLOGGED : new Route.Serve(commitGate);
+        }
+        OptionalInt activeIndex = journal.getActiveServerIndex();
+        if (activeIndex.isPresent() && activeIndex.getAsInt() != context.serverIndex()) {
+            return STANDBY;
+        }
+        return checkpointScheduler == null ? LOADING : ELECTING;
+    }
+
+    void close() {
+        onDemoted();
+        endEpoch();
+        journal.close();
+        if (checkpointScheduler != null) {
+            checkpointScheduler.close();
+        }
+        checkpointStore.close();
+        standingServices.close();
+        memory.close();
+    }
+
+    private void loadNewest(List<Checkpoint> checkpoints) {
+        Checkpoint checkpoint = server.chooseCheckpoint(checkpoints);
+        if (checkpoint == null) {
+            startReplay(0);
+            return;
+        }
+        LOG.info("Loading the checkpoint at transaction {}", checkpoint.transactionId());
+        checkpointStore
+                .load(checkpoint)
+                .whenComplete((_, failure) -> context.getApplyLoop().execute(() -> {
+                    if (failure == null) {
+                        startReplay(checkpoint.transactionId());
+                    } else {
+                        server.rejectCheckpoint(checkpoint, failure);
+                    }
+                }));
+    }
+
+    private void startReplay(long transactionId) {
+        server.getTimeline().recordMilestone(Milestone.CHECKPOINT_LOADED);
+        standingServices.onCheckpointLoaded();
+        journal.startTailing(transactionId);
+    }
+
+    private void handleSafeModeChange() {
+        StartupPhase phase = state.safeMode().getStartupPhase();
+        if (phase == StartupPhase.GRACE_PERIOD) {
+            server.getTimeline().recordMilestone(Milestone.COVERAGE_REACHED);
+        } else if (phase == StartupPhase.FINISHED) {
+            server.getTimeline().recordMilestone(Milestone.SAFE_MODE_ENDED);
+        }
+        if (phase != StartupPhase.LOADING) {
+            journal.setReadiness(phase == StartupPhase.FINISHED ? Readiness.READY : Readiness.ELIGIBLE);
+        }
+    }
+
+    /** Makes the clients whose calls have an unknown outcome retry them on another server. */
+    private void endEpoch() {
+        if (commitGate != null && commitGate.hasUncommittedReplies()) {
+            server.disconnectClients();
+        }
+        commitGate = null;
+        server.handleEpochEnd();
+    }
+
+    private static Route createHold(String condition, Duration timeout) {
+        return new Route.Hold("This metadata server " + condition, timeout, timeout);
+    }
+}
