@@ -75,7 +75,7 @@ public final class CheckpointScheduler implements AutoCloseable {
                 .thenCompose(checkpoints -> startWork(checkpoints, !servedRequests.isEmpty()))
                 .whenComplete((_, failure) -> {
                     busy = false;
-                    requests.removeAll(servedRequests);
+                    requests.subList(0, servedRequests.size()).clear();
                     if (failure == null) {
                         servedRequests.forEach(request -> request.complete(newestTransactionId));
                     } else {
