@@ -18,8 +18,10 @@ import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.hdfs.namenode.NameNodeSettings;
 import org.keelfs.hdfs.rpc.RpcSettings;
+import org.keelfs.hdfs.transfer.TransferSettings;
 import org.keelfs.journal.JournalSettings;
 import org.keelfs.metadata.membership.MembershipSettings;
+import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.safemode.SafeModeSettings;
 import org.keelfs.storage.node.StorageNodeSettings;
 import org.keelfs.storage.volume.VolumeSettings;
@@ -31,11 +33,13 @@ public final class AllSettings {
             Map.entry("Cluster", ClusterSettings.KEYS),
             Map.entry("Nodes", NodeSettings.KEYS),
             Map.entry("Client access", concatenate(RpcSettings.KEYS, BlockTokens.KEYS)),
+            Map.entry("Namespace", NamespaceSettings.KEYS),
             Map.entry("Journal", JournalSettings.KEYS),
             Map.entry("Safe mode", SafeModeSettings.KEYS),
             Map.entry("Absent storage nodes", MembershipSettings.KEYS),
             Map.entry("Repair", OrderSettings.KEYS),
             Map.entry("Storage nodes", concatenate(StorageNodeSettings.KEYS, VolumeSettings.KEYS)),
+            Map.entry("Data transfer", TransferSettings.KEYS),
             Map.entry("File defaults", NameNodeSettings.KEYS),
             Map.entry("Generated client configuration", ClientConfiguration.KEYS));
 

@@ -3,7 +3,6 @@ package org.keelfs.cli.http;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.keelfs.storage.node.StorageNode;
 import org.keelfs.storage.replica.ReplicaInventory;
@@ -11,8 +10,7 @@ import org.keelfs.storage.replica.VolumeState;
 import org.keelfs.storage.replica.VolumeStatus;
 
 /** The endpoints of a storage node. */
-public record StorageMonitor(StorageNode node, ReplicaInventory inventory, IntSupplier transferCount)
-        implements NodeMonitor {
+public record StorageMonitor(StorageNode node, ReplicaInventory inventory) implements NodeMonitor {
     @Override
     public Optional<String> findUnreadyReason() {
         List<VolumeStatus> volumes = inventory.getVolumes();
@@ -38,8 +36,7 @@ public record StorageMonitor(StorageNode node, ReplicaInventory inventory, IntSu
                 "The space left for replicas, including the trash.",
                 VolumeStatus::availableBytes);
         addVolumeGauge(metrics, "volume_replicas", "The replicas on a volume.", VolumeStatus::replicaCount);
-        metrics.addGauge("transfers", "Client transfers in progress.", transferCount.getAsInt())
-                .addCounter("received_copy_orders", "Copy orders that this process has received.", (double)
+        metrics.addCounter("received_copy_orders", "Copy orders that this process has received.", (double)
                         node.getCopyOrderCount())
                 .addCounter("received_delete_orders", "Delete orders that this process has received.", (double)
                         node.getDeleteOrderCount());

@@ -1,0 +1,45 @@
+package org.keelfs.cli.node;
+
+import java.io.IOException;
+import org.keelfs.cli.config.NodeSettings;
+import org.keelfs.cli.config.RackFile;
+import org.keelfs.cli.http.NodeMonitor;
+import org.keelfs.cli.http.StorageMonitor;
+import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.core.token.BlockTokens;
+import org.keelfs.hdfs.datanode.DataServices;
+import org.keelfs.hdfs.transfer.ReplicaAccess;
+import org.keelfs.storage.node.StorageNode;
+import org.keelfs.storage.report.NodeIdentity;
+import org.keelfs.storage.volume.DiskReplicaStore;
+import picocli.CommandLine.Command;
+
+/** {@code keelfs storage-node}. */
+@Command(name = "storage-node", description = "Runs a storage node in the foreground.")
+public final class StorageNodeCommand extends NodeCommand {
+    @Override
+    NodeAddress getAddress(Configuration configuration, String name) {
+        return RackFile.getEntry(configuration, name).address();
+    }
+
+    @Override
+    NodeMonitor startNode(ProcessRuntime runtime, Configuration configuration, String name) throws IOException {
+        RackFile.Entry entry = RackFile.getEntry(configuration, name);
+        DiskReplicaStore store =
+                DiskReplicaStore.open(runtime, configuration, NodeSettings.getVolumes(configuration, name));
+        StorageNode node = StorageNode.start(
+                runtime,
+                configuration,
+                new NodeIdentity(name, entry.rack(), entry.address()),
+                store,
+                () -> 0,
+                runtime.getEventLoop("control"));
+        BlockTokens tokens = new BlockTokens(ClusterSecret.load(configuration), runtime.getClock(), configuration);
+        DataServices.start(
+                runtime, configuration, entry.address(), new ReplicaAccess(store, tokens, node.getReadGate()));
+        return new StorageMonitor(node, store);
+    }
+}
