@@ -18,6 +18,7 @@ import org.keelfs.cli.config.SettingsCommand;
 import org.keelfs.cli.demo.DemoCommand;
 import org.keelfs.cli.node.FormatCommand;
 import org.keelfs.cli.node.JournalNodeCommand;
+import org.keelfs.cli.node.MetadataServerCommand;
 import org.keelfs.cli.node.StorageNodeCommand;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.WaitTimeoutException;
@@ -60,6 +61,7 @@ public final class Keelfs {
             DemoCommand.class,
             ClusterCommand.class,
             FormatCommand.class,
+            MetadataServerCommand.class,
             JournalNodeCommand.class,
             StorageNodeCommand.class,
             FsCommand.class,

@@ -20,8 +20,10 @@ import org.keelfs.hdfs.namenode.NameNodeSettings;
 import org.keelfs.hdfs.rpc.RpcSettings;
 import org.keelfs.hdfs.transfer.TransferSettings;
 import org.keelfs.journal.JournalSettings;
+import org.keelfs.metadata.checkpoint.CheckpointSettings;
 import org.keelfs.metadata.membership.MembershipSettings;
 import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.report.ReportServerSettings;
 import org.keelfs.metadata.safemode.SafeModeSettings;
 import org.keelfs.storage.node.StorageNodeSettings;
 import org.keelfs.storage.volume.VolumeSettings;
@@ -35,7 +37,8 @@ public final class AllSettings {
             Map.entry("Client access", concatenate(RpcSettings.KEYS, BlockTokens.KEYS)),
             Map.entry("Namespace", NamespaceSettings.KEYS),
             Map.entry("Journal", JournalSettings.KEYS),
-            Map.entry("Safe mode", SafeModeSettings.KEYS),
+            Map.entry("Checkpoints", CheckpointSettings.KEYS),
+            Map.entry("Safe mode and block reports", concatenate(SafeModeSettings.KEYS, ReportServerSettings.KEYS)),
             Map.entry("Absent storage nodes", MembershipSettings.KEYS),
             Map.entry("Repair", OrderSettings.KEYS),
             Map.entry("Storage nodes", concatenate(StorageNodeSettings.KEYS, VolumeSettings.KEYS)),

@@ -15,7 +15,6 @@ import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.checkpoint.Checkpoint;
 import org.keelfs.journal.checkpoint.CheckpointClient;
 import org.keelfs.metadata.admin.AdminDispatcher;
-import org.keelfs.metadata.admin.AdminHandlers;
 import org.keelfs.metadata.admin.AdminListener;
 import org.keelfs.metadata.admin.AdminService;
 import org.keelfs.metadata.api.ClientService;
@@ -45,6 +44,7 @@ public final class MetadataServer implements AutoCloseable {
     private final CallDispatcher callDispatcher;
     private final AdminDispatcher adminDispatcher;
     private final Listener adminListener;
+    private final ServerOperations operations = new ServerOperations(this);
     private final Set<Long> rejectedCheckpointIds = new HashSet<>();
     private ServerInstance instance;
 
@@ -68,7 +68,7 @@ public final class MetadataServer implements AutoCloseable {
         checkpointClient = new CheckpointClient(runtime, context.configuration());
         callDispatcher = new CallDispatcher(
                 context.getApplyLoop(), runtime.getClock(), () -> getInstance().getRoute());
-        adminDispatcher = new AdminDispatcher(context.getApplyLoop(), new AdminHandlers());
+        adminDispatcher = new AdminDispatcher(context.getApplyLoop(), operations.createAnyRoleHandlers());
         instance = new ServerInstance(this, context, memoryFactory.get());
         adminListener = AdminListener.listen(runtime, context.getAddress(), adminDispatcher);
         instance.load();
@@ -174,7 +174,7 @@ public final class MetadataServer implements AutoCloseable {
 
     void handlePromotion(EditLog editLog, ActiveServices services) {
         rejectedCheckpointIds.clear();
-        adminDispatcher.activate(editLog, services.getAdminHandlers());
+        adminDispatcher.activate(editLog, operations.addActiveHandlers(services.getAdminHandlers(), editLog));
         callDispatcher.scheduleDrain();
     }
 

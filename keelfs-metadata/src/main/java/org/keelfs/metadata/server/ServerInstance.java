@@ -13,6 +13,7 @@ import org.keelfs.journal.client.Journal;
 import org.keelfs.journal.client.JournalClient;
 import org.keelfs.journal.client.JournalListener;
 import org.keelfs.journal.client.Readiness;
+import org.keelfs.metadata.admin.ClusterStatus;
 import org.keelfs.metadata.checkpoint.CheckpointScheduler;
 import org.keelfs.metadata.checkpoint.CheckpointStore;
 import org.keelfs.metadata.editlog.EditRecords;
@@ -46,6 +47,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     private final TableMemory memory;
     private final MetadataState state;
     private final StandingServices standingServices;
+    private final ClusterStatus clusterStatus;
     private final CheckpointStore checkpointStore;
     private final Journal journal;
     private @Nullable CheckpointScheduler checkpointScheduler;
@@ -69,6 +71,12 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         state.safeMode().addListener(this::handleSafeModeChange);
         checkpointStore = server.createCheckpointStore(state);
         standingServices = new StandingServices(context, state);
+        clusterStatus = new ClusterStatus(
+                context.runtime().getClock(),
+                state.safeMode(),
+                state.roster(),
+                standingServices.getLiveness(),
+                standingServices.getAccounting());
         journal = JournalClient.start(
                 context.runtime(),
                 context.getApplyLoop(),
@@ -89,6 +97,10 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     /** Returns the services of the current epoch, or null unless this server is active. */
     public @Nullable ActiveServices getActiveServices() {
         return activeServices;
+    }
+
+    ClusterStatus getClusterStatus() {
+        return clusterStatus;
     }
 
     public Journal getJournal() {

@@ -42,9 +42,13 @@ public final class StartTimeline {
         return Collections.unmodifiableMap(elapsedByMilestone);
     }
 
+    Duration getProcessAge() {
+        return Duration.ofNanos(clock.nowNanos() - startNanos);
+    }
+
     void recordMilestone(Milestone milestone) {
         if (!elapsedByMilestone.containsKey(milestone)) {
-            Duration elapsed = Duration.ofNanos(clock.nowNanos() - startNanos);
+            Duration elapsed = getProcessAge();
             elapsedByMilestone.put(milestone, elapsed);
             LOG.info("Start timeline: {} after {} ms", milestone.getLabel(), elapsed.toMillis());
         }

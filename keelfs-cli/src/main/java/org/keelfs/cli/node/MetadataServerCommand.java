@@ -1,0 +1,99 @@
+package org.keelfs.cli.node;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.config.NodeSettings;
+import org.keelfs.cli.http.MetadataMonitor;
+import org.keelfs.cli.http.NodeMonitor;
+import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.net.Port;
+import org.keelfs.core.netty.NettyTransport;
+import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.core.token.BlockTokens;
+import org.keelfs.hdfs.namenode.NameNodeProtocols;
+import org.keelfs.hdfs.rpc.RpcProtocol;
+import org.keelfs.hdfs.rpc.RpcServer;
+import org.keelfs.hdfs.rpc.RpcSettings;
+import org.keelfs.metadata.admin.ClusterAdminService;
+import org.keelfs.metadata.namespace.UserDirectory;
+import org.keelfs.metadata.server.MetadataServer;
+import org.keelfs.metadata.server.ServerContext;
+import org.keelfs.metadata.table.NativeTableMemory;
+import picocli.CommandLine.Command;
+
+/** {@code keelfs metadata-server}. */
+@Command(name = "metadata-server", description = "Runs a metadata server in the foreground.")
+public final class MetadataServerCommand extends NodeCommand {
+    private static final Duration ACTIVE_SEARCH_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration ACTION_TIMEOUT = Duration.ofMinutes(10);
+
+    @Override
+    NodeAddress getAddress(Configuration configuration, String name) {
+        return configuration
+                .get(ClusterSettings.METADATA_SERVERS)
+                .get(NodeKind.METADATA_SERVER.parseIndex(name, configuration));
+    }
+
+    @Override
+    NodeMonitor startNode(ProcessRuntime runtime, Configuration configuration, String name) throws IOException {
+        CompletableFuture<RpcServer> frontEnd = new CompletableFuture<>();
+        ServerContext context = new ServerContext(
+                runtime,
+                configuration,
+                NodeKind.METADATA_SERVER.parseIndex(name, configuration),
+                NodeSettings.getDirectory(configuration, name),
+                new BlockTokens(ClusterSecret.load(configuration), runtime.getClock(), configuration));
+        MetadataServer server = startServer(context, () -> frontEnd.thenAccept(RpcServer::closeConnections));
+        UserDirectory users = new UserDirectory(configuration);
+        List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
+                configuration,
+                server.getClientService(),
+                server.getAdminService(),
+                new ClusterAdminService(
+                        runtime,
+                        configuration.get(ClusterSettings.METADATA_SERVERS),
+                        ACTIVE_SEARCH_TIMEOUT,
+                        ACTION_TIMEOUT),
+                user -> users.getUser(user).superuser());
+        RpcServer rpcServer = new RpcServer(
+                NettyTransport.createGroup(
+                        "rpc", RpcSettings.getThreadCount(configuration, runtime.getProcessorCount())),
+                getAddress(configuration, name).resolve(Port.MAIN),
+                configuration,
+                protocols);
+        frontEnd.complete(rpcServer);
+        return new MetadataMonitor(server.getAdminService(), rpcServer::getStatistics);
+    }
+
+    private static MetadataServer startServer(ServerContext context, Runnable clientDisconnector) throws IOException {
+        FutureTask<MetadataServer> start = new FutureTask<>(
+                () -> MetadataServer.start(context, NativeTableMemory::new, clientDisconnector, getProcessAge()));
+        context.getApplyLoop().execute(start);
+        try {
+            return start.get();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while starting");
+        } catch (ExecutionException e) {
+            switch (e.getCause()) {
+                case IOException cause -> throw cause;
+                case RuntimeException cause -> throw cause;
+                case null, default -> throw new IllegalStateException(e);
+            }
+        }
+    }
+
+    private static Duration getProcessAge() {
+        return Duration.ofMillis(
+                java.lang.management.ManagementFactory.getRuntimeMXBean().getUptime());
+    }
+}

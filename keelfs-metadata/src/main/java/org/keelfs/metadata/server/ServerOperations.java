@@ -1,0 +1,140 @@
+package org.keelfs.metadata.server;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.journal.client.Journal;
+import org.keelfs.journal.client.JournalStatus;
+import org.keelfs.metadata.admin.AdminHandlers;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.Operator;
+import org.keelfs.metadata.admin.proto.ActionResult;
+import org.keelfs.metadata.admin.proto.CheckpointResult;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.checkpoint.CheckpointScheduler;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.proto.EditRecord;
+
+/** The operator calls that concern the server itself: its status, audit trail, handover and checkpoints. */
+final class ServerOperations {
+    private final MetadataServer server;
+
+    ServerOperations(MetadataServer server) {
+        this.server = server;
+    }
+
+    AdminHandlers createAnyRoleHandlers() {
+        return new AdminHandlers()
+                .add(
+                        AdminOperation.STATUS,
+                        (operator, request, reply) -> reply.succeed(getStatus(request.getIncludeNodes())))
+                .add(
+                        AdminOperation.AUDIT,
+                        (operator, request, reply) -> reply.succeed(
+                                server.getInstance().getState().auditTrail().getLog()));
+    }
+
+    /** Adds the handlers for the epoch of {@code editLog}. */
+    AdminHandlers addActiveHandlers(AdminHandlers handlers, EditLog editLog) {
+        return handlers.add(
+                        AdminOperation.FAILOVER,
+                        (operator, request, reply) -> startHandover(editLog, operator, request.getSuccessor(), reply))
+                .add(
+                        AdminOperation.CHECKPOINT,
+                        (operator, request, reply) -> writeCheckpoint(editLog, operator, reply));
+    }
+
+    private ServerStatus getStatus(boolean includeNodes) {
+        ServerInstance instance = server.getInstance();
+        ServerContext context = server.getContext();
+        CheckpointScheduler checkpoints = instance.getCheckpointScheduler();
+        ServerStatus.Builder status = ServerStatus.newBuilder()
+                .setClusterId(context.configuration().get(ClusterSettings.CLUSTER_ID))
+                .setServer(getServerName(context.serverIndex()))
+                .setUptimeMillis(server.getTimeline().getProcessAge().toMillis())
+                .setInodeCount(instance.getState().namespace().getInodes().getInodeCount())
+                .setOpenFileCount(instance.getState().namespace().getOpenFileCount());
+        if (checkpoints != null) {
+            status.setRole(instance.isActive() ? ServerStatus.Role.ACTIVE : ServerStatus.Role.STANDBY)
+                    .setCheckpointTransactionId(checkpoints.getNewestTransactionId());
+        }
+        fillJournal(status, instance.getJournal().getStatus());
+        server.getTimeline().getMilestones().entrySet().stream()
+                .sorted(Map.Entry.comparingByValue())
+                .forEach(milestone -> status.addTimelineBuilder()
+                        .setName(milestone.getKey().getLabel())
+                        .setElapsedMillis(milestone.getValue().toMillis()));
+        instance.getClusterStatus().fill(status, includeNodes);
+        return status.build();
+    }
+
+    private static void fillJournal(ServerStatus.Builder status, JournalStatus journal) {
+        status.setEpoch(journal.epoch())
+                .setAppliedTransactionId(journal.appliedTransactionId())
+                .setCommittedTransactionId(journal.committedTransactionId());
+        if (status.getRole() == ServerStatus.Role.ACTIVE) {
+            status.setActive(status.getServer());
+        } else {
+            journal.activeServerIndex().ifPresent(index -> status.setActive(getServerName(index)));
+        }
+        for (JournalStatus.NodeStatus node : journal.nodes()) {
+            status.addJournalNodesBuilder()
+                    .setName("journal-" + node.index())
+                    .setState(node.state().name())
+                    .setPromisedEpoch(node.promisedEpoch())
+                    .setLastTransactionId(node.lastTransactionId());
+        }
+    }
+
+    private void startHandover(EditLog editLog, Operator operator, String successor, Reply<ActionResult> reply)
+            throws ClientException {
+        ServerContext context = server.getContext();
+        int successorIndex = IntStream.range(
+                        0,
+                        context.configuration()
+                                .get(ClusterSettings.METADATA_SERVERS)
+                                .size())
+                .filter(index ->
+                        index != context.serverIndex() && getServerName(index).equals(successor))
+                .findFirst()
+                .orElseThrow(() -> new ClientException(
+                        ErrorKind.INVALID_ARGUMENT,
+                        "the successor must be another metadata server, got '" + successor + "'"));
+        recordAction(editLog, operator, "failover to " + successor);
+        reply.succeed(ActionResult.newBuilder()
+                .setSummary("Handing over to " + successor)
+                .build());
+        // Queued behind the reply, which the end of the epoch would otherwise fail.
+        Journal journal = server.getInstance().getJournal();
+        editLog.runWhenCommitted(() -> journal.resign(successorIndex));
+    }
+
+    private void writeCheckpoint(EditLog editLog, Operator operator, Reply<CheckpointResult> reply) {
+        recordAction(editLog, operator, "checkpoint");
+        requireNonNull(server.getInstance().getCheckpointScheduler())
+                .requestCheckpoint()
+                .whenComplete((transactionId, failure) -> {
+                    if (failure == null) {
+                        reply.succeed(CheckpointResult.newBuilder()
+                                .setTransactionId(transactionId)
+                                .build());
+                    } else {
+                        reply.fail(new ClientException(ErrorKind.IO, "the checkpoint failed: " + failure.getMessage()));
+                    }
+                });
+    }
+
+    private void recordAction(EditLog editLog, Operator operator, String description) {
+        double coverage = server.getInstance().getState().safeMode().getStatus().getCoverage();
+        editLog.append(EditRecord.newBuilder().setOperatorAction(operator.createAction(description, coverage)));
+    }
+
+    private static String getServerName(int index) {
+        return "metadata-" + index;
+    }
+}
