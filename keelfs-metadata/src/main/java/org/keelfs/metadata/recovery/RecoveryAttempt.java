@@ -109,8 +109,7 @@ final class RecoveryAttempt {
         long length = holders.stream().mapToLong(Member::getLength).max().orElse(0);
         if (length > 0) {
             finalizeReplicas(holders.stream().filter(member -> member.getLength() == length), length);
-        } else if (request.minimumLength() == 0
-                && (hasCompleteReplica || members.stream().anyMatch(Member::hasAnswered))) {
+        } else if (request.minimumLength() == 0 && members.stream().anyMatch(Member::isConclusive)) {
             finish(new RecoveryOutcome.Empty());
         } else {
             finish(new RecoveryOutcome.Failed("no pipeline member has a replica of at least " + request.minimumLength()
@@ -188,6 +187,11 @@ final class RecoveryAttempt {
         }
 
         boolean hasAnswered() {
+            return isConclusive() || result.getOutcome() == Outcome.OUTCOME_MISMATCH;
+        }
+
+        /** A corrupt replica is an answer, but says nothing about what was acknowledged. */
+        boolean isConclusive() {
             return result.getOutcome() == Outcome.OUTCOME_DONE || result.getOutcome() == Outcome.OUTCOME_NOT_FOUND;
         }
 

@@ -117,6 +117,9 @@ public final class OrderExecutor {
         int deletedCount = 0;
         for (ReplicaVersion replica : replicas) {
             try {
+                if (replica.getLength() > 0) {
+                    FinalizedReplicas.openExactly(store, replica).close();
+                }
                 store.deleteReplica(replica.getBlockId(), replica.getGenerationStamp());
                 deletedCount++;
             } catch (IOException e) {
@@ -129,9 +132,12 @@ public final class OrderExecutor {
     private OrderResult fenceReplica(FenceOrder order) throws IOException {
         FencedReplica fenced = store.fenceReplica(order.getBlockId(), order.getRecoveryStamp());
         Replica replica = fenced.replica();
+        if (replica.state() == ReplicaState.CORRUPT) {
+            return OrderProtocol.createResult(Outcome.OUTCOME_MISMATCH, "the replica is corrupt");
+        }
         return DONE.toBuilder()
                 .setReplica(OrderProtocol.createVersion(replica.blockId(), replica.generationStamp(), replica.length()))
-                .setPossiblyShort(fenced.restarted() || replica.state() == ReplicaState.CORRUPT)
+                .setPossiblyShort(fenced.restarted())
                 .build();
     }
 

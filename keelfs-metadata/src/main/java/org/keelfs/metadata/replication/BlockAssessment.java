@@ -1,0 +1,145 @@
+package org.keelfs.metadata.replication;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.BlockId;
+import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.Verdict;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.RosterVolume;
+import org.keelfs.metadata.proto.ServiceState;
+
+/**
+ * The repair gate: how one closed block stands against its target. An instance is reused from block to block by one
+ * thread, without allocating. Off the apply thread its answers are only hints.
+ */
+final class BlockAssessment {
+    private final ClusterView cluster;
+    private final RepairEvidence evidence;
+    private final IntArrayList volumeIndexes = new IntArrayList();
+    private final IntArrayList rackIndexes = new IntArrayList();
+    private final IntArrayList countedNodes = new IntArrayList();
+    private final IntArrayList leavingNodes = new IntArrayList();
+    private long blockId;
+    private int target;
+    private int absentCount;
+
+    BlockAssessment(ClusterView cluster, RepairEvidence evidence) {
+        this.cluster = cluster;
+        this.evidence = evidence;
+    }
+
+    /** Assesses a block, and returns false if it is open or does not exist. */
+    boolean assessBlock(long assessedBlockId) {
+        if (!cluster.isClosed(assessedBlockId)) {
+            return false;
+        }
+        blockId = assessedBlockId;
+        target = cluster.blocks().getReplication(blockId);
+        absentCount = 0;
+        rackIndexes.clear();
+        countedNodes.clear();
+        leavingNodes.clear();
+        cluster.locations().collectCurrentVolumes(blockId, volumeIndexes);
+        for (int position = 0; position < volumeIndexes.size(); position++) {
+            RosterVolume volume = cluster.roster().getVolume(volumeIndexes.getInt(position));
+            RosterNode node = cluster.roster().getNode(volume.nodeIndex());
+            if (isLeaving(node)) {
+                addDistinct(leavingNodes, node.index());
+            } else if (addDistinct(countedNodes, node.index())) {
+                addDistinct(rackIndexes, node.rackIndex());
+                absentCount += volume.isAbsent() ? 1 : 0;
+            }
+        }
+        return true;
+    }
+
+    static boolean isLeaving(RosterNode node) {
+        return node.serviceState() == ServiceState.DRAINING || node.serviceState() == ServiceState.DECOMMISSIONED;
+    }
+
+    long getBlockId() {
+        return blockId;
+    }
+
+    int getTarget() {
+        return target;
+    }
+
+    /** Returns the nodes whose current replica counts toward the target, whether they are reachable or not. */
+    IntList getCountedNodes() {
+        return countedNodes;
+    }
+
+    /** Returns the draining nodes with a current replica, which is a source for copies but does not count. */
+    IntList getLeavingNodes() {
+        return leavingNodes;
+    }
+
+    int getReplicaCount() {
+        return countedNodes.size() + leavingNodes.size();
+    }
+
+    /** Returns how many counted replicas are on absent volumes. */
+    int getAbsentCount() {
+        return absentCount;
+    }
+
+    /** Returns the target minus the counted replicas, which is negative if there are too many. */
+    int getShortfall() {
+        return target - countedNodes.size();
+    }
+
+    /** Returns the replicas that are missing even if every unaccounted node holds one. */
+    int getProvenDeficit(NodeCounts counts) {
+        return Math.max(0, getShortfall() - counts.unaccountedNodeCount());
+    }
+
+    int getWitnessedDeficit() {
+        return Math.max(0, Math.min(target, evidence.getWitnessedCount(blockId)) - countedNodes.size());
+    }
+
+    /** Returns the copies that the gate allows, before running copies and awaited receipts are subtracted. */
+    int getDeficit(NodeCounts counts) {
+        return getShortfall() <= 0 ? 0 : Math.max(getProvenDeficit(counts), getWitnessedDeficit());
+    }
+
+    /** Returns whether the block has its target on fewer racks than it could, and no unreported replica can change that. */
+    boolean needsAnotherRack(NodeCounts counts) {
+        return getShortfall() == 0
+                && rackIndexes.size() < Math.min(target, counts.writableRackCount())
+                && counts.unaccountedNodeCount() == 0;
+    }
+
+    /** Returns the stale and corrupt replicas on nodes that have no current one. */
+    List<JudgedReplica> findOutdatedReplicas() {
+        int slot = BlockId.getSlot(blockId);
+        if (cluster.locations().findIrregularSlot(slot, slot + 1) < 0) {
+            return List.of();
+        }
+        List<JudgedReplica> replicas = cluster.locations().getReplicas(blockId);
+        replicas.removeIf(judged -> (judged.verdict() != Verdict.STALE && judged.verdict() != Verdict.CORRUPT)
+                || countedNodes.contains(judged.nodeIndex())
+                || leavingNodes.contains(judged.nodeIndex()));
+        return replicas;
+    }
+
+    /** Returns null if there is nothing to copy or delete. */
+    @Nullable
+    Urgency findUrgency(NodeCounts counts) {
+        if (getShortfall() > 0) {
+            return getDeficit(counts) > 0 && getReplicaCount() > 0 ? Urgency.ofReplicaCount(getReplicaCount()) : null;
+        }
+        return getShortfall() < 0
+                        || needsAnotherRack(counts)
+                        || !findOutdatedReplicas().isEmpty()
+                ? Urgency.CLEANUP
+                : null;
+    }
+
+    private static boolean addDistinct(IntArrayList values, int value) {
+        return !values.contains(value) && values.add(value);
+    }
+}

@@ -1,0 +1,147 @@
+package org.keelfs.metadata.replication;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.Map;
+import org.keelfs.metadata.block.BlockTable;
+
+/** The totals of one pass over the block table. One thread fills each instance; afterwards it is only read. */
+public final class BlockCensus {
+    /** The most blocks of one urgency that a pass nominates. */
+    static final int MAX_CANDIDATE_COUNT = 32_768;
+
+    private final int maxCandidateCount;
+    private final int maxUnreadableCount;
+    private final Map<Urgency, LongList> candidatesByUrgency = new EnumMap<>(Urgency.class);
+    private final LongList unreadableBlockIds = new LongArrayList();
+    private final BitSet neededLeavingNodes = new BitSet();
+    private long closedBlockCount;
+    private long underReplicatedBlockCount;
+    private long missingBytes;
+    private long heldBlockCount;
+    private long heldBytes;
+    private long cleanupBlockCount;
+    private long unreadableBlockCount;
+    private long lostBlockCount;
+
+    BlockCensus(int maxCandidateCount, int maxUnreadableCount) {
+        this.maxCandidateCount = maxCandidateCount;
+        this.maxUnreadableCount = maxUnreadableCount;
+    }
+
+    public long getClosedBlockCount() {
+        return closedBlockCount;
+    }
+
+    /** Returns the number of blocks that have a source, and for which the gate allows a copy. */
+    public long getUnderReplicatedBlockCount() {
+        return underReplicatedBlockCount;
+    }
+
+    /** Returns the bytes of the copies that the gate allows. */
+    public long getMissingBytes() {
+        return missingBytes;
+    }
+
+    /** Returns the number of blocks that need further copies if the absent and unaccounted nodes never return. */
+    public long getHeldBlockCount() {
+        return heldBlockCount;
+    }
+
+    public long getHeldBytes() {
+        return heldBytes;
+    }
+
+    /** Returns the number of blocks that have their target, and need another rack or have replicas to delete. */
+    public long getCleanupBlockCount() {
+        return cleanupBlockCount;
+    }
+
+    /** Returns the number of blocks with no current replica outside absent volumes, including the lost ones. */
+    public long getUnreadableBlockCount() {
+        return unreadableBlockCount;
+    }
+
+    /** Returns the number of blocks with no current replica, while no node is unaccounted for. */
+    public long getLostBlockCount() {
+        return lostBlockCount;
+    }
+
+    /** Returns some of the unreadable blocks, as many as the pass was asked for. */
+    public LongList getUnreadableBlockIds() {
+        return unreadableBlockIds;
+    }
+
+    LongList getCandidates(Urgency urgency) {
+        return candidatesByUrgency.computeIfAbsent(urgency, _ -> new LongArrayList());
+    }
+
+    /** Returns whether a block depends on this draining node. */
+    boolean isNeeded(int nodeIndex) {
+        return neededLeavingNodes.get(nodeIndex);
+    }
+
+    boolean hasFindings() {
+        return underReplicatedBlockCount + heldBlockCount + cleanupBlockCount + unreadableBlockCount > 0;
+    }
+
+    void addOpenBlock(int[] memberNodeIndexes) {
+        Arrays.stream(memberNodeIndexes).forEach(neededLeavingNodes::set);
+    }
+
+    void addClosedBlock(BlockAssessment block, NodeCounts counts, BlockTable blocks) {
+        closedBlockCount++;
+        Urgency urgency = block.findUrgency(counts);
+        if (urgency != null) {
+            addCandidate(block, counts, urgency);
+        }
+        int shortfallIfAbsentAreLost = block.getShortfall() + block.getAbsentCount();
+        if (shortfallIfAbsentAreLost <= 0) {
+            return;
+        }
+        long length = blocks.getLength(block.getBlockId());
+        int deficit = urgency == null ? 0 : block.getDeficit(counts);
+        missingBytes += deficit * length;
+        block.getLeavingNodes().forEach(neededLeavingNodes::set);
+        if (block.getReplicaCount() == 0 && counts.unaccountedNodeCount() == 0) {
+            lostBlockCount++;
+        } else if (shortfallIfAbsentAreLost > deficit) {
+            heldBlockCount++;
+            heldBytes += (shortfallIfAbsentAreLost - deficit) * length;
+        }
+        if (block.getReplicaCount() == block.getAbsentCount() && unreadableBlockCount++ < maxUnreadableCount) {
+            unreadableBlockIds.add(block.getBlockId());
+        }
+    }
+
+    void addAll(BlockCensus part) {
+        part.candidatesByUrgency.forEach(
+                (urgency, blockIds) -> getCandidates(urgency).addAll(blockIds));
+        int sampleCount = Math.min(part.unreadableBlockIds.size(), maxUnreadableCount - unreadableBlockIds.size());
+        unreadableBlockIds.addAll(part.unreadableBlockIds.subList(0, sampleCount));
+        neededLeavingNodes.or(part.neededLeavingNodes);
+        closedBlockCount += part.closedBlockCount;
+        underReplicatedBlockCount += part.underReplicatedBlockCount;
+        missingBytes += part.missingBytes;
+        heldBlockCount += part.heldBlockCount;
+        heldBytes += part.heldBytes;
+        cleanupBlockCount += part.cleanupBlockCount;
+        unreadableBlockCount += part.unreadableBlockCount;
+        lostBlockCount += part.lostBlockCount;
+    }
+
+    private void addCandidate(BlockAssessment block, NodeCounts counts, Urgency urgency) {
+        if (urgency == Urgency.CLEANUP) {
+            cleanupBlockCount++;
+        } else {
+            underReplicatedBlockCount++;
+        }
+        LongList candidates = getCandidates(urgency);
+        if (candidates.size() < maxCandidateCount && counts.writableNodeCount() > 0) {
+            candidates.add(block.getBlockId());
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package org.keelfs.metadata.replication;
+
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.block.ReplicaLocations;
+import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.safemode.SafeMode;
+
+/** The state that repair reads. {@code accounting} and {@code safeMode} may be used on {@code applyLoop} only. */
+public record ClusterView(
+        NodeRuntime runtime,
+        EventLoop applyLoop,
+        BlockTable blocks,
+        ReplicaLocations locations,
+        Roster roster,
+        Liveness liveness,
+        VolumeAccounting accounting,
+        SafeMode safeMode) {
+
+    boolean isClosed(long blockId) {
+        return blocks.exists(blockId) && !blocks.isOpen(blockId);
+    }
+
+    ReplicaVersion getVersion(long blockId) {
+        return OrderProtocol.createVersion(blockId, blocks.getStamp(blockId), blocks.getLength(blockId));
+    }
+
+    /** Returns whether the block is still closed with this stamp and length. */
+    boolean isCurrent(ReplicaVersion version) {
+        return isClosed(version.getBlockId())
+                && getVersion(version.getBlockId()).equals(version);
+    }
+
+    long nowNanos() {
+        return runtime.getClock().nowNanos();
+    }
+}

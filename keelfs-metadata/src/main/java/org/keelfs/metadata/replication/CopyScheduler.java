@@ -1,0 +1,210 @@
+package org.keelfs.metadata.replication;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import org.keelfs.core.order.proto.CancelCopyOrder;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.Verdict;
+import org.keelfs.metadata.order.OrderSender;
+import org.keelfs.metadata.placement.BlockPlacement;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts, tracks and cancels repair copies, within each node's limit. Called on the apply thread. */
+final class CopyScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyScheduler.class);
+
+    /** A failed copy keeps its nodes busy for this long, or a node that fails quickly would attract every copy. */
+    private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
+
+    private static final class Copy {
+        final ReplicaVersion version;
+        final int sourceNode;
+        final int targetNode;
+        boolean cancelled;
+
+        Copy(ReplicaVersion version, int sourceNode, int targetNode) {
+            this.version = version;
+            this.sourceNode = sourceNode;
+            this.targetNode = targetNode;
+        }
+    }
+
+    private final ClusterView cluster;
+    private final RepairEvidence evidence;
+    private final BlockPlacement placement;
+    private final OrderSender orders;
+    private final int maxCopiesPerNode;
+    private final LongConsumer completionListener;
+    private final RandomGenerator random;
+    private final BlockAssessment assessment;
+    private final Long2ObjectMap<List<Copy>> copiesByBlockId = new Long2ObjectOpenHashMap<>();
+    private final Int2IntOpenHashMap outgoingCounts = new Int2IntOpenHashMap();
+    private final Int2IntOpenHashMap incomingCounts = new Int2IntOpenHashMap();
+    private int copyCount;
+
+    /** {@code completionListener} gets the block of each copy that has ended. */
+    CopyScheduler(
+            ClusterView cluster,
+            RepairEvidence evidence,
+            BlockPlacement placement,
+            OrderSender orders,
+            int maxCopiesPerNode,
+            LongConsumer completionListener) {
+        this.cluster = cluster;
+        this.evidence = evidence;
+        this.placement = placement;
+        this.orders = orders;
+        this.maxCopiesPerNode = maxCopiesPerNode;
+        this.completionListener = completionListener;
+        random = cluster.runtime().createRandom();
+        assessment = new BlockAssessment(cluster, evidence);
+    }
+
+    int getCopyCount() {
+        return copyCount;
+    }
+
+    /** Returns the nodes that are receiving a copy of the block. */
+    IntList getTargetNodes(long blockId) {
+        IntList targetNodes = new IntArrayList(0);
+        copiesByBlockId.getOrDefault(blockId, List.of()).forEach(copy -> targetNodes.add(copy.targetNode));
+        return targetNodes;
+    }
+
+    /**
+     * Starts one copy of an assessed block.
+     *
+     * @param expectedNodes the nodes whose replica is on its way
+     * @param needsNewRack whether only a rack with no replica will do
+     */
+    Attempt startCopy(BlockAssessment block, IntList expectedNodes, boolean needsNewRack) {
+        int sourceNode = chooseSource(block);
+        if (sourceNode == BlockPlacement.NO_NODE) {
+            return Attempt.IMPOSSIBLE;
+        }
+        if (outgoingCounts.get(sourceNode) >= maxCopiesPerNode) {
+            return Attempt.BUSY;
+        }
+        ReplicaVersion version = cluster.getVersion(block.getBlockId());
+        IntList holders = new IntArrayList(block.getCountedNodes());
+        holders.addAll(expectedNodes);
+        int targetNode = placement.chooseRepairTarget(
+                version.getLength(), holders, findIrreplaceableNodes(version), incomingCounts::get, maxCopiesPerNode);
+        if (targetNode == BlockPlacement.NO_NODE
+                || (needsNewRack && placement.countInSameRack(holders, targetNode) > 0)) {
+            return Attempt.IMPOSSIBLE;
+        }
+        if (incomingCounts.get(targetNode) >= maxCopiesPerNode) {
+            return Attempt.BUSY;
+        }
+        Copy copy = new Copy(version, sourceNode, targetNode);
+        copiesByBlockId
+                .computeIfAbsent(version.getBlockId(), _ -> new ArrayList<>(1))
+                .add(copy);
+        countCopy(copy, 1);
+        orders.sendCopyOrder(targetNode, sourceNode, version, result -> handleResult(copy, result));
+        return Attempt.STARTED;
+    }
+
+    /** Cancels the copies whose block has changed or has enough replicas again, or whose source has gone. */
+    void cancelNeedlessCopies(NodeCounts counts) {
+        for (List<Copy> copies : copiesByBlockId.values()) {
+            boolean isClosed = assessment.assessBlock(copies.getFirst().version.getBlockId());
+            int neededCount = !isClosed ? 0 : assessment.needsAnotherRack(counts) ? 1 : assessment.getShortfall();
+            for (Copy copy : copies) {
+                if (copy.cancelled || (isClosed && assessment.getCountedNodes().contains(copy.targetNode))) {
+                    continue;
+                }
+                if (neededCount > 0
+                        && cluster.isCurrent(copy.version)
+                        && !cluster.liveness().isSilent(copy.sourceNode)) {
+                    neededCount--;
+                } else {
+                    copy.cancelled = true;
+                    CancelCopyOrder.Builder order = CancelCopyOrder.newBuilder().setBlockId(copy.version.getBlockId());
+                    orders.sendOrder(copy.targetNode, Order.newBuilder().setCancelCopy(order), _ -> {});
+                }
+            }
+        }
+    }
+
+    /** Returns the responsive holder with the fewest outgoing copies. Ties are broken at random. */
+    private int chooseSource(BlockAssessment block) {
+        int countedCount = block.getCountedNodes().size();
+        int replicaCount = block.getReplicaCount();
+        int startPosition = random.nextInt(replicaCount);
+        int bestNode = BlockPlacement.NO_NODE;
+        for (int offset = 0; offset < replicaCount; offset++) {
+            int position = (startPosition + offset) % replicaCount;
+            int nodeIndex = position < countedCount
+                    ? block.getCountedNodes().getInt(position)
+                    : block.getLeavingNodes().getInt(position - countedCount);
+            if ((bestNode == BlockPlacement.NO_NODE || outgoingCounts.get(nodeIndex) < outgoingCounts.get(bestNode))
+                    && cluster.liveness().isResponsive(nodeIndex)) {
+                bestNode = nodeIndex;
+            }
+        }
+        return bestNode;
+    }
+
+    /** Returns the nodes whose replica has a later stamp, which a copy must not replace. */
+    private IntList findIrreplaceableNodes(ReplicaVersion version) {
+        IntList nodeIndexes = new IntArrayList(0);
+        for (JudgedReplica judged : cluster.locations().getReplicas(version.getBlockId())) {
+            if (judged.verdict() == Verdict.UNKNOWN || judged.replica().stamp() > version.getGenerationStamp()) {
+                nodeIndexes.add(judged.nodeIndex());
+            }
+        }
+        return nodeIndexes;
+    }
+
+    private void handleResult(Copy copy, OrderResult result) {
+        Outcome outcome = result.getOutcome();
+        if (outcome == Outcome.OUTCOME_DONE && cluster.isCurrent(copy.version)) {
+            evidence.addAwaitedNode(copy.version.getBlockId(), copy.targetNode);
+        }
+        if (outcome == Outcome.OUTCOME_DONE || outcome == Outcome.OUTCOME_CANCELLED) {
+            finishCopy(copy);
+            return;
+        }
+        LOG.info(
+                "Copy of block {} from {} to {} ended with {}: {}",
+                copy.version.getBlockId(),
+                cluster.roster().getNode(copy.sourceNode).name(),
+                cluster.roster().getNode(copy.targetNode).name(),
+                outcome,
+                result.getDetail());
+        copy.cancelled = true;
+        cluster.applyLoop().schedule(FAILURE_DELAY, () -> finishCopy(copy));
+    }
+
+    private void finishCopy(Copy copy) {
+        long blockId = copy.version.getBlockId();
+        List<Copy> copies = copiesByBlockId.get(blockId);
+        copies.remove(copy);
+        if (copies.isEmpty()) {
+            copiesByBlockId.remove(blockId);
+        }
+        countCopy(copy, -1);
+        completionListener.accept(blockId);
+    }
+
+    private void countCopy(Copy copy, int increment) {
+        outgoingCounts.addTo(copy.sourceNode, increment);
+        incomingCounts.addTo(copy.targetNode, increment);
+        copyCount += increment;
+    }
+}

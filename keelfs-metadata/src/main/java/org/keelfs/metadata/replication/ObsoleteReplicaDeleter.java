@@ -1,0 +1,129 @@
+package org.keelfs.metadata.replication;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.BitSet;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.DeleteOrder;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.Replica;
+import org.keelfs.metadata.block.Verdict;
+import org.keelfs.metadata.order.OrderSender;
+
+/**
+ * Deletes the replicas of deleted blocks. Every server keeps them in its replica map until their removal is reported, so
+ * a new active simply carries on. A worker collects them in bounded passes; the orders pass the commit gate, so none
+ * leaves before the record that deleted the block has committed. Called on the apply thread.
+ */
+final class ObsoleteReplicaDeleter implements AutoCloseable {
+    private static final Duration IDLE_INTERVAL = Duration.ofMillis(500);
+    private static final Duration BACKLOG_INTERVAL = Duration.ofMillis(20);
+    private static final int MAX_SLOTS_PER_PASS = 100_000;
+
+    /** A replica that is still reported is ordered again after one to two times this interval. */
+    private static final long REORDER_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final ClusterView cluster;
+    private final OrderSender orders;
+    private final BitSet busyNodes = new BitSet();
+    private Cancellable timer;
+    private boolean closed;
+
+    // Only the running pass uses these.
+    private LongSet recentlyOrdered = new LongOpenHashSet();
+    private LongSet previouslyOrdered = new LongOpenHashSet();
+    private long rotationNanos;
+    private int nextSlot;
+
+    ObsoleteReplicaDeleter(ClusterView cluster, OrderSender orders) {
+        this.cluster = cluster;
+        this.orders = orders;
+        rotationNanos = cluster.nowNanos();
+        timer = cluster.applyLoop().schedule(IDLE_INTERVAL, this::startPass);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        timer.cancel();
+    }
+
+    private void startPass() {
+        if (cluster.safeMode().isOn()) {
+            timer = cluster.applyLoop().schedule(IDLE_INTERVAL, this::startPass);
+            return;
+        }
+        BitSet skippedNodes = (BitSet) busyNodes.clone();
+        cluster.runtime().getWorkerPool("obsolete-replicas", 1).execute(() -> {
+            Int2ObjectMap<DeleteOrder.Builder> ordersByNode = collectOrders(skippedNodes);
+            boolean hasBacklog = (nextSlot != 0 && !ordersByNode.isEmpty())
+                    || ordersByNode.values().stream().anyMatch(ObsoleteReplicaDeleter::isFull);
+            cluster.applyLoop().execute(() -> finishPass(ordersByNode, hasBacklog));
+        });
+    }
+
+    private Int2ObjectMap<DeleteOrder.Builder> collectOrders(BitSet skippedNodes) {
+        if (cluster.nowNanos() - rotationNanos > REORDER_INTERVAL_NANOS) {
+            rotationNanos = cluster.nowNanos();
+            previouslyOrdered = recentlyOrdered;
+            recentlyOrdered = new LongOpenHashSet();
+        }
+        Int2ObjectMap<DeleteOrder.Builder> ordersByNode = new Int2ObjectOpenHashMap<>();
+        int slotCount = cluster.blocks().getSlotCount();
+        int slot = cluster.locations().findIrregularSlot(nextSlot, slotCount);
+        for (int visitedCount = 0; slot >= 0 && visitedCount < MAX_SLOTS_PER_PASS; visitedCount++) {
+            for (JudgedReplica judged : cluster.locations().getReplicasAt(slot)) {
+                if (judged.verdict() == Verdict.OBSOLETE
+                        && !skippedNodes.get(judged.nodeIndex())
+                        && cluster.liveness().isResponsive(judged.nodeIndex())) {
+                    addToOrder(judged, ordersByNode);
+                }
+            }
+            slot = cluster.locations().findIrregularSlot(slot + 1, slotCount);
+        }
+        nextSlot = Math.max(0, slot);
+        return ordersByNode;
+    }
+
+    private void addToOrder(JudgedReplica judged, Int2ObjectMap<DeleteOrder.Builder> ordersByNode) {
+        Replica replica = judged.replica();
+        // A collision only delays a deletion.
+        long key = HashCommon.murmurHash3(HashCommon.murmurHash3(replica.blockId()) + replica.stamp())
+                + replica.volumeIndex();
+        if (recentlyOrdered.contains(key) || previouslyOrdered.contains(key)) {
+            return;
+        }
+        DeleteOrder.Builder order = ordersByNode.computeIfAbsent(judged.nodeIndex(), _ -> DeleteOrder.newBuilder());
+        if (!isFull(order)) {
+            order.addReplicas(OrderProtocol.createVersion(replica.blockId(), replica.stamp(), 0));
+            recentlyOrdered.add(key);
+        }
+    }
+
+    private void finishPass(Int2ObjectMap<DeleteOrder.Builder> ordersByNode, boolean hasBacklog) {
+        if (closed) {
+            return;
+        }
+        boolean isWorking = hasBacklog || !busyNodes.isEmpty();
+        if (!cluster.safeMode().isOn()) {
+            for (int nodeIndex : ordersByNode.keySet().toIntArray()) {
+                busyNodes.set(nodeIndex);
+                orders.sendOrder(
+                        nodeIndex,
+                        Order.newBuilder().setDelete(ordersByNode.get(nodeIndex)),
+                        _ -> busyNodes.clear(nodeIndex));
+            }
+        }
+        timer = cluster.applyLoop().schedule(isWorking ? BACKLOG_INTERVAL : IDLE_INTERVAL, this::startPass);
+    }
+
+    private static boolean isFull(DeleteOrder.Builder order) {
+        return order.getReplicasCount() == OrderProtocol.MAX_BLOCKS_PER_ORDER;
+    }
+}

@@ -1,0 +1,56 @@
+package org.keelfs.metadata.replication;
+
+import java.time.Duration;
+import java.util.function.LongConsumer;
+import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.metadata.order.OrderSender;
+
+/**
+ * Settles receipts that are overdue. No timeout can tell a late report from a replica that was never stored, so the node
+ * is asked, and the block is repaired only if the node says that it has none. Called on the apply thread.
+ */
+final class ReceiptAuditor {
+    private static final Duration RECEIPT_TIMEOUT = Duration.ofSeconds(2);
+    private static final int MAX_BLOCKS_PER_AUDIT = 1_000;
+
+    private final ClusterView cluster;
+    private final RepairEvidence evidence;
+    private final OrderSender orders;
+    private final LongConsumer nominator;
+    private int outstandingCount;
+
+    ReceiptAuditor(ClusterView cluster, RepairEvidence evidence, OrderSender orders, LongConsumer nominator) {
+        this.cluster = cluster;
+        this.evidence = evidence;
+        this.orders = orders;
+        this.nominator = nominator;
+    }
+
+    void auditOverdueReceipts() {
+        evidence.pollOverdueBlocks(RECEIPT_TIMEOUT, MAX_BLOCKS_PER_AUDIT).forEach(blockId -> {
+            for (int nodeIndex : evidence.getAwaitedNodes(blockId)) {
+                if (outstandingCount < MAX_BLOCKS_PER_AUDIT
+                        && cluster.liveness().isResponsive(nodeIndex)) {
+                    askNode(cluster.getVersion(blockId), nodeIndex);
+                }
+            }
+            nominator.accept(blockId);
+        });
+    }
+
+    private void askNode(ReplicaVersion version, int nodeIndex) {
+        outstandingCount++;
+        orders.sendConfirmOrder(nodeIndex, version, false, result -> {
+            outstandingCount--;
+            boolean lacksReplica = switch (result.getOutcome()) {
+                case OUTCOME_NOT_FOUND, OUTCOME_MISMATCH -> true;
+                case OUTCOME_VOLUME_UNAVAILABLE -> cluster.accounting().isNodeAccounted(nodeIndex);
+                default -> false;
+            };
+            if (lacksReplica && cluster.isCurrent(version)) {
+                evidence.removeAwaitedNode(version.getBlockId(), nodeIndex);
+                nominator.accept(version.getBlockId());
+            }
+        });
+    }
+}

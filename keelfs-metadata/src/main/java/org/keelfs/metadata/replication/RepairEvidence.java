@@ -1,0 +1,180 @@
+package org.keelfs.metadata.replication;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.keelfs.core.BlockId;
+import org.keelfs.metadata.block.BlockListener;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.block.ReceiptListener;
+import org.keelfs.metadata.safemode.SafeModeStatus;
+import org.keelfs.metadata.table.TableMemory;
+
+/**
+ * What this server has seen happen to closed blocks, in any role, so that a promoted standby knows it too. It is soft
+ * state: after a restart only the proven deficit counts.
+ *
+ * <p>A block's <b>witnessed count</b> is the number of replicas that it is known to be due: those it had before a loss,
+ * its target when it was closed, or what it had plus a raise of its target. The witnessed deficit is that count minus its
+ * current replicas, so a finished copy needs no bookkeeping.
+ *
+ * <p>An <b>awaited node</b> has probably stored a replica whose receipt has not arrived. Nothing is copied on its account
+ * (I8).
+ *
+ * <p>{@link #getWitnessedCount} and {@link #onCurrentReplicaLost} are thread-safe; the rest runs on the apply thread.
+ */
+public final class RepairEvidence implements BlockListener, ReceiptListener, AutoCloseable {
+    private static final int MAX_WITNESSED_COUNT = 255;
+    private static final int[] NO_NODES = {};
+
+    private record AwaitedReceipts(int[] nodeIndexes, long sinceNanos) {}
+
+    private final ClusterView cluster;
+    private final BlockTable blocks;
+    private final MemorySegment witnessedCounts;
+    private final AtomicBoolean lossWitnessed = new AtomicBoolean();
+
+    /** Oldest first. */
+    private final Long2ObjectLinkedOpenHashMap<AwaitedReceipts> receiptsByBlockId =
+            new Long2ObjectLinkedOpenHashMap<>();
+
+    /** Starts listening. Call it before any other receipt listener of this package is added. */
+    public RepairEvidence(ClusterView cluster, TableMemory memory) {
+        this.cluster = cluster;
+        blocks = cluster.blocks();
+        witnessedCounts = memory.reserve(Integer.MAX_VALUE);
+        blocks.addListener(this);
+        cluster.locations().addReceiptListener(this);
+    }
+
+    @Override
+    public void onBlockClosed(long blockId, int[] memberNodeIndexes) {
+        if (isWitnessing()) {
+            setWitnessedCount(blockId, blocks.getReplication(blockId));
+            setAwaitedNodes(blockId, memberNodeIndexes, cluster.nowNanos());
+        } else {
+            setWitnessedCount(blockId, 0);
+        }
+    }
+
+    @Override
+    public void onReplicationChanged(long blockId, int oldReplication, int newReplication) {
+        if (newReplication < oldReplication) {
+            setWitnessedCount(blockId, Math.min(getWitnessedCount(blockId), newReplication));
+        } else if (isWitnessing()) {
+            int knownCount =
+                    Math.max(getWitnessedCount(blockId), cluster.locations().getCurrentNodes(blockId).length);
+            setWitnessedCount(blockId, Math.min(knownCount, oldReplication) + newReplication - oldReplication);
+        }
+    }
+
+    @Override
+    public void onBlockDeleted(long blockId) {
+        receiptsByBlockId.remove(blockId);
+    }
+
+    @Override
+    public void onCurrentReplicaLost(long blockId, int volumeIndex) {
+        int remainingCount = cluster.locations().getCurrentNodes(blockId).length;
+        if (cluster.isClosed(blockId) && remainingCount < blocks.getReplication(blockId)) {
+            setWitnessedCount(blockId, Math.max(getWitnessedCount(blockId), remainingCount + 1));
+            lossWitnessed.setRelease(true);
+        }
+    }
+
+    @Override
+    public void onReplicaChanged(long blockId) {
+        int[] _ = getAwaitedNodes(blockId);
+    }
+
+    @Override
+    public void close() {
+        blocks.removeListener(this);
+        cluster.locations().removeReceiptListener(this);
+    }
+
+    int getWitnessedCount(long blockId) {
+        return Byte.toUnsignedInt(witnessedCounts.get(ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId)));
+    }
+
+    /** Returns whether a block has fallen below its target since the last call. */
+    boolean pollLossWitnessed() {
+        return lossWitnessed.getAndSet(false);
+    }
+
+    /** Returns the block's awaited nodes, after dropping those that have reported or are lost. */
+    int[] getAwaitedNodes(long blockId) {
+        AwaitedReceipts receipts = receiptsByBlockId.get(blockId);
+        return receipts == null ? NO_NODES : setAwaitedNodes(blockId, receipts.nodeIndexes(), receipts.sinceNanos());
+    }
+
+    void addAwaitedNode(long blockId, int nodeIndex) {
+        IntArrayList nodeIndexes = new IntArrayList(getAwaitedNodes(blockId));
+        nodeIndexes.add(nodeIndex);
+        receiptsByBlockId.remove(blockId);
+        setAwaitedNodes(blockId, nodeIndexes.toIntArray(), cluster.nowNanos());
+    }
+
+    /** Records that the node has said that it has no current replica. */
+    void removeAwaitedNode(long blockId, int nodeIndex) {
+        int[] others = Arrays.stream(getAwaitedNodes(blockId))
+                .filter(other -> other != nodeIndex)
+                .toArray();
+        receiptsByBlockId.remove(blockId);
+        setAwaitedNodes(blockId, others, cluster.nowNanos());
+    }
+
+    /** Returns up to {@code maxCount} blocks that have awaited receipts for {@code age}, and restarts their wait. */
+    LongList pollOverdueBlocks(Duration age, int maxCount) {
+        long nowNanos = cluster.nowNanos();
+        LongList blockIds = new LongArrayList();
+        while (!receiptsByBlockId.isEmpty() && blockIds.size() < maxCount) {
+            long blockId = receiptsByBlockId.firstLongKey();
+            if (nowNanos - receiptsByBlockId.get(blockId).sinceNanos() < age.toNanos()) {
+                break;
+            }
+            setAwaitedNodes(blockId, receiptsByBlockId.removeFirst().nodeIndexes(), nowNanos);
+            blockIds.add(blockId);
+        }
+        return blockIds;
+    }
+
+    /** A record that is replayed during startup can be old, and its block repaired on a node that has not reported. */
+    private boolean isWitnessing() {
+        return cluster.safeMode().getStartupPhase() == SafeModeStatus.StartupPhase.FINISHED;
+    }
+
+    private int[] setAwaitedNodes(long blockId, int[] candidates, long sinceNanos) {
+        IntList currentNodes = IntList.of(cluster.locations().getCurrentNodes(blockId));
+        IntArrayList awaitedNodes = new IntArrayList(0);
+        if (cluster.isClosed(blockId) && currentNodes.size() < blocks.getReplication(blockId)) {
+            for (int nodeIndex : candidates) {
+                if (!currentNodes.contains(nodeIndex) && !cluster.roster().isLost(nodeIndex)) {
+                    awaitedNodes.add(nodeIndex);
+                }
+            }
+        }
+        if (awaitedNodes.isEmpty()) {
+            receiptsByBlockId.remove(blockId);
+            return NO_NODES;
+        }
+        int[] nodeIndexes = awaitedNodes.toIntArray();
+        receiptsByBlockId.put(blockId, new AwaitedReceipts(nodeIndexes, sinceNanos));
+        return nodeIndexes;
+    }
+
+    /** Writes only a change, so that pages of blocks with no history are never touched. */
+    private void setWitnessedCount(long blockId, int count) {
+        if (getWitnessedCount(blockId) != count) {
+            witnessedCounts.set(
+                    ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId), (byte) Math.min(count, MAX_WITNESSED_COUNT));
+        }
+    }
+}

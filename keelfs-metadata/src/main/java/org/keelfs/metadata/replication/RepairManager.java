@@ -1,0 +1,197 @@
+package org.keelfs.metadata.replication;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.order.OrderSettings;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.metadata.block.BlockListener;
+import org.keelfs.metadata.block.ReceiptListener;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.order.OrderSender;
+import org.keelfs.metadata.placement.BlockPlacement;
+
+/**
+ * Runs repair for one epoch. Events nominate single blocks, and a census nominates the rest after anything that affects
+ * many. Nothing is ordered in safe mode. Called on the apply thread.
+ */
+public final class RepairManager implements AutoCloseable {
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(500);
+
+    /** A census follows a change after this multiple of the last one's duration at the earliest. */
+    private static final int CHANGE_PAUSE_FACTOR = 3;
+
+    /** The same for a census that only refreshes the findings of the last one. */
+    private static final int REFRESH_PAUSE_FACTOR = 20;
+
+    /** Catches what has no event, such as space that became free. */
+    private static final long MAX_CENSUS_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
+
+    private static final double DEADLINE_TRANSFER_FACTOR = 1.25;
+    private static final Duration DEADLINE_SLACK = Duration.ofSeconds(10);
+
+    private final ClusterView cluster;
+    private final RepairEvidence evidence;
+    private final BlockPlacement placement;
+    private final long bytesPerSecondPerNode;
+    private final RepairQueue queue;
+    private final CensusScanner scanner;
+    private final ReceiptAuditor receiptAuditor;
+    private final ObsoleteReplicaDeleter obsoleteReplicaDeleter;
+    private final DrainMonitor drainMonitor;
+    private final Events events = new Events();
+    private final Cancellable tickTimer;
+    private BlockCensus lastCensus = new BlockCensus(0, 0);
+    private long censusEndNanos;
+    private long censusDurationNanos;
+    private boolean censusRunning;
+    private boolean censusNeeded = true;
+    private boolean closed;
+
+    public RepairManager(
+            ClusterView cluster,
+            Configuration configuration,
+            RepairEvidence evidence,
+            BlockPlacement placement,
+            OrderSender orders,
+            EditLog editLog) {
+        this.cluster = cluster;
+        this.evidence = evidence;
+        this.placement = placement;
+        bytesPerSecondPerNode = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
+        queue = new RepairQueue(
+                cluster, evidence, placement, orders, configuration.get(RepairSettings.COPIES_PER_NODE));
+        scanner = new CensusScanner(cluster, evidence);
+        receiptAuditor = new ReceiptAuditor(cluster, evidence, orders, queue::nominateBlock);
+        obsoleteReplicaDeleter = new ObsoleteReplicaDeleter(cluster, orders);
+        drainMonitor = new DrainMonitor(cluster, editLog);
+        censusEndNanos = cluster.nowNanos();
+        cluster.blocks().addListener(events);
+        cluster.locations().addReceiptListener(events);
+        cluster.accounting().addListener(events);
+        tickTimer = cluster.applyLoop().scheduleRepeating(TICK_INTERVAL, this::handleTick);
+    }
+
+    /** Returns the latest census, which is empty until safe mode has ended. */
+    public BlockCensus getLastCensus() {
+        return lastCensus;
+    }
+
+    /** Returns the number of blocks for which the gate allows a copy, including those nominated since the last census. */
+    public long getUnderReplicatedBlockCount() {
+        return Math.max(lastCensus.getUnderReplicatedBlockCount(), queue.getUnderReplicatedCount());
+    }
+
+    public int getActiveCopyCount() {
+        return queue.getCopies().getCopyCount();
+    }
+
+    /** Returns the stated time (P5) for copying {@code missingBytes}, once the gate allows it. */
+    public Duration computeRepairTime(long missingBytes) {
+        double bytesPerSecond = (double) bytesPerSecondPerNode * Math.max(1, placement.getWritableNodeCount());
+        return DEADLINE_SLACK.plusMillis(
+                (long) (DEADLINE_TRANSFER_FACTOR * 1000 * (double) missingBytes / bytesPerSecond));
+    }
+
+    /** Takes a new census, also in safe mode. {@code callback} runs on the apply thread unless the epoch ends first. */
+    public void takeCensus(int maxUnreadableCount, Consumer<BlockCensus> callback) {
+        scanner.takeCensus(NodeCounts.take(cluster, placement), maxUnreadableCount, census -> {
+            if (!closed) {
+                callback.accept(census);
+            }
+        });
+    }
+
+    /** Returns why the block is or is not being copied or deleted, in sentences for an operator. Accepts any id. */
+    public List<String> explainBlock(long blockId) {
+        return new BlockExplainer(cluster, evidence, queue, NodeCounts.take(cluster, placement)).explainBlock(blockId);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        tickTimer.cancel();
+        cluster.accounting().removeListener(events);
+        cluster.locations().removeReceiptListener(events);
+        cluster.blocks().removeListener(events);
+        obsoleteReplicaDeleter.close();
+        queue.close();
+    }
+
+    private void handleTick() {
+        if (cluster.safeMode().isOn()) {
+            censusNeeded = true;
+            return;
+        }
+        censusNeeded |= evidence.pollLossWitnessed();
+        censusNeeded |= queue.pollOverflowed();
+        receiptAuditor.auditOverdueReceipts();
+        queue.getCopies().cancelNeedlessCopies(NodeCounts.take(cluster, placement));
+        queue.resumeWork();
+        List<RosterNode> drainingNodes = drainMonitor.findDrainingNodes();
+        if (!censusRunning
+                && cluster.nowNanos() - censusEndNanos >= computeCensusPauseNanos(!drainingNodes.isEmpty())) {
+            startCensus(drainingNodes);
+        }
+    }
+
+    private long computeCensusPauseNanos(boolean isDraining) {
+        boolean hasMoreCandidates = lastCensus.getUnderReplicatedBlockCount() + lastCensus.getCleanupBlockCount()
+                        > BlockCensus.MAX_CANDIDATE_COUNT / 8
+                && queue.getSize() < BlockCensus.MAX_CANDIDATE_COUNT / 4;
+        if (censusNeeded || hasMoreCandidates) {
+            return CHANGE_PAUSE_FACTOR * censusDurationNanos;
+        }
+        long refreshPauseNanos = REFRESH_PAUSE_FACTOR * censusDurationNanos;
+        return isDraining || lastCensus.hasFindings()
+                ? refreshPauseNanos
+                : Math.max(refreshPauseNanos, MAX_CENSUS_PAUSE_NANOS);
+    }
+
+    private void startCensus(List<RosterNode> drainingNodes) {
+        censusNeeded = false;
+        censusRunning = true;
+        long startNanos = cluster.nowNanos();
+        takeCensus(0, census -> {
+            censusRunning = false;
+            censusEndNanos = cluster.nowNanos();
+            censusDurationNanos = censusEndNanos - startNanos;
+            lastCensus = census;
+            queue.addCandidates(census);
+            drainMonitor.applyCensus(census, drainingNodes);
+        });
+    }
+
+    private final class Events implements BlockListener, ReceiptListener, Runnable {
+        @Override
+        public void onBlockClosed(long blockId, int[] memberNodeIndexes) {
+            onReplicaChanged(blockId);
+        }
+
+        @Override
+        public void onReplicationChanged(long blockId, int oldReplication, int newReplication) {
+            queue.nominateBlock(blockId);
+        }
+
+        /** A block that awaits receipts is nominated by the last of them, or by the auditor. */
+        @Override
+        public void onReplicaChanged(long blockId) {
+            if (evidence.getAwaitedNodes(blockId).length == 0) {
+                queue.nominateBlock(blockId);
+            }
+        }
+
+        @Override
+        public void onSnapshotApplied(int volumeIndex) {
+            censusNeeded = true;
+        }
+
+        /** The roster or a volume's report state has changed. */
+        @Override
+        public void run() {
+            censusNeeded = true;
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package org.keelfs.metadata.replication;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.function.LongConsumer;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.DeleteOrder;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.order.OrderGroup;
+import org.keelfs.metadata.order.OrderSender;
+import org.keelfs.metadata.placement.BlockPlacement;
+
+/**
+ * Deletes excess, stale and corrupt replicas of live blocks (I9). A trim names a full target of survivors, has each
+ * confirm its replica under this epoch and one of them verify its checksums, and only then deletes the others.
+ *
+ * <p>A block has one trim at a time. A confirmation shuts out every earlier deletion on that node, from this server or a
+ * deposed one, so two trims can never remove each other's survivors. Called on the apply thread.
+ */
+final class ReplicaTrimmer {
+    private static final int MAX_VERIFICATIONS_PER_NODE = 2;
+
+    /** The time for the deletions to be reported, so that they are not ordered twice. Safety does not depend on it. */
+    private static final Duration SETTLE_DELAY = Duration.ofSeconds(2);
+
+    private record Trim(ReplicaVersion version, int[] survivors, Int2ObjectMap<ReplicaVersion> victimsByNode) {}
+
+    private final ClusterView cluster;
+    private final BlockPlacement placement;
+    private final OrderSender orders;
+    private final LongConsumer completionListener;
+    private final BlockAssessment assessment;
+    private final LongSet trimmedBlockIds = new LongOpenHashSet();
+    private final Int2IntOpenHashMap verificationCounts = new Int2IntOpenHashMap();
+
+    /** {@code completionListener} gets a trim's block when its verification has ended, and again when it has settled. */
+    ReplicaTrimmer(
+            ClusterView cluster,
+            RepairEvidence evidence,
+            BlockPlacement placement,
+            OrderSender orders,
+            LongConsumer completionListener) {
+        this.cluster = cluster;
+        this.placement = placement;
+        this.orders = orders;
+        this.completionListener = completionListener;
+        assessment = new BlockAssessment(cluster, evidence);
+    }
+
+    boolean isTrimming(long blockId) {
+        return trimmedBlockIds.contains(blockId);
+    }
+
+    /** Starts a trim of an assessed block that has at least its target. */
+    Attempt startTrim(BlockAssessment block) {
+        IntList survivors = new IntArrayList(block.getCountedNodes());
+        survivors.removeIf(nodeIndex -> !cluster.liveness().isResponsive(nodeIndex));
+        if (isTrimming(block.getBlockId()) || survivors.size() < block.getTarget()) {
+            return Attempt.IMPOSSIBLE;
+        }
+        ReplicaVersion version = cluster.getVersion(block.getBlockId());
+        Int2ObjectMap<ReplicaVersion> victimsByNode = new Int2ObjectOpenHashMap<>(2);
+        while (survivors.size() > block.getTarget()) {
+            int victim = chooseVictim(survivors, version.getBlockId());
+            survivors.rem(victim);
+            victimsByNode.put(victim, version);
+        }
+        for (JudgedReplica judged : block.findOutdatedReplicas()) {
+            if (cluster.liveness().isResponsive(judged.nodeIndex())) {
+                victimsByNode.put(
+                        judged.nodeIndex(),
+                        OrderProtocol.createVersion(
+                                version.getBlockId(), judged.replica().stamp(), 0));
+            }
+        }
+        if (victimsByNode.isEmpty()) {
+            return Attempt.IMPOSSIBLE;
+        }
+        survivors.sort(
+                (first, second) -> Integer.compare(verificationCounts.get(first), verificationCounts.get(second)));
+        if (verificationCounts.get(survivors.getInt(0)) >= MAX_VERIFICATIONS_PER_NODE) {
+            return Attempt.BUSY;
+        }
+        confirmSurvivors(new Trim(version, survivors.toIntArray(), victimsByNode));
+        return Attempt.STARTED;
+    }
+
+    /** Returns the most loaded holder in the most crowded rack. The block id breaks ties evenly. */
+    private int chooseVictim(IntList holders, long blockId) {
+        return holders.intStream()
+                .boxed()
+                .max(Comparator.<Integer>comparingInt(nodeIndex -> placement.countInSameRack(holders, nodeIndex))
+                        .thenComparingInt(placement::getLoad)
+                        .thenComparingLong(nodeIndex -> HashCommon.murmurHash3(blockId * 31 + nodeIndex)))
+                .orElseThrow();
+    }
+
+    private void confirmSurvivors(Trim trim) {
+        long blockId = trim.version().getBlockId();
+        int verifier = trim.survivors()[0];
+        trimmedBlockIds.add(blockId);
+        verificationCounts.addTo(verifier, 1);
+        OrderGroup.sendToAll(
+                trim.survivors(),
+                (nodeIndex, onResult) ->
+                        orders.sendConfirmOrder(nodeIndex, trim.version(), nodeIndex == verifier, onResult),
+                confirmedNodes -> {
+                    verificationCounts.addTo(verifier, -1);
+                    if (confirmedNodes.length == trim.survivors().length && isStillJustified(trim)) {
+                        deleteVictims(trim);
+                    } else {
+                        settleTrim(blockId);
+                    }
+                    completionListener.accept(blockId);
+                });
+    }
+
+    /** The block may have been reopened, its target raised, or a survivor lost or drained, during the confirmation. */
+    private boolean isStillJustified(Trim trim) {
+        return !cluster.safeMode().isOn()
+                && cluster.isCurrent(trim.version())
+                && assessment.assessBlock(trim.version().getBlockId())
+                && trim.survivors().length >= assessment.getTarget()
+                && assessment.getCountedNodes().containsAll(IntList.of(trim.survivors()));
+    }
+
+    private void deleteVictims(Trim trim) {
+        long blockId = trim.version().getBlockId();
+        if (Arrays.stream(trim.survivors()).anyMatch(trim.victimsByNode()::containsKey)) {
+            throw cluster.runtime().halt("the trim of block " + blockId + " names a survivor as a victim");
+        }
+        OrderGroup.sendToAll(
+                trim.victimsByNode().keySet().toIntArray(),
+                (nodeIndex, onResult) -> {
+                    ReplicaVersion victim = trim.victimsByNode().get(nodeIndex);
+                    orders.sendOrder(
+                            nodeIndex,
+                            Order.newBuilder()
+                                    .setDelete(DeleteOrder.newBuilder().addReplicas(victim)),
+                            onResult);
+                },
+                _ -> settleTrim(blockId));
+    }
+
+    private void settleTrim(long blockId) {
+        cluster.applyLoop().schedule(SETTLE_DELAY, () -> {
+            trimmedBlockIds.remove(blockId);
+            completionListener.accept(blockId);
+        });
+    }
+}
