@@ -61,6 +61,7 @@ public final class ChunkCache {
         try (DiskFile file = disk.open(directory.resolve(key), Disk.OpenMode.OVERWRITE)) {
             file.write(contents, 0);
             file.sync();
+            disk.syncDirectory(directory);
         } catch (IOException e) {
             disk.delete(directory.resolve(key));
             throw e;

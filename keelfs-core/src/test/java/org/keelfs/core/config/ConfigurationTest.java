@@ -1,0 +1,54 @@
+package org.keelfs.core.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.net.NodeAddress;
+
+class ConfigurationTest {
+    private static final ConfigKey<Duration> TIMEOUT = ConfigKey.ofPositiveDuration("test.timeout", "1s", "");
+    private static final ConfigKey<Long> SIZE = ConfigKey.ofBytes("test.size", "1MB", 1, "");
+
+    @Test
+    void readsAHandTypedFileLikeACleanOne(@TempDir Path directory) throws IOException {
+        Configuration configuration = Configuration.load(Files.writeString(
+                directory.resolve("keelfs.properties"),
+                String.join(
+                        "\r\n",
+                        "\uFEFF# comment",
+                        "",
+                        "  Test.Timeout = 10 M  ",
+                        "test.size: 2MiB\t",
+                        "cluster.journal-nodes = a:1 , b : 2,",
+                        "")));
+
+        assertThat(configuration.get(TIMEOUT)).isEqualTo(Duration.ofMinutes(10));
+        assertThat(configuration.get(SIZE)).isEqualTo(2 << 20);
+        assertThat(configuration.get(ClusterSettings.JOURNAL_NODES))
+                .containsExactly(new NodeAddress("a", 1), new NodeAddress("b", 2));
+    }
+
+    @Test
+    void refusesAKeyThatIsSetTwice(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("keelfs.properties"), "test.size=1\nTEST.SIZE=2\n");
+        assertThatThrownBy(() -> Configuration.load(file)).hasMessageContainingAll(file.toString(), "TEST.SIZE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "10", "0s", "-1s", "1.5s", "3 weeks", "99999999999999999999s", "9999999999d"})
+    void namesTheSourceKeyAndValueOfAnInvalidSetting(String text) {
+        Configuration configuration = new Configuration("site.properties", Map.of(TIMEOUT.name(), text));
+        assertThatThrownBy(() -> configuration.get(TIMEOUT))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll("site.properties", "test.timeout", "'" + text + "'", "a positive duration");
+    }
+}
