@@ -24,6 +24,9 @@ public interface DiskFile extends Closeable {
 
     void truncate(long size) throws IOException;
 
+    /** Hints that a range should be written to the device now, so that a later sync is short. It promises nothing. */
+    default void startWriteback(long position, long byteCount) {}
+
     /** Makes the contents and the size durable ({@code fdatasync}). */
     void sync() throws IOException;
 }

@@ -67,6 +67,11 @@ public final class LocalDisk implements Disk {
         }
 
         @Override
+        public void startWriteback(long position, long byteCount) {
+            Writeback.startRange(path, position, byteCount);
+        }
+
+        @Override
         public void sync() throws IOException {
             channel.force(false);
         }

@@ -98,6 +98,7 @@ final class OpenReplica {
         int lastChecksum = newChecksums.getInt(newChecksums.limit() - ChecksumFormat.CHECKSUM_BYTES);
         file.writeData(length, newData);
         file.writeChecksums(length, newChecksums);
+        file.startWriteback(length, newLength);
         tailChecksum = newLength == format.getChunkStart(newLength) ? 0 : lastChecksum;
         length = newLength;
     }

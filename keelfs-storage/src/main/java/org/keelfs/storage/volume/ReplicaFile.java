@@ -21,6 +21,7 @@ import org.keelfs.storage.replica.ChecksumFormat;
 record ReplicaFile(DiskFile file, ChecksumFormat format) {
     private static final int PAGE_BYTES = 4096;
     private static final int SEGMENT_CHUNK_COUNT = PAGE_BYTES / CHECKSUM_BYTES;
+    private static final int WRITEBACK_SEGMENT_COUNT = 8;
     private static final int SCAN_BYTES = 64 << 10;
 
     /** Fills the remainder of {@code data} from block offset {@code offset}. */
@@ -57,6 +58,16 @@ record ReplicaFile(DiskFile file, ChecksumFormat format) {
                 throw new EOFException("The replica's file ends before block offset " + next);
             }
             next += sentBytes;
+        }
+    }
+
+    /** Starts writing back each group of segments that the data from {@code oldLength} to {@code newLength} completes. */
+    void startWriteback(long oldLength, long newLength) {
+        long groupDataBytes = WRITEBACK_SEGMENT_COUNT * getSegmentDataBytes();
+        if (newLength / groupDataBytes > oldLength / groupDataBytes) {
+            long start = getSegmentPosition(oldLength / groupDataBytes * WRITEBACK_SEGMENT_COUNT);
+            file.startWriteback(
+                    start, getSegmentPosition(newLength / groupDataBytes * WRITEBACK_SEGMENT_COUNT) - start);
         }
     }
 

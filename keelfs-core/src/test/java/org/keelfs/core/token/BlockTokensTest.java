@@ -1,0 +1,61 @@
+package org.keelfs.core.token;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.Clock;
+
+final class BlockTokensTest {
+    private static final String SECRET = "the secret of this cluster";
+
+    private final BlockTokens tokens = createTokens(SECRET, 0);
+
+    @Test
+    void returnsWhatWasGranted() throws InvalidTokenException {
+        assertThat(tokens.verifyToken(tokens.issueWriteToken(5, 9, 2), 5))
+                .isEqualTo(new BlockToken(5, true, 9, 2, 1000));
+        assertThat(tokens.verifyToken(tokens.issueReadToken(5), 5).writable()).isFalse();
+    }
+
+    @Test
+    void refusesTokenWithAnyByteChanged() {
+        byte[] token = tokens.issueReadToken(5);
+        for (int index = 0; index < token.length; index++) {
+            byte[] changed = token.clone();
+            changed[index] ^= 1;
+            assertThatThrownBy(() -> tokens.verifyToken(changed, 5)).isInstanceOf(InvalidTokenException.class);
+        }
+    }
+
+    @Test
+    void refusesMissingExpiredAndForeignTokens() {
+        byte[] token = tokens.issueReadToken(5);
+
+        assertThatThrownBy(() -> tokens.verifyToken(new byte[0], 5)).hasMessageContaining("missing");
+        assertThatThrownBy(() -> tokens.verifyToken(token, 6)).hasMessageContaining("block 5, not 6");
+        assertThatThrownBy(() -> createTokens(SECRET, 1001).verifyToken(token, 5))
+                .hasMessageContaining("expired");
+        assertThatThrownBy(
+                        () -> createTokens("the secret of another cluster", 0).verifyToken(token, 5))
+                .hasMessageContaining("signature");
+    }
+
+    private static BlockTokens createTokens(String secret, long nowMillis) {
+        Clock clock = new Clock() {
+            @Override
+            public long nowNanos() {
+                return 0;
+            }
+
+            @Override
+            public long wallTimeMillis() {
+                return nowMillis;
+            }
+        };
+        return new BlockTokens(new ClusterSecret(secret), clock, Configuration.of(Map.of("token.lifetime", "1s")));
+    }
+}

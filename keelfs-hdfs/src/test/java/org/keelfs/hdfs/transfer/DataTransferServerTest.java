@@ -1,0 +1,399 @@
+package org.keelfs.hdfs.transfer;
+
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage.PIPELINE_CLOSE_RECOVERY;
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage.PIPELINE_SETUP_CREATE;
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage.PIPELINE_SETUP_STREAMING_RECOVERY;
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.ERROR;
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.ERROR_ACCESS_TOKEN;
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.ERROR_CHECKSUM;
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.ERROR_INVALID;
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.SUCCESS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BaseHeaderProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.ClientOperationHeaderProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpBlockChecksumProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpReadBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpTransferBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockChecksumOptionsProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockChecksumTypeProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.core.token.BlockTokens;
+import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.ReplicaState;
+import org.keelfs.storage.volume.DiskReplicaStore;
+import org.keelfs.storage.volume.VolumeFormatter;
+
+/** Three nodes with real sockets and disks, driven packet by packet. */
+final class DataTransferServerTest {
+    private static final long BLOCK_ID = 11;
+    private static final ChecksumFormat FORMAT = ChecksumFormat.DEFAULT;
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+    private static final ClusterSecret SECRET = new ClusterSecret("the secret of this cluster");
+    private static final Configuration CONFIGURATION = Configuration.of(Map.of("cluster.id", "test"));
+
+    private final byte[] contents = new byte[700_123];
+    private final ProcessRuntime runtime = new ProcessRuntime("test", SECRET);
+    private final BlockTokens tokens = new BlockTokens(SECRET, runtime, CONFIGURATION);
+    private final List<DiskReplicaStore> stores = new ArrayList<>();
+    private final List<DataTransferServer.Listener> listeners = new ArrayList<>();
+    private final List<InetSocketAddress> addresses = new ArrayList<>();
+    private final List<AutoCloseable> resources = new ArrayList<>(List.of(runtime));
+    private byte[] token = tokens.issueWriteToken(BLOCK_ID, 5, 2);
+    private volatile boolean readGateOpen = true;
+
+    @BeforeEach
+    void startNodes(@TempDir Path directory) throws IOException {
+        new SplittableRandom(1).nextBytes(contents);
+        DataTransferServer server = closeLater(new DataTransferServer(CONFIGURATION));
+        for (int index = 0; index < 3; index++) {
+            List<Path> volumes = List.of(directory.resolve("node-" + index));
+            VolumeFormatter.format(runtime, CONFIGURATION, volumes);
+            DiskReplicaStore store = closeLater(DiskReplicaStore.open(runtime, CONFIGURATION, volumes));
+            await().pollDelay(Duration.ZERO)
+                    .until(() -> store.getVolumes().getFirst().state().isServing());
+            stores.add(store);
+            listeners.add(server.listen(
+                    new InetSocketAddress(LOOPBACK, 0), new ReplicaAccess(store, tokens, _ -> readGateOpen)));
+            addresses.add(listeners.getLast().getAddress());
+        }
+    }
+
+    @AfterEach
+    void closeResources() throws Exception {
+        for (AutoCloseable resource : resources.reversed()) {
+            resource.close();
+        }
+    }
+
+    @Test
+    void finalizesOnEveryMemberBeforeLastAckAndReadsRanges() throws IOException {
+        writeBlock();
+
+        for (int node = 0; node < 3; node++) {
+            assertThat(stores.get(node).findReplica(BLOCK_ID).state()).isEqualTo(ReplicaState.FINALIZED);
+            assertThat(readRange(node, 1, 0, contents.length)).isEqualTo(contents);
+        }
+        assertThat(readRange(0, 1, 524_000, 1000)).isEqualTo(Arrays.copyOfRange(contents, 523_776, 525_312));
+    }
+
+    /** HDFS-4660: the source holds more than was acknowledged, and the client resends from inside that. */
+    @ParameterizedTest
+    @CsvSource({"1, 2", "100, 511", "511, 512", "512, 513", "700, 700", "700, 900", "700, 1024", "700, 70000"})
+    void seedsReplacementAndSkipsResentBytes(int acknowledgedLength, int receivedLength) throws IOException {
+        WireClient failedPipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1);
+        failedPipeline.sendPacket(contents, 0, acknowledgedLength);
+        int resendOffset = (int) FORMAT.getChunkStart(acknowledgedLength);
+        failedPipeline.sendPacket(contents, resendOffset, receivedLength);
+        OpTransferBlockProto transfer = OpTransferBlockProto.newBuilder()
+                .setHeader(createHeader(1, acknowledgedLength))
+                .addTargets(describeNode(addresses.get(2)))
+                .build();
+        assertThat(connect(0).sendRequest(WireFormat.TRANSFER_BLOCK, transfer).getStatus())
+                .isEqualTo(SUCCESS);
+        assertThat(stores.get(2).getVisibleLength(BLOCK_ID, 1)).isEmpty();
+
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_STREAMING_RECOVERY, 2, acknowledgedLength, 0, 2);
+        pipeline.sendPacket(contents, resendOffset, receivedLength);
+        pipeline.sendPacket(contents, (int) FORMAT.getChunkStart(receivedLength), 80_000);
+        assertThat(pipeline.sendPacket(contents, 80_000, 80_000).getReplyList()).containsExactly(SUCCESS, SUCCESS);
+
+        assertThat(readRange(0, 2, 0, 80_000))
+                .isEqualTo(readRange(2, 2, 0, 80_000))
+                .isEqualTo(Arrays.copyOf(contents, 80_000));
+        assertThat(failedPipeline.sendPacket(contents, 0, 512).getReplyList()).contains(ERROR);
+    }
+
+    @Test
+    void finalizesDuringCloseRecoverySetup() throws IOException {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2).sendPacket(contents, 0, 700);
+        openPipeline(PIPELINE_CLOSE_RECOVERY, 2, 700, 0, 2);
+
+        assertThat(stores)
+                .extracting(store -> store.findReplica(BLOCK_ID).generationStamp())
+                .containsExactly(2L, 1L, 2L);
+        assertThat(stores.get(2).findReplica(BLOCK_ID).state()).isEqualTo(ReplicaState.FINALIZED);
+    }
+
+    /** HDFS-16146. */
+    @Test
+    void refusesPipelineBelowMinimumReplicaCount() throws IOException {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1).sendPacket(contents, 0, 700);
+        BlockOpResponseProto response =
+                connect(0).sendRequest(WireFormat.WRITE_BLOCK, createWrite(PIPELINE_CLOSE_RECOVERY, 2, 700, List.of()));
+
+        assertThat(response.getMessage()).contains("needs 2 replicas");
+        assertThat(stores.getFirst().findReplica(BLOCK_ID).state()).isEqualTo(ReplicaState.OPEN);
+    }
+
+    @Test
+    void namesMemberThatFailsDuringSetup() throws IOException {
+        stores.get(2).createCopy(BLOCK_ID, 3, FORMAT).finalizeReplica();
+        BlockOpResponseProto response = connect(0)
+                .sendRequest(WireFormat.WRITE_BLOCK, createWrite(PIPELINE_SETUP_CREATE, 0, 0, addresses.subList(1, 3)));
+
+        assertThat(response.getFirstBadLink()).endsWith(":" + addresses.get(2).getPort());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void namesMemberThatFailsWhileStreaming(int failedIndex) throws IOException {
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2);
+        pipeline.sendPacket(contents, 0, 700);
+        listeners.get(failedIndex).close();
+
+        assertThat(pipeline.readAck().getReplyList().indexOf(ERROR)).isEqualTo(failedIndex);
+    }
+
+    @Test
+    void namesSilentMemberAndKeepsItsPacketInvisible() throws Exception {
+        DataTransferServer server =
+                closeLater(new DataTransferServer(CONFIGURATION.with(TransferSettings.PIPELINE_TIMEOUT, "1s")));
+        ReplicaAccess replicas = new ReplicaAccess(stores.getFirst(), tokens, _ -> true);
+        addresses.set(
+                0, server.listen(new InetSocketAddress(LOOPBACK, 0), replicas).getAddress());
+        ServerSocket silentNode = closeLater(new ServerSocket(0, 1, LOOPBACK));
+        addresses.set(1, (InetSocketAddress) silentNode.getLocalSocketAddress());
+        FutureTask<Socket> setup = new FutureTask<>(() -> {
+            Socket socket = silentNode.accept();
+            WireFormat.SUCCESS.writeDelimitedTo(socket.getOutputStream());
+            return socket;
+        });
+        Thread.ofPlatform().start(setup);
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1);
+        closeLater(setup.get());
+
+        assertThat(pipeline.sendPacket(contents, 0, 700).getReplyList()).containsExactly(SUCCESS, ERROR);
+        assertThat(stores.getFirst().getVisibleLength(BLOCK_ID, 1)).hasValue(0);
+    }
+
+    @Test
+    void refusesDamagedAndOversizedPackets() throws IOException {
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1);
+        byte[] packet = pipeline.encodePacket(contents, 0, 700);
+        packet[packet.length - 1] ^= 1;
+        pipeline.sendBytes(packet);
+        assertThat(pipeline.readAck().getReplyList()).contains(ERROR_CHECKSUM);
+
+        pipeline = openPipeline(PIPELINE_SETUP_STREAMING_RECOVERY, 2, 0, 0, 1);
+        pipeline.sendBytes(HexFormat.of().parseHex("7fffffff0019"));
+        assertThat(pipeline.readAck().getReplyList()).containsExactly(ERROR_INVALID);
+    }
+
+    /** A wrong version, an oversized request, an endless length and a request that is not protobuf. */
+    @ParameterizedTest
+    @ValueSource(strings = {"001b", "001c50ffff7f", "001c51ffffffff", "001c5103ffffff"})
+    void closesOnlyConnectionWithMalformedRequest(String hexBytes) throws IOException {
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1);
+        WireClient malformed = connect(0);
+        malformed.sendBytes(HexFormat.of().parseHex(hexBytes));
+
+        assertThat(malformed.isClosedByPeer()).isTrue();
+        assertThat(pipeline.sendPacket(contents, 0, 700).getReplyList()).containsOnly(SUCCESS);
+    }
+
+    @Test
+    void requiresTokenThatCoversRequest() throws IOException {
+        List<InetSocketAddress> targets = addresses.subList(1, 2);
+        OpWriteBlockProto beyondGrantedStamp = createWrite(PIPELINE_SETUP_STREAMING_RECOVERY, 6, 0, targets);
+        assertThat(connect(0)
+                        .sendRequest(WireFormat.WRITE_BLOCK, beyondGrantedStamp)
+                        .getStatus())
+                .isEqualTo(ERROR_ACCESS_TOKEN);
+
+        token = tokens.issueReadToken(BLOCK_ID);
+        OpWriteBlockProto withReadToken = createWrite(PIPELINE_SETUP_CREATE, 0, 0, targets);
+        assertThat(connect(0).sendRequest(WireFormat.WRITE_BLOCK, withReadToken).getStatus())
+                .isEqualTo(ERROR_ACCESS_TOKEN);
+
+        token = new byte[0];
+        assertThat(connect(0)
+                        .sendRequest(WireFormat.READ_BLOCK, createRead(1, 0, 1))
+                        .getStatus())
+                .isEqualTo(ERROR_ACCESS_TOKEN);
+        assertThat(stores).allMatch(store -> store.findReplica(BLOCK_ID) == null);
+    }
+
+    @Test
+    void refusesReadOfStaleShortOrUnjudgedReplica() throws IOException {
+        writeBlock();
+
+        assertThat(connect(0)
+                        .sendRequest(WireFormat.READ_BLOCK, createRead(2, 0, 1))
+                        .getStatus())
+                .isEqualTo(ERROR);
+        assertThat(connect(0)
+                        .sendRequest(WireFormat.READ_BLOCK, createRead(1, contents.length, 1))
+                        .getStatus())
+                .isEqualTo(ERROR);
+        readGateOpen = false;
+        assertThat(connect(0)
+                        .sendRequest(WireFormat.READ_BLOCK, createRead(1, 0, 1))
+                        .getStatus())
+                .isEqualTo(ERROR);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 512, 600_001, 700_123})
+    void computesBlockChecksumsOfPrefix(int length) throws Exception {
+        writeBlock();
+        ByteBuffer prefix = ByteBuffer.wrap(contents, 0, length);
+
+        assertThat(requestChecksum(BlockChecksumTypeProto.MD5CRC, length))
+                .isEqualTo(MessageDigest.getInstance("MD5")
+                        .digest(FORMAT.computeChecksums(prefix).array()));
+        assertThat(ByteBuffer.wrap(requestChecksum(BlockChecksumTypeProto.COMPOSITE_CRC, length))
+                        .getInt())
+                .isEqualTo(FORMAT.computeChecksum(prefix));
+    }
+
+    private byte[] requestChecksum(BlockChecksumTypeProto type, int length) throws IOException {
+        OpBlockChecksumProto request = OpBlockChecksumProto.newBuilder()
+                .setHeader(createHeader(1, length).getBaseHeader())
+                .setBlockChecksumOptions(BlockChecksumOptionsProto.newBuilder().setBlockChecksumType(type))
+                .build();
+        return connect(0)
+                .sendRequest(WireFormat.BLOCK_CHECKSUM, request)
+                .getChecksumResponse()
+                .getBlockChecksum()
+                .toByteArray();
+    }
+
+    /** Writes all of {@code contents} with stamp 1, sending every packet before it reads an ack. */
+    private void writeBlock() throws IOException {
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2);
+        int[] boundaries = {0, 512, 65_536, 131_072, 600_064, contents.length, contents.length};
+        for (int index = 1; index < boundaries.length; index++) {
+            pipeline.sendBytes(pipeline.encodePacket(contents, boundaries[index - 1], boundaries[index]));
+        }
+        for (int sequenceNumber = 0; sequenceNumber < boundaries.length - 1; sequenceNumber++) {
+            assertThat(pipeline.readAck())
+                    .returns((long) sequenceNumber, ack -> ack.getSeqno())
+                    .returns(List.of(SUCCESS, SUCCESS, SUCCESS), ack -> ack.getReplyList());
+        }
+    }
+
+    private byte[] readRange(int node, long stamp, int offset, int length) throws IOException {
+        WireClient client = connect(node);
+        assertThat(client.sendRequest(WireFormat.READ_BLOCK, createRead(stamp, offset, length))
+                        .getStatus())
+                .isEqualTo(SUCCESS);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (Packet packet = client.readPacket();
+                !packet.header().getLastPacketInBlock();
+                packet = client.readPacket()) {
+            assertThat(FORMAT.computeChecksums(packet.data())).isEqualTo(packet.checksums());
+            Channels.newChannel(bytes).write(packet.data());
+        }
+        return bytes.toByteArray();
+    }
+
+    private WireClient openPipeline(BlockConstructionStage stage, long newStamp, int acknowledgedLength, int... nodes)
+            throws IOException {
+        List<InetSocketAddress> targets =
+                Arrays.stream(nodes).skip(1).mapToObj(addresses::get).toList();
+        WireClient client = connect(nodes[0]);
+        assertThat(client.sendRequest(
+                        WireFormat.WRITE_BLOCK, createWrite(stage, newStamp, acknowledgedLength, targets)))
+                .isEqualTo(WireFormat.SUCCESS);
+        return client;
+    }
+
+    private OpWriteBlockProto createWrite(
+            BlockConstructionStage stage, long newStamp, int acknowledgedLength, List<InetSocketAddress> targets) {
+        return OpWriteBlockProto.newBuilder()
+                .setHeader(createHeader(1, 1 << 20))
+                .addAllTargets(targets.stream()
+                        .map(DataTransferServerTest::describeNode)
+                        .toList())
+                .setStage(stage)
+                .setPipelineSize(targets.size() + 1)
+                .setMinBytesRcvd(acknowledgedLength)
+                .setMaxBytesRcvd(contents.length)
+                .setLatestGenerationStamp(newStamp)
+                .setRequestedChecksum(WireFormat.encodeChecksumFormat(FORMAT))
+                .build();
+    }
+
+    private OpReadBlockProto createRead(long stamp, int offset, int length) {
+        return OpReadBlockProto.newBuilder()
+                .setHeader(createHeader(stamp, 0))
+                .setOffset(offset)
+                .setLen(length)
+                .build();
+    }
+
+    private ClientOperationHeaderProto createHeader(long stamp, long length) {
+        ExtendedBlockProto.Builder block = ExtendedBlockProto.newBuilder()
+                .setPoolId("test")
+                .setBlockId(BLOCK_ID)
+                .setGenerationStamp(stamp)
+                .setNumBytes(length);
+        TokenProto.Builder blockToken = TokenProto.newBuilder()
+                .setIdentifier(ByteString.copyFrom(token))
+                .setPassword(ByteString.EMPTY)
+                .setKind("")
+                .setService("");
+        return ClientOperationHeaderProto.newBuilder()
+                .setBaseHeader(BaseHeaderProto.newBuilder().setBlock(block).setToken(blockToken))
+                .setClientName("test")
+                .build();
+    }
+
+    private static DatanodeInfoProto describeNode(InetSocketAddress address) {
+        return DatanodeInfoProto.newBuilder()
+                .setId(DatanodeIDProto.newBuilder()
+                        .setIpAddr(LOOPBACK.getHostAddress())
+                        .setHostName("localhost")
+                        .setDatanodeUuid("")
+                        .setXferPort(address.getPort())
+                        .setInfoPort(0)
+                        .setIpcPort(0))
+                .build();
+    }
+
+    private WireClient connect(int node) throws IOException {
+        return closeLater(new WireClient(addresses.get(node)));
+    }
+
+    private <T extends AutoCloseable> T closeLater(T resource) {
+        resources.add(resource);
+        return resource;
+    }
+}

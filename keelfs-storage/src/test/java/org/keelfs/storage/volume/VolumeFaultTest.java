@@ -1,0 +1,172 @@
+package org.keelfs.storage.volume;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.keelfs.storage.replica.VolumeState.FAILED;
+import static org.keelfs.storage.replica.VolumeState.FULL;
+import static org.keelfs.storage.replica.VolumeState.HEALTHY;
+import static org.keelfs.storage.replica.VolumeState.MISSING;
+import static org.keelfs.storage.volume.StoreFixture.CONFIGURATION;
+import static org.keelfs.storage.volume.StoreFixture.assertRefused;
+import static org.keelfs.storage.volume.StoreFixture.createBytes;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaException.Reason;
+import org.keelfs.storage.replica.ReplicaWriter;
+
+final class VolumeFaultTest {
+    private static final byte[] CONTENTS = createBytes(1, 100_000);
+
+    private StoreFixture fixture;
+    private Path firstVolume;
+
+    /** Puts block 1 on the first volume and block 2 on the second. */
+    @BeforeEach
+    void writeOneBlockPerVolume() throws IOException {
+        fixture = new StoreFixture(1, 2);
+        firstVolume = fixture.directories.getFirst();
+        fixture.writeFinalized(1, 1, CONTENTS);
+        fixture.writeFinalized(2, 1, CONTENTS);
+    }
+
+    @Test
+    void reportsEmptyVolumeAsMissingAndLeavesItUnformatted() throws IOException {
+        fixture.node.crash();
+        fixture.disk.erase(firstVolume);
+        fixture.restartStore();
+
+        assertThat(fixture.getVolumeStates()).containsExactly(MISSING, HEALTHY);
+        assertRefused(Reason.VOLUME_UNAVAILABLE, () -> fixture.store.fenceReplica(1, 2));
+        assertThat(fixture.writeFinalized(3, 1, CONTENTS).volumeIndex()).isEqualTo(1);
+        fixture.store.saveNodeState(new byte[] {1});
+        assertThat(fixture.disk.findFiles(Path.of("/"))).noneMatch(file -> file.startsWith(firstVolume));
+    }
+
+    @Test
+    void takesFailingVolumeOutOfServiceAndKeepsItsFiles() throws IOException {
+        fixture.disk.failOperations(firstVolume);
+        assertThatIOException().isThrownBy(() -> fixture.readBlock(1));
+
+        assertThat(fixture.getVolumeStates()).containsExactly(FAILED, HEALTHY);
+        assertThat(fixture.store.findReplica(1)).isNull();
+        assertThat(fixture.readBlock(2)).isEqualTo(CONTENTS);
+
+        fixture.disk.clearFaults();
+        fixture.restartStore();
+        assertThat(fixture.readBlock(1)).isEqualTo(CONTENTS);
+    }
+
+    @Test
+    void detectsFailureOfIdleVolume() {
+        fixture.disk.failOperations(firstVolume);
+        fixture.simulation.runUntil(() -> fixture.getVolumeStates().contains(FAILED));
+
+        assertThat(fixture.store.getVolumes().getFirst().problem()).contains(firstVolume.toString());
+    }
+
+    @Test
+    void keepsServingFullVolumeAndEmptiesItsTrashForSpace() throws IOException {
+        fixture.disk.setCapacity(firstVolume, 200_000);
+        try (ReplicaWriter writer = fixture.writeOpen(3, 1, new byte[1000])) {
+            writer.sync();
+            assertThatIOException().isThrownBy(() -> StoreFixture.writeAll(writer, new byte[150_000]));
+        }
+
+        assertThat(fixture.getVolumeStates()).containsExactly(FULL, HEALTHY);
+        assertThat(fixture.readBlock(3)).isEqualTo(new byte[1000]);
+        assertThat(fixture.writeFinalized(4, 1, CONTENTS).volumeIndex()).isEqualTo(1);
+        assertThat(fixture.writeFinalized(5, 1, CONTENTS).volumeIndex()).isEqualTo(1);
+
+        fixture.store.deleteReplica(1, 1);
+        fixture.simulation.runUntil(() -> !fixture.getVolumeStates().contains(FULL));
+        assertThat(fixture.store.listTrash()).isEmpty();
+    }
+
+    @Test
+    void refusesForeignVolumeWithoutChangingIt() {
+        Configuration otherCluster = CONFIGURATION.with(ClusterSettings.CLUSTER_ID, "other");
+        NodeRuntime runtime = restartProcess();
+        long changeCount = fixture.disk.getChangeCount();
+
+        assertThatThrownBy(() -> DiskReplicaStore.open(runtime, otherCluster, fixture.directories))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll(firstVolume.toString(), "'test'", "'other'");
+        assertThatThrownBy(() -> VolumeFormatter.format(runtime, otherCluster, List.of(Path.of("/new"), firstVolume)))
+                .isInstanceOf(ConfigurationException.class);
+        assertThat(fixture.disk.getChangeCount()).isEqualTo(changeCount);
+    }
+
+    @Test
+    void refusesToFormatVolumeThatLostOnlyItsIdentity() throws IOException {
+        fixture.disk.delete(firstVolume.resolve("identity"));
+
+        assertThatThrownBy(() -> VolumeFormatter.format(restartProcess(), CONFIGURATION, fixture.directories))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("1_1_100000.finalized");
+    }
+
+    @Test
+    void refusesToStartWithoutUsableVolumeOrWithRepeatedOne() {
+        assertThatThrownBy(() -> DiskReplicaStore.open(restartProcess(), CONFIGURATION, List.of(Path.of("/absent"))))
+                .hasMessageContainingAll("/absent", "keelfs format");
+        assertThatThrownBy(
+                        () -> DiskReplicaStore.open(restartProcess(), CONFIGURATION, List.of(firstVolume, firstVolume)))
+                .hasMessageContaining("listed twice");
+    }
+
+    @Test
+    void answersNotReadyInsteadOfNotFoundWhileScanning() throws IOException {
+        DiskReplicaStore store = DiskReplicaStore.open(restartProcess(), CONFIGURATION, fixture.directories);
+
+        assertRefused(Reason.NOT_READY, () -> store.fenceReplica(1, 2));
+        assertRefused(Reason.NOT_READY, () -> store.getVisibleLength(1, 1));
+    }
+
+    /** HDFS-8486. */
+    @Test
+    void listsBetterDuplicateAndDeletesNeither() throws IOException {
+        fixture.disk.failOperations(firstVolume);
+        fixture.restartStore();
+        Replica newer = fixture.writeCopy(1, 2, CONTENTS);
+        fixture.disk.clearFaults();
+        Path unknownFile = firstVolume.resolve("blocks/1/notes.txt");
+        fixture.disk.replaceFile(unknownFile, new byte[1]);
+        fixture.restartStore();
+
+        assertThat(fixture.store.findReplica(1)).isEqualTo(newer);
+        assertThat(fixture.store.takeSnapshot(0).getReplicaCount()).isZero();
+        assertThat(fixture.findFiles(1)).hasSize(2);
+        assertThat(fixture.disk.exists(unknownFile)).isTrue();
+    }
+
+    @Test
+    void keepsNewestNodeStateThroughVolumeFaults() throws IOException {
+        fixture.store.saveNodeState(new byte[] {1});
+        fixture.disk.failOperations(firstVolume);
+        fixture.store.saveNodeState(new byte[] {2});
+        fixture.disk.clearFaults();
+        fixture.node.losePower();
+        fixture.restartStore();
+        assertThat(fixture.store.getNodeState()).containsExactly(2);
+
+        fixture.disk.corrupt(firstVolume.resolve("node-state"), 5);
+        fixture.restartStore();
+        assertThat(fixture.store.getNodeState()).containsExactly(2);
+        assertThat(fixture.getVolumeStates()).containsOnly(HEALTHY);
+    }
+
+    private NodeRuntime restartProcess() {
+        fixture.node.crash();
+        return fixture.node.start();
+    }
+}
