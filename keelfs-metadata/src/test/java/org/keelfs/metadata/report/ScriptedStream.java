@@ -1,0 +1,131 @@
+package org.keelfs.metadata.report;
+
+import static org.keelfs.metadata.report.ScriptedNode.getVolumeId;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.report.ReplicaBatch;
+import org.keelfs.core.report.ReplicaDigest;
+import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.report.SnapshotChunkCodec;
+import org.keelfs.core.report.proto.NodeReportMessage;
+import org.keelfs.core.report.proto.ReplicaChange;
+import org.keelfs.core.report.proto.ReplicaChanges;
+import org.keelfs.core.report.proto.ReportHello;
+import org.keelfs.core.report.proto.ReportWelcome;
+import org.keelfs.core.report.proto.ServerReportMessage;
+import org.keelfs.core.report.proto.SnapshotBegin;
+import org.keelfs.core.report.proto.SnapshotEnd;
+import org.keelfs.core.report.proto.SnapshotVerdict;
+import org.keelfs.core.report.proto.StreamStart;
+import org.keelfs.core.report.proto.VolumeDigest;
+import org.keelfs.core.report.proto.VolumeFailure;
+import org.keelfs.core.runtime.NodeRuntime;
+
+/** One report connection, message by message. */
+public final class ScriptedStream implements ConnectionHandler<ServerReportMessage> {
+    final List<String> requestedVolumeIds = new ArrayList<>();
+    final List<SnapshotVerdict> verdicts = new ArrayList<>();
+    ReportWelcome welcome;
+    long appliedChunkCount;
+    boolean closedByServer;
+
+    private final ScriptedNode node;
+    private final Connection<NodeReportMessage> connection;
+
+    ScriptedStream(ScriptedNode node, BlockServer server, long sessionId, long nextSequence) {
+        this.node = node;
+        NodeRuntime runtime = node.machine.getRuntime();
+        connection = runtime.getNetwork()
+                .connect(server.machine.getAddress(), ReportProtocols.REPORT, runtime.getEventLoop("node"), this);
+        send(NodeReportMessage.newBuilder()
+                .setHello(ReportHello.newBuilder()
+                        .setNodeName(node.getName())
+                        .setNamespaceId(node.namespaceId)
+                        .setSessionId(sessionId)));
+        send(NodeReportMessage.newBuilder()
+                .setStreamStart(StreamStart.newBuilder().setNextSequence(nextSequence)));
+    }
+
+    public void sendSnapshot(int volume) {
+        sendBegin(volume);
+        if (!node.getInventory(volume).isEmpty()) {
+            sendChunk(volume, node.getInventory(volume));
+        }
+        sendEnd(volume, node.getInventory(volume));
+    }
+
+    public void sendVolumeFailure(int volume) {
+        send(NodeReportMessage.newBuilder()
+                .setVolumeFailure(VolumeFailure.newBuilder().setVolumeId(getVolumeId(volume))));
+    }
+
+    public void sendBegin(int volume) {
+        send(NodeReportMessage.newBuilder()
+                .setSnapshotBegin(SnapshotBegin.newBuilder()
+                        .setVolumeId(getVolumeId(volume))
+                        .setVerdictRequested(true)));
+    }
+
+    public void sendChunk(int volume, Collection<ReplicaChange> replicas) {
+        send(NodeReportMessage.newBuilder()
+                .setSnapshotChunk(SnapshotChunkCodec.encode(getVolumeId(volume), createBatch(replicas))));
+    }
+
+    void sendEnd(int volume, Collection<ReplicaChange> replicas) {
+        send(NodeReportMessage.newBuilder()
+                .setSnapshotEnd(SnapshotEnd.newBuilder().setDigest(computeDigest(volume, replicas))));
+    }
+
+    void sendDigestCheck(int volume) {
+        send(NodeReportMessage.newBuilder().setDigestCheck(computeDigest(volume, node.getInventory(volume))));
+    }
+
+    void sendChange(long sequence, ReplicaChange change) {
+        send(NodeReportMessage.newBuilder()
+                .setChanges(
+                        ReplicaChanges.newBuilder().setFirstSequence(sequence).addChanges(change)));
+    }
+
+    void close() {
+        connection.close();
+    }
+
+    @Override
+    public void onMessage(ServerReportMessage message) {
+        switch (message.getMessageCase()) {
+            case WELCOME -> welcome = message.getWelcome();
+            case ACKNOWLEDGEMENT ->
+                appliedChunkCount = message.getAcknowledgement().getAppliedChunkCount();
+            case SNAPSHOT_REQUEST ->
+                requestedVolumeIds.add(message.getSnapshotRequest().getVolumeId());
+            case SNAPSHOT_VERDICT -> verdicts.add(message.getSnapshotVerdict());
+            case MESSAGE_NOT_SET -> throw new AssertionError("the server sent an empty message");
+        }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+        closedByServer = true;
+    }
+
+    private void send(NodeReportMessage.Builder message) {
+        connection.send(message.build());
+    }
+
+    private static VolumeDigest computeDigest(int volume, Collection<ReplicaChange> replicas) {
+        ReplicaDigest digest = new ReplicaDigest();
+        createBatch(replicas).addTo(digest);
+        return digest.toMessage(getVolumeId(volume));
+    }
+
+    private static ReplicaBatch createBatch(Collection<ReplicaChange> replicas) {
+        ReplicaBatch batch = new ReplicaBatch();
+        replicas.forEach(replica ->
+                batch.add(replica.getBlockId(), replica.getStamp(), replica.getLength(), replica.getStatus()));
+        return batch;
+    }
+}
