@@ -3,10 +3,14 @@ package org.keelfs.metadata.server;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.metadata.admin.AdminHandlers;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.SafeModeActions;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.block.ReceiptListener;
+import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.membership.RosterMonitor;
 import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.namespace.LiveStorageCluster;
 import org.keelfs.metadata.namespace.NamespaceService;
@@ -16,11 +20,16 @@ import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.recovery.MemberStates;
 import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.ReplicaVerifier;
+import org.keelfs.metadata.report.ReportServer;
+import org.keelfs.metadata.safemode.RollbackDetector;
 
 /** Wires the services that append records or send orders. They live for one epoch, and start without bulk work. */
 public final class ActiveServices implements AutoCloseable {
     private final MetadataState state;
     private final AdminHandlers adminHandlers = new AdminHandlers();
+    private final ReportServer reportServer;
+    private final RollbackDetector rollbackDetector;
+    private final RosterMonitor rosterMonitor;
     private final OrderDispatcher orders;
     private final BlockPlacement placement;
     private final BlockRecovery recovery;
@@ -33,14 +42,25 @@ public final class ActiveServices implements AutoCloseable {
         EventLoop applyLoop = context.getApplyLoop();
         Liveness liveness = standing.getLiveness();
         VolumeAccounting accounting = standing.getAccounting();
-        orders = new OrderDispatcher(
+        StampCounter stamps = state.blocks().getStampCounter();
+        rollbackDetector = new RollbackDetector(
+                applyLoop, editLog, state.safeMode(), stamps, standing.getUpdater(), standing.getHeartbeatServer());
+        rosterMonitor = new RosterMonitor(
                 runtime,
-                applyLoop,
                 context.configuration(),
+                applyLoop,
                 editLog,
                 state.roster(),
                 liveness,
-                state.blocks().getStampCounter());
+                accounting,
+                standing.getHeartbeatServer(),
+                stamps);
+        rosterMonitor.start();
+        reportServer = standing.getReportServer();
+        reportServer.setEditLog(editLog);
+        adminHandlers.add(AdminOperation.SAFE_MODE, new SafeModeActions(editLog, state.safeMode(), rollbackDetector));
+        orders = new OrderDispatcher(
+                runtime, applyLoop, context.configuration(), editLog, state.roster(), liveness, stamps);
         placement = new BlockPlacement(runtime, state.roster(), liveness, accounting);
         recovery = new BlockRecovery(
                 applyLoop, orders, new MemberStates(state.roster()::isLost, accounting::isNodeAccounted));
@@ -86,5 +106,8 @@ public final class ActiveServices implements AutoCloseable {
         recovery.close();
         placement.close();
         orders.close();
+        reportServer.setEditLog(null);
+        rosterMonitor.close();
+        rollbackDetector.close();
     }
 }

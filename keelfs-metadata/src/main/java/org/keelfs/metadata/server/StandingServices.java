@@ -1,19 +1,42 @@
 package org.keelfs.metadata.server;
 
 import java.io.IOException;
+import org.keelfs.metadata.block.ReplicaScanner;
+import org.keelfs.metadata.block.ReplicaUpdater;
+import org.keelfs.metadata.membership.HeartbeatServer;
 import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.report.ReportServer;
 
 /** Wires the services that run in every role: heartbeats, block reports and the safe mode rule. */
 public final class StandingServices implements AutoCloseable {
     private final MetadataState state;
     private final Liveness liveness;
     private final VolumeAccounting accounting;
+    private final ReplicaUpdater updater;
+    private final ReplicaScanner scanner;
+    private final HeartbeatServer heartbeatServer;
+    private final ReportServer reportServer;
 
     StandingServices(ServerContext context, MetadataState state) throws IOException {
         this.state = state;
         liveness = new Liveness(context.configuration(), state.roster());
         accounting = new VolumeAccounting(state.roster());
+        updater = new ReplicaUpdater(state.blocks(), state.locations());
+        scanner = new ReplicaScanner(context.runtime(), state.blocks(), state.locations());
+        heartbeatServer = new HeartbeatServer(context.runtime(), state.roster(), liveness);
+        reportServer = new ReportServer(
+                context.runtime(),
+                context.configuration(),
+                context.getApplyLoop(),
+                state.roster(),
+                liveness,
+                accounting,
+                state.locations(),
+                updater,
+                scanner);
+        heartbeatServer.listen(context.getAddress());
+        reportServer.listen(context.getAddress());
     }
 
     public Liveness getLiveness() {
@@ -24,8 +47,26 @@ public final class StandingServices implements AutoCloseable {
         return accounting;
     }
 
+    public ReplicaScanner getScanner() {
+        return scanner;
+    }
+
+    ReplicaUpdater getUpdater() {
+        return updater;
+    }
+
+    HeartbeatServer getHeartbeatServer() {
+        return heartbeatServer;
+    }
+
+    ReportServer getReportServer() {
+        return reportServer;
+    }
+
     /** Called once the tables may be read, before the log is replayed. */
-    void onCheckpointLoaded() {}
+    void onCheckpointLoaded() {
+        reportServer.onCheckpointLoaded();
+    }
 
     void onCaughtUp() {
         state.safeMode().onCaughtUp();
@@ -33,6 +74,8 @@ public final class StandingServices implements AutoCloseable {
 
     @Override
     public void close() {
+        reportServer.close();
+        heartbeatServer.close();
         state.safeMode().close();
     }
 }
