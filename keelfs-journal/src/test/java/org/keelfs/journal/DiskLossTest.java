@@ -228,7 +228,7 @@ class DiskLossTest {
                 .isThrownBy(() -> JournalNode.start(runtime, cluster.configuration, 0, otherDirectory))
                 .withMessageContaining("notes.txt");
         assertThatIOException()
-                .isThrownBy(() -> JournalNode.format(disk, cluster.configuration, 0, DIRECTORY))
+                .isThrownBy(() -> JournalNode.format(runtime, cluster.configuration, 0, DIRECTORY))
                 .withMessageContaining("not empty");
         assertThat(disk.getChangeCount()).isEqualTo(changeCount);
     }

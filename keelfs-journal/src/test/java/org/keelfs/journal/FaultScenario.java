@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNetwork;
 import org.keelfs.sim.SimulatedNode;
@@ -20,6 +21,7 @@ import org.keelfs.sim.Simulation;
  */
 final class FaultScenario {
     private static final int FAULT_COUNT = 40;
+    private static final int FAULT_KIND_COUNT = 36;
 
     private final SimulatedJournal cluster;
     private final Simulation simulation;
@@ -41,10 +43,21 @@ final class FaultScenario {
         network.setDelay(Duration.ofNanos(50_000), Duration.ofMillis(1L << random.nextInt(6)));
         cluster.startStoppedNodes();
         generateLoad();
+        int minGapExponent = random.nextInt(1, 12);
+        // Each seed draws from its own few kinds, so that rare combinations repeat.
+        List<Integer> faultKinds =
+                random.ints(random.nextInt(4, 30), 0, FAULT_KIND_COUNT).boxed().toList();
         for (int faultIndex = 0; faultIndex < FAULT_COUNT; faultIndex++) {
-            simulation.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(1, 12))));
+            if (random.nextInt(4) == 0) {
+                // Aims the fault at the steps of an election.
+                long epoch = findHighestEpoch();
+                simulation.tryRunUntil(() -> findHighestEpoch() > epoch, Duration.ofSeconds(2));
+                simulation.runFor(Duration.ofMillis(random.nextInt(20)));
+            } else {
+                simulation.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(minGapExponent, 12))));
+            }
             emptiedNodes.removeIf(this::hasRecovered);
-            injectFault();
+            injectFault(choose(faultKinds));
         }
         removeFaults();
         long acknowledgedId = cluster.history.getAcknowledgedId();
@@ -71,10 +84,17 @@ final class FaultScenario {
         simulation.schedule(Duration.ofNanos(random.nextLong(1L << random.nextInt(18, 27))), this::generateLoad);
     }
 
-    private void injectFault() {
+    private long findHighestEpoch() {
+        return cluster.getRunningServers().stream()
+                .mapToLong(server -> server.getJournal().getStatus().epoch())
+                .max()
+                .orElse(0);
+    }
+
+    private void injectFault(int kind) {
         SimulatedNode node = choose(simulation.getNodes());
         int journalIndex = random.nextInt(cluster.journalMachines.size());
-        switch (random.nextInt(24)) {
+        switch (kind) {
             case 0 -> node.crash();
             case 1 -> node.losePower();
             case 2 -> node.crashAfterDiskOperations(random.nextInt(20));
@@ -93,14 +113,30 @@ final class FaultScenario {
                 cluster.journalMachines.forEach(SimulatedNode::losePower);
                 cluster.startStoppedJournalNodes();
             }
-            case 15 -> eraseDisk(journalIndex);
+            case 15, 22, 23 -> eraseDisk(journalIndex);
             case 16 -> restoreOldDisk(journalIndex);
             case 17 -> corruptFile(journalIndex);
             case 18, 19 -> cluster.startStoppedNodes();
             case 20 -> simulation.getNodes().forEach(SimulatedNode::resume);
             case 21 -> network.heal();
-            default -> removeFaults();
+            case 24 -> removeFaults();
+            case 25, 26, 27 -> {
+                choose(cluster.serverMachines).crash();
+                cluster.startStoppedNodes();
+            }
+            default -> repartition();
         }
+    }
+
+    /** Splits all nodes into two sides, and may lose the messages that the previous split has held back. */
+    private void repartition() {
+        if (random.nextBoolean()) {
+            simulation.getNodes().forEach(network::resetConnections);
+        }
+        removeFaults();
+        Map<Boolean, List<SimulatedNode>> sides =
+                simulation.getNodes().stream().collect(Collectors.partitioningBy(node -> random.nextBoolean()));
+        network.partition(sides.get(true), sides.get(false));
     }
 
     private void removeFaults() {

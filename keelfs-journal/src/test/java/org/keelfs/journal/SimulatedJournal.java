@@ -63,7 +63,8 @@ final class SimulatedJournal {
 
     void formatJournalNode(int index) {
         try {
-            JournalNode.format(journalMachines.get(index).getDisk(), configuration, index, DIRECTORY);
+            JournalNode.format(journalMachines.get(index).start(), configuration, index, DIRECTORY);
+            journalMachines.get(index).crash();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

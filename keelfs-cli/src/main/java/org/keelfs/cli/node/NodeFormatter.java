@@ -21,7 +21,7 @@ public final class NodeFormatter {
             case JOURNAL_NODE -> {
                 int index = NodeKind.JOURNAL_NODE.parseIndex(name, configuration);
                 Path directory = NodeSettings.getDirectory(configuration, NodeKind.JOURNAL_NODE.getNodeName(index));
-                JournalNode.format(runtime.getDisk(), configuration, index, directory);
+                JournalNode.format(runtime, configuration, index, directory);
                 yield "formatted " + directory;
             }
             case METADATA_SERVER -> {

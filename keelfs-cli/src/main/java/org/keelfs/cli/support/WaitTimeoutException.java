@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class WaitTimeoutException extends IOException {
     private static final long serialVersionUID = 1;
 
-    WaitTimeoutException(String message) {
+    public WaitTimeoutException(String message) {
         super(message);
     }
 }

@@ -18,7 +18,7 @@ final class CheckpointProtocol {
             Port.PEER,
             CheckpointRequest.parser(),
             CheckpointReply.parser(),
-            CheckpointStore.KEPT_CHECKPOINT_COUNT * CheckpointClient.MAX_CHUNK_BYTES + 1024);
+            CheckpointDirectory.KEPT_CHECKPOINT_COUNT * CheckpointClient.MAX_CHUNK_BYTES + 1024);
 
     private static final Pattern CHUNK_KEY = Pattern.compile("[a-z0-9_-]{1,128}");
 

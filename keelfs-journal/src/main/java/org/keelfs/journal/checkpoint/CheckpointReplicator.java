@@ -29,7 +29,7 @@ final class CheckpointReplicator {
     private final NodeRuntime runtime;
     private final EventLoop eventLoop;
     private final Executor worker;
-    private final CheckpointStore store;
+    private final CheckpointDirectory store;
     private final CheckpointClient peers;
     private final LongSupplier restoreEpoch;
     private final long bytesPerSecond;
@@ -40,7 +40,7 @@ final class CheckpointReplicator {
     private String verifiedKey = "";
 
     CheckpointReplicator(
-            NodeRuntime runtime, Configuration configuration, CheckpointStore store, LongSupplier restoreEpoch) {
+            NodeRuntime runtime, Configuration configuration, CheckpointDirectory store, LongSupplier restoreEpoch) {
         this.runtime = runtime;
         this.eventLoop = runtime.getEventLoop(CheckpointClient.EVENT_LOOP_NAME);
         this.worker = runtime.getWorkerPool("checkpoint-replication", 1);
@@ -95,7 +95,7 @@ final class CheckpointReplicator {
 
     private final class Copy {
         private final StoredCheckpoint checkpoint;
-        private final CheckpointStore.Pin pin = new CheckpointStore.Pin();
+        private final CheckpointDirectory.Pin pin = new CheckpointDirectory.Pin();
         private final Throttle throttle = new Throttle(runtime.getClock(), bytesPerSecond);
         private final Iterator<String> missingKeys;
 

@@ -13,11 +13,11 @@ import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.proto.CheckpointReply;
 import org.keelfs.journal.proto.CheckpointRequest;
 
-/** Serves a journal node's {@link CheckpointStore}, and keeps it complete. */
+/** Serves a journal node's {@link CheckpointDirectory}, and keeps it complete. */
 public final class CheckpointService implements AutoCloseable {
     private static final int DISK_THREAD_COUNT = 4;
 
-    private final CheckpointStore store;
+    private final CheckpointDirectory store;
     private final LongSupplier restoreEpoch;
     private final Executor diskPool;
     private final Listener listener;
@@ -27,7 +27,7 @@ public final class CheckpointService implements AutoCloseable {
             NodeRuntime runtime,
             Configuration configuration,
             NodeAddress address,
-            CheckpointStore store,
+            CheckpointDirectory store,
             LongSupplier restoreEpoch)
             throws IOException {
         this.store = store;
@@ -50,7 +50,7 @@ public final class CheckpointService implements AutoCloseable {
 
     private final class RequestHandler implements ConnectionHandler<CheckpointRequest> {
         private final Connection<CheckpointReply> connection;
-        private final CheckpointStore.Pin pin = new CheckpointStore.Pin();
+        private final CheckpointDirectory.Pin pin = new CheckpointDirectory.Pin();
 
         RequestHandler(Connection<CheckpointReply> connection) {
             this.connection = connection;

@@ -3,7 +3,6 @@ package org.keelfs.journal.node;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.List;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
@@ -14,8 +13,8 @@ import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.JournalSettings;
+import org.keelfs.journal.checkpoint.CheckpointDirectory;
 import org.keelfs.journal.checkpoint.CheckpointService;
-import org.keelfs.journal.checkpoint.CheckpointStore;
 import org.keelfs.journal.log.SegmentedLog;
 import org.keelfs.journal.proto.StoredNodeState;
 import org.keelfs.journal.protocol.LogProtocol;
@@ -31,7 +30,7 @@ public final class JournalNode implements AutoCloseable {
 
     private final EventLoop eventLoop;
     private final Closeable directoryLock;
-    private final CheckpointStore checkpoints;
+    private final CheckpointDirectory checkpoints;
     private final LogReplica replica;
     private final ReadService reads;
     private final LogService logService;
@@ -57,7 +56,7 @@ public final class JournalNode implements AutoCloseable {
         MarkTable marks = new MarkTable(addresses.size());
         eventLoop = runtime.getEventLoop("journal");
         directoryLock = lock;
-        checkpoints = CheckpointStore.open(runtime.getDisk(), directory.getCheckpointDirectory());
+        checkpoints = CheckpointDirectory.open(runtime.getDisk(), directory.getCheckpointDirectory());
         SegmentedLog log = SegmentedLog.open(
                 runtime,
                 eventLoop,
@@ -89,13 +88,16 @@ public final class JournalNode implements AutoCloseable {
      *
      * @throws IOException unless the directory is missing or empty
      */
-    public static void format(Disk disk, Configuration configuration, int nodeIndex, Path path) throws IOException {
+    public static void format(NodeRuntime runtime, Configuration configuration, int nodeIndex, Path path)
+            throws IOException {
+        Disk disk = runtime.getDisk();
         NodeDirectory directory = new NodeDirectory(disk, configuration, nodeIndex, path);
         directory.requireEmpty();
         disk.createDirectories(path);
         directory
                 .getStateFile()
-                .initialize(directory.createState(new SecureRandom().nextLong()).build());
+                .initialize(
+                        directory.createState(runtime.createRandom().nextLong()).build());
     }
 
     /**

@@ -35,18 +35,27 @@ public final class LogReader {
         continueReadThrough(fromTransactionId, anchor, new ArrayList<>(), callback);
     }
 
-    private void continueReadThrough(
-            long fromTransactionId, Position anchor, List<Batch> batches, Consumer<List<Batch>> callback) {
+    /** Like {@link #readThrough}, but reads only as many batches as one reply holds. */
+    public void readTowards(long fromTransactionId, Position anchor, Consumer<List<Batch>> callback) {
         Read read = Read.newBuilder()
                 .setFromTransactionId(fromTransactionId)
                 .setAnchor(anchor)
                 .build();
-        readFromAny(read, new ArrayList<>(links.getAll()), ReadReply.getDefaultInstance(), reply -> {
-            if (reply.getBatchesCount() == 0) {
+        readFromAny(
+                read,
+                new ArrayList<>(links.getAll()),
+                ReadReply.getDefaultInstance(),
+                reply -> callback.accept(reply.getBatchesList()));
+    }
+
+    private void continueReadThrough(
+            long fromTransactionId, Position anchor, List<Batch> batches, Consumer<List<Batch>> callback) {
+        readTowards(fromTransactionId, anchor, nextBatches -> {
+            if (nextBatches.isEmpty()) {
                 callback.accept(List.of());
                 return;
             }
-            batches.addAll(reply.getBatchesList());
+            batches.addAll(nextBatches);
             long lastTransactionId = Positions.getLastTransactionId(batches.getLast());
             if (lastTransactionId >= anchor.getTransactionId()) {
                 callback.accept(batches);

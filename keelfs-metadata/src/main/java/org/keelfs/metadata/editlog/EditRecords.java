@@ -6,7 +6,7 @@ import org.keelfs.metadata.proto.EditRecord;
 
 /** The format version of edit records. */
 public final class EditRecords {
-    static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 1;
 
     private EditRecords() {}
 

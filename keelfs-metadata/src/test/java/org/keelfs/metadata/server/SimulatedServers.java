@@ -46,8 +46,9 @@ final class SimulatedServers {
     /** Starts every node, and waits until metadata-0 is active. */
     SimulatedServers() throws IOException {
         for (int index = 0; index < journalMachines.size(); index++) {
-            JournalNode.format(journalMachines.get(index).getDisk(), configuration, index, DIRECTORY);
-            JournalNode.start(journalMachines.get(index).start(), configuration, index, DIRECTORY);
+            NodeRuntime runtime = journalMachines.get(index).start();
+            JournalNode.format(runtime, configuration, index, DIRECTORY);
+            JournalNode.start(runtime, configuration, index, DIRECTORY);
         }
         startServer(0);
         awaitActive(0);

@@ -28,10 +28,10 @@ import org.slf4j.LoggerFactory;
  * One journal node's checkpoints: a file {@code TRANSACTION.checkpoint} for each of the newest two, and a file {@code
  * KEY.chunk} for each chunk that they name. Every method is thread-safe, and blocks unless it says otherwise.
  */
-public final class CheckpointStore {
+public final class CheckpointDirectory {
     static final int KEPT_CHECKPOINT_COUNT = 2;
 
-    private static final Logger LOG = LoggerFactory.getLogger(CheckpointStore.class);
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointDirectory.class);
     private static final String CHECKPOINT_SUFFIX = ".checkpoint";
     private static final String CHUNK_SUFFIX = ".chunk";
     private static final String TEMPORARY_SUFFIX = ".tmp";
@@ -58,19 +58,31 @@ public final class CheckpointStore {
     private volatile long newestId;
     private volatile long trimId;
 
-    private CheckpointStore(Disk disk, Path directory) {
+    private CheckpointDirectory(Disk disk, Path directory) {
         this.disk = disk;
         this.directory = directory;
     }
 
-    public static CheckpointStore open(Disk disk, Path directory) throws IOException {
+    /** Creates the store, or completes the changes that a crash has interrupted. */
+    public static CheckpointDirectory open(Disk disk, Path directory) throws IOException {
         disk.createDirectories(directory);
+        for (String name : disk.list(directory)) {
+            if (name.endsWith(TEMPORARY_SUFFIX)) {
+                disk.delete(directory.resolve(name));
+            }
+        }
         disk.syncDirectory(directory);
-        CheckpointStore store = new CheckpointStore(disk, directory);
+        CheckpointDirectory store = openReadOnly(disk, directory);
+        store.removeOldCheckpoints();
+        return store;
+    }
+
+    /** Opens a store that is only copied from. */
+    public static CheckpointDirectory openReadOnly(Disk disk, Path directory) throws IOException {
+        CheckpointDirectory store = new CheckpointDirectory(disk, directory);
         for (String name : disk.list(directory)) {
             store.loadFile(name);
         }
-        store.removeOldCheckpoints();
         return store;
     }
 
@@ -88,11 +100,23 @@ public final class CheckpointStore {
     public void write(Checkpoint checkpoint, ChunkSource source) throws IOException {
         StoredCheckpoint stored = CheckpointProtocol.encode(checkpoint);
         Pin pin = new Pin();
-        for (String key : begin(pin, stored)) {
-            putChunk(CheckpointProtocol.createChunk(key, source.readChunk(key)));
+        try {
+            for (String key : begin(pin, stored)) {
+                putChunk(CheckpointProtocol.createChunk(key, source.readChunk(key)));
+            }
+            commit(stored);
+        } finally {
+            pin.release();
         }
-        commit(stored);
-        pin.release();
+    }
+
+    /** Copies the checkpoint at {@code transactionId} to {@code target}, verifying each chunk. */
+    public synchronized void copyTo(CheckpointDirectory target, long transactionId) throws IOException {
+        StoredCheckpoint checkpoint = checkpoints.get(transactionId);
+        if (checkpoint == null) {
+            throw new IOException(getCheckpointFile(transactionId) + " is missing or damaged");
+        }
+        target.write(CheckpointProtocol.decode(checkpoint), key -> getChunk(key).getData());
     }
 
     synchronized List<StoredCheckpoint> listAfter(long transactionId) {
@@ -175,9 +199,7 @@ public final class CheckpointStore {
 
     private synchronized void loadFile(String name) throws IOException {
         Path file = directory.resolve(name);
-        if (name.endsWith(TEMPORARY_SUFFIX)) {
-            disk.delete(file);
-        } else if (name.endsWith(CHUNK_SUFFIX)) {
+        if (name.endsWith(CHUNK_SUFFIX)) {
             String key = name.substring(0, name.length() - CHUNK_SUFFIX.length());
             if (CheckpointProtocol.isValidKey(key)) {
                 storedKeys.add(key);
@@ -187,7 +209,7 @@ public final class CheckpointStore {
                 StoredCheckpoint checkpoint = Envelope.decode(file, disk.readAllBytes(file), StoredCheckpoint.parser());
                 checkpoints.put(checkpoint.getTransactionId(), checkpoint);
             } catch (DamagedFileException e) {
-                LOG.error("{}; the other journal nodes' checkpoints replace it", e.getMessage());
+                LOG.error("Ignoring a checkpoint: {}", e.getMessage());
             }
         }
     }
@@ -200,10 +222,7 @@ public final class CheckpointStore {
 
     private synchronized void recordDamage(String key, IOException cause) {
         if (storedKeys.contains(key) && damagedKeys.add(key)) {
-            LOG.error(
-                    "Chunk '{}' is unreadable, and will be fetched from another journal node: {}",
-                    key,
-                    cause.toString());
+            LOG.error("Chunk '{}' is unreadable: {}", key, cause.toString());
             trimId = 0;
         }
     }

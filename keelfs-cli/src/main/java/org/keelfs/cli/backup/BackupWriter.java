@@ -1,0 +1,121 @@
+package org.keelfs.cli.backup;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.keelfs.cli.support.Polling;
+import org.keelfs.cli.support.WaitTimeoutException;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.backup.BackupDirectory;
+import org.keelfs.journal.backup.CommittedLogSource;
+import org.keelfs.journal.checkpoint.Checkpoint;
+import org.keelfs.journal.checkpoint.CheckpointClient;
+import org.keelfs.journal.checkpoint.CheckpointDirectory;
+import org.keelfs.journal.proto.BackupManifest;
+import org.keelfs.journal.proto.Batch;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.protocol.Positions;
+
+/** Downloads one backup from the journal nodes. */
+final class BackupWriter implements AutoCloseable {
+    /** A busy cluster can replace the checkpoint during an attempt. The next one reuses the unchanged chunks. */
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
+    private final NodeRuntime runtime;
+    private final String clusterId;
+    private final Duration timeout;
+    private final CheckpointClient checkpoints;
+    private final CommittedLogSource log;
+
+    BackupWriter(NodeRuntime runtime, Configuration configuration, Duration timeout) {
+        this.runtime = runtime;
+        this.clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
+        this.timeout = timeout;
+        this.checkpoints = new CheckpointClient(runtime, configuration);
+        this.log = new CommittedLogSource(runtime, configuration);
+    }
+
+    BackupManifest write(Path path) throws IOException {
+        awaitAnswer(log.findEnd());
+        BackupDirectory backup = new BackupDirectory(runtime.getDisk(), path);
+        CheckpointDirectory store = backup.create();
+        for (int attempt = 1; ; attempt++) {
+            try {
+                BackupManifest manifest = downloadLog(backup, downloadCheckpoint(store));
+                backup.writeManifest(manifest);
+                return manifest;
+            } catch (IOException e) {
+                if (attempt == MAX_ATTEMPT_COUNT || e instanceof WaitTimeoutException) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        checkpoints.close();
+        log.close();
+    }
+
+    /** Returns the transaction id of the checkpoint, or 0 if the cluster has none. */
+    private long downloadCheckpoint(CheckpointDirectory store) throws IOException {
+        List<Checkpoint> listed = awaitAnswer(checkpoints.list());
+        if (listed.isEmpty()) {
+            return 0;
+        }
+        store.write(listed.getFirst(), key -> awaitAnswer(checkpoints.fetchChunk(key)));
+        return listed.getFirst().transactionId();
+    }
+
+    private BackupManifest downloadLog(BackupDirectory backup, long checkpointId) throws IOException {
+        Polling.waitUntil(
+                timeout,
+                Duration.ofMillis(50),
+                "the journal nodes to learn that transaction " + checkpointId + " is committed",
+                () -> awaitAnswer(log.findEnd()).getTransactionId() >= checkpointId);
+        Position end = awaitAnswer(log.findEnd());
+        BackupManifest.Builder manifest = BackupManifest.newBuilder()
+                .setClusterId(clusterId)
+                .setCreatedMillis(runtime.getClock().wallTimeMillis())
+                .setCheckpointTransactionId(checkpointId)
+                .setLogBase(end)
+                .setLogEnd(end);
+        long nextId = checkpointId + 1;
+        while (nextId <= end.getTransactionId()) {
+            List<Batch> batches = awaitAnswer(log.read(nextId, end));
+            if (batches.isEmpty()) {
+                throw new IOException("no journal node returned transaction " + nextId);
+            }
+            if (manifest.getLogFileCount() == 0) {
+                manifest.setLogBase(Positions.getPrevious(batches.getFirst()));
+            }
+            backup.writeLogFile(manifest.getLogFileCount(), batches);
+            manifest.setLogFileCount(manifest.getLogFileCount() + 1);
+            nextId = Positions.getLastTransactionId(batches.getLast()) + 1;
+        }
+        return manifest.build();
+    }
+
+    private <T> T awaitAnswer(CompletableFuture<T> answer) throws IOException {
+        try {
+            return answer.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException e) {
+            throw new IOException(e.getMessage(), e);
+        } catch (TimeoutException e) {
+            throw new WaitTimeoutException(
+                    "no majority of the journal nodes answered within " + timeout.toMillis() + " ms");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the backup was interrupted");
+        }
+    }
+}

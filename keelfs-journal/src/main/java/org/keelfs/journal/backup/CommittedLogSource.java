@@ -1,0 +1,72 @@
+package org.keelfs.journal.backup;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.proto.Batch;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.protocol.LinkObserver;
+import org.keelfs.journal.protocol.LogReader;
+import org.keelfs.journal.protocol.MarkTable;
+import org.keelfs.journal.protocol.NodeLink;
+import org.keelfs.journal.protocol.NodeLinks;
+import org.keelfs.journal.protocol.Positions;
+import org.keelfs.journal.protocol.Ticks;
+
+/**
+ * Reads the committed log for a backup. It needs no metadata server and no voting node, so it also works on what is left
+ * of a journal that has lost its majority. Every method is thread-safe.
+ */
+public final class CommittedLogSource implements AutoCloseable {
+    private final EventLoop eventLoop;
+    private final NodeLinks links;
+    private final LogReader reader;
+    private final CompletableFuture<Void> connected = new CompletableFuture<>();
+
+    public CommittedLogSource(NodeRuntime runtime, Configuration configuration) {
+        eventLoop = runtime.getEventLoop("journal-backup");
+        MarkTable marks =
+                new MarkTable(configuration.get(ClusterSettings.JOURNAL_NODES).size());
+        links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new ConnectionWait());
+        reader = new LogReader(links);
+        eventLoop.execute(links::start);
+    }
+
+    /** Returns the highest commit position that a node reports, once a majority is reachable. */
+    public CompletableFuture<Position> findEnd() {
+        return connected.thenApplyAsync(
+                _ -> links.getAll().stream()
+                        .filter(NodeLink::isReachable)
+                        .map(NodeLink::getCommitted)
+                        .reduce(Positions.ORIGIN, Positions::max),
+                eventLoop);
+    }
+
+    /** Returns the next batches up to {@code end}, or none if no node has {@code fromTransactionId}. */
+    public CompletableFuture<List<Batch>> read(long fromTransactionId, Position end) {
+        CompletableFuture<List<Batch>> result = new CompletableFuture<>();
+        eventLoop.execute(() -> reader.readTowards(fromTransactionId, end, result::complete));
+        return result;
+    }
+
+    @Override
+    public void close() {
+        eventLoop.execute(links::close);
+    }
+
+    /** Waits one election timeout, in which the writer tells the nodes of every commit that preceded the backup. */
+    private final class ConnectionWait implements LinkObserver {
+        private int connectedTickCount;
+
+        @Override
+        public void onTick() {
+            if (links.count(NodeLink::isReachable) >= links.getMajority()
+                    && ++connectedTickCount == Ticks.PER_ELECTION_TIMEOUT) {
+                connected.complete(null);
+            }
+        }
+    }
+}
