@@ -84,6 +84,11 @@ public final class Keelfs {
                 .filter(type -> type.getAnnotation(Command.class).name().equals(firstArgument))
                 .toList();
         (selected.isEmpty() ? SUBCOMMANDS : selected).forEach(commandLine::addSubcommand);
+        return execute(commandLine, out, err, arguments);
+    }
+
+    /** Runs {@code commandLine} with KeelFS's option syntax, error messages and exit codes. */
+    public static int execute(CommandLine commandLine, PrintWriter out, PrintWriter err, String... arguments) {
         int exitCode = commandLine
                 .setOut(out)
                 .setErr(err)

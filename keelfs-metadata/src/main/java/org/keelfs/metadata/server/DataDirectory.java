@@ -10,7 +10,7 @@ import java.util.Set;
 import org.keelfs.core.disk.Disk;
 
 /** A metadata server's directory. It holds only caches, so an empty one needs no formatting. */
-final class DataDirectory {
+public final class DataDirectory {
     private static final String IDENTITY_FILE_NAME = "metadata-server-identity";
     private static final Set<String> NAMES_IN_EMPTY_DIRECTORY =
             Set.of(Disk.LOCK_FILE_NAME, IDENTITY_FILE_NAME + ".tmp", "lost+found");
@@ -18,7 +18,7 @@ final class DataDirectory {
     private DataDirectory() {}
 
     /** Locks {@code directory}, which must be missing, empty, or a metadata server's of the same cluster. */
-    static Closeable lockDirectory(Disk disk, Path directory, String clusterId) throws IOException {
+    public static Closeable lockDirectory(Disk disk, Path directory, String clusterId) throws IOException {
         String identity = "format 1, cluster " + clusterId;
         Path identityFile = directory.resolve(IDENTITY_FILE_NAME);
         disk.createDirectories(directory);

@@ -1,0 +1,47 @@
+package org.keelfs.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.PrintWriter;
+import org.keelfs.bench.command.DatasetCommand;
+import org.keelfs.bench.command.FailoverCommand;
+import org.keelfs.bench.command.RestartCommand;
+import org.keelfs.bench.command.ThroughputCommand;
+import org.keelfs.cli.Keelfs;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point of {@code bin/keelfs-bench}. */
+@Command(
+        name = "keelfs-bench",
+        description = {
+            "Measures KeelFS or HDFS on this machine. The last line of output is one JSON object.",
+            "The exit code is 1 if the run had a failed operation, a wrong answer or a needless order."
+        },
+        scope = CommandLine.ScopeType.INHERIT,
+        usageHelpWidth = 110,
+        subcommands = {
+            RestartCommand.class,
+            FailoverCommand.class,
+            ThroughputCommand.class,
+            DatasetCommand.class,
+        })
+public final class KeelfsBench {
+    @CommandLine.Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "Shows this help.")
+    boolean helpRequested;
+
+    private KeelfsBench() {}
+
+    public static void main(String[] arguments) {
+        System.exit(run(new PrintWriter(System.out, true, UTF_8), new PrintWriter(System.err, true, UTF_8), arguments));
+    }
+
+    /** Runs a command and returns its exit code. */
+    public static int run(PrintWriter out, PrintWriter err, String... arguments) {
+        return Keelfs.execute(new CommandLine(new KeelfsBench()), out, err, arguments);
+    }
+}

@@ -1,0 +1,27 @@
+package org.keelfs.bench.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.keelfs.bench.deployment.BenchOptions;
+import org.keelfs.bench.deployment.Deployment;
+import org.keelfs.bench.keelfs.KeelfsDeployment;
+
+/** Starts the system that the options name. */
+final class Deployments {
+    private Deployments() {}
+
+    /** Returns a deployment with an active server and a ready standby. */
+    static Deployment start(BenchOptions options, Path runDirectory, boolean growsBacklog) throws IOException {
+        KeelfsDeployment deployment = new KeelfsDeployment(options, runDirectory, Map.of());
+        if (growsBacklog) {
+            deployment.suspendCheckpoints();
+        }
+        deployment.startAll();
+        return deployment;
+    }
+
+    static Path prepareDataset(BenchOptions options) throws IOException {
+        return KeelfsDeployment.prepareDataset(options);
+    }
+}

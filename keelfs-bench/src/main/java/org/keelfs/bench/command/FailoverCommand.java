@@ -1,0 +1,69 @@
+package org.keelfs.bench.command;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.keelfs.bench.deployment.Deployment;
+import org.keelfs.bench.deployment.Fault;
+import org.keelfs.bench.deployment.LoadOptions;
+import org.keelfs.bench.deployment.Results;
+import org.keelfs.bench.load.Load;
+import org.keelfs.bench.load.LoadSummary;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "failover", description = "Makes the active metadata server fail under load, and measures the outage.")
+public final class FailoverCommand extends OutageCommand {
+    @Option(
+            names = "--fault",
+            split = ",",
+            defaultValue = "kill",
+            description = "Any of kill, pause and planned. Default: ${DEFAULT-VALUE}.")
+    private List<Fault> faults;
+
+    @Option(
+            names = "--count",
+            paramLabel = "N",
+            defaultValue = "3",
+            description = "Failovers for each fault. Default: ${DEFAULT-VALUE}.")
+    private int failoverCount;
+
+    @Override
+    protected void runBenchmark(Path runDirectory, Results results) throws IOException {
+        try (Deployment deployment = Deployments.start(options, runDirectory, false)) {
+            measureOutages(deployment, runDirectory, results);
+        }
+    }
+
+    @Override
+    void injectFaults(Deployment deployment, Load load, Results results) throws IOException {
+        Map<String, List<Double>> writeOutagesByFault = new LinkedHashMap<>();
+        double writeOutageSeconds = 0;
+        double readOutageSeconds = 0;
+        double restoreOutageSeconds = 0;
+        for (Fault fault : faults) {
+            String faultName = fault.name().toLowerCase(Locale.ROOT);
+            for (int index = 0; index < failoverCount; index++) {
+                deployment.failOver(fault);
+                LoadSummary outage = awaitRecovery(load, faultName, results);
+                writeOutagesByFault
+                        .computeIfAbsent(faultName, _ -> new ArrayList<>())
+                        .add(Results.round(outage.getWriteOutageSeconds()));
+                writeOutageSeconds = Math.max(writeOutageSeconds, outage.getWriteOutageSeconds());
+                readOutageSeconds = Math.max(readOutageSeconds, outage.getReadOutageSeconds());
+                deployment.restoreStandby();
+                load.waitForBacklog();
+                LoadSummary restore = LoadOptions.takeSummary(load, "standby restored", results);
+                restoreOutageSeconds = Math.max(restoreOutageSeconds, restore.getWriteOutageSeconds());
+            }
+        }
+        results.put("writeOutageSeconds", writeOutageSeconds);
+        results.put("readOutageSeconds", readOutageSeconds);
+        results.put("writeOutagesByFault", writeOutagesByFault);
+        results.put("standbyStartWriteOutageSeconds", restoreOutageSeconds);
+    }
+}

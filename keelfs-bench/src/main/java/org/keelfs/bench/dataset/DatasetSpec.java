@@ -1,0 +1,63 @@
+package org.keelfs.bench.dataset;
+
+import java.io.Serializable;
+import org.keelfs.core.config.ConfigurationException;
+
+/**
+ * The parameters that determine a dataset. Every other quantity keeps its full-scale ratio to
+ * {@code blockCount}.
+ */
+public record DatasetSpec(long seed, int blockCount, int nodeCount, int blockSize) implements Serializable {
+    public static final int FULL_SCALE_BLOCK_COUNT = 95_000_000;
+    public static final int VOLUMES_PER_NODE = 12;
+    public static final int MAX_REPLICATION = 3;
+    public static final int DEFAULT_BLOCK_SIZE = 128 << 20;
+    public static final String OWNER = "pipeline";
+
+    private static final int MIN_BLOCK_COUNT = 1_000;
+    private static final int MIN_BLOCK_SIZE = 1_024;
+    private static final int MAX_RACK_COUNT = 20;
+
+    public DatasetSpec {
+        if (blockCount < MIN_BLOCK_COUNT) {
+            throw new ConfigurationException("the block count must be >= " + MIN_BLOCK_COUNT + ", got " + blockCount);
+        }
+        if (blockSize < MIN_BLOCK_SIZE) {
+            throw new ConfigurationException("the block size must be >= " + MIN_BLOCK_SIZE + ", got " + blockSize);
+        }
+        if (nodeCount < MAX_REPLICATION) {
+            throw new ConfigurationException("the node count must be >= " + MAX_REPLICATION + ", got " + nodeCount);
+        }
+    }
+
+    public int getFileCount() {
+        return scale(30_000_000);
+    }
+
+    public int getDirectoryCount() {
+        return scale(2_000_000);
+    }
+
+    /** Returns the number of files that the largest directory holds beyond its ordinary share. */
+    public int getLargeDirectoryFileCount() {
+        return scale(1_000_000);
+    }
+
+    /** Returns the number of files that are open for writing, in addition to the closed files. */
+    public int getOpenFileCount() {
+        return Math.min(3_000, getFileCount() / 100);
+    }
+
+    /** Returns the rack count. Node {@code i} is in rack {@code i % rackCount}. */
+    public int getRackCount() {
+        return Math.clamp(nodeCount / 3, MAX_REPLICATION, MAX_RACK_COUNT);
+    }
+
+    public int getVolumeCount() {
+        return nodeCount * VOLUMES_PER_NODE;
+    }
+
+    private int scale(long fullScaleCount) {
+        return (int) (fullScaleCount * blockCount / FULL_SCALE_BLOCK_COUNT);
+    }
+}

@@ -1,0 +1,76 @@
+package org.keelfs.bench.dataset;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.MemorySegment;
+
+/**
+ * The dataset's replicas on one volume, in ascending block id order. A row is two 8-byte words: the block id, and
+ * {@code stamp << 32 | open << 31 | length}.
+ */
+public final class VolumeInventory {
+    static final long ROW_BYTES = 2L * Long.BYTES;
+
+    private static final long OPEN_FLAG = 1L << 31;
+
+    private final MemorySegment rows;
+
+    VolumeInventory(MemorySegment rows) {
+        this.rows = rows;
+    }
+
+    static long encodeAttributes(long generationStamp, int length, boolean open) {
+        return generationStamp << 32 | (open ? OPEN_FLAG : 0) | length;
+    }
+
+    public int getRowCount() {
+        return (int) (rows.byteSize() / ROW_BYTES);
+    }
+
+    public long getBlockId(int row) {
+        return rows.getAtIndex(JAVA_LONG, 2L * row);
+    }
+
+    public long getGenerationStamp(int row) {
+        return getAttributes(row) >>> 32;
+    }
+
+    public long getLength(int row) {
+        return getAttributes(row) & (OPEN_FLAG - 1);
+    }
+
+    public boolean isOpen(int row) {
+        return (getAttributes(row) & OPEN_FLAG) != 0;
+    }
+
+    /** Returns the row of {@code blockId}, or -1. */
+    public int findRow(long blockId) {
+        int low = 0;
+        int high = getRowCount() - 1;
+        while (low <= high) {
+            int middle = (low + high) >>> 1;
+            long middleId = getBlockId(middle);
+            if (middleId == blockId) {
+                return middle;
+            } else if (middleId < blockId) {
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return -1;
+    }
+
+    /** Adds up the lengths. This reads every page, which keeps it mapped when the page cache is dropped. */
+    public long computeUsedBytes() {
+        long usedBytes = 0;
+        for (int row = 0; row < getRowCount(); row++) {
+            usedBytes += getLength(row);
+        }
+        return usedBytes;
+    }
+
+    private long getAttributes(int row) {
+        return rows.getAtIndex(JAVA_LONG, 2L * row + 1);
+    }
+}

@@ -1,0 +1,34 @@
+package org.keelfs.bench.fleet;
+
+import java.io.Serializable;
+import java.util.Map;
+import org.keelfs.bench.dataset.DatasetSpec;
+import org.keelfs.core.net.Port;
+
+/**
+ * What a storage host needs to run its nodes.
+ *
+ * @param firstPort the first port of node 0
+ * @param settings the configuration of the system under test
+ */
+public record FleetSpec(DatasetSpec dataset, String datasetDirectory, int firstPort, Map<String, String> settings)
+        implements Serializable {
+    public static final String HOST = "127.0.0.1";
+    public static final int PORTS_PER_NODE = Port.NODE_PORT_COUNT;
+
+    public static String getNodeName(int nodeIndex) {
+        return "storage-" + nodeIndex;
+    }
+
+    public static int getPort(int firstPort, int nodeIndex) {
+        return firstPort + nodeIndex * PORTS_PER_NODE;
+    }
+
+    public static int getNodeIndex(int firstPort, int port) {
+        return (port - firstPort) / PORTS_PER_NODE;
+    }
+
+    public static String getRack(DatasetSpec dataset, int nodeIndex) {
+        return "/rack-" + nodeIndex % dataset.getRackCount();
+    }
+}

@@ -1,0 +1,90 @@
+package org.keelfs.bench.fleet;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
+import org.keelfs.core.net.Port;
+import org.keelfs.core.netty.NettyTransport;
+
+/**
+ * Replaces the write pipeline for the light generator, which measures metadata calls only. The generator tells a
+ * storage host that a node holds a finished replica, and the node reports it as usual. A message is the node index (4
+ * bytes), the block id (8), the generation stamp (8) and the length (4).
+ */
+public final class ReplicaReceipts {
+    private static final int MESSAGE_BYTES = 24;
+
+    /** Adds a replica to a node. */
+    public interface Handler {
+        void addReplica(int nodeIndex, long blockId, long generationStamp, int length);
+    }
+
+    private final Channel[] channels;
+
+    /** Connects to every host. All later calls must come from {@code eventLoop}. */
+    public ReplicaReceipts(EventLoop eventLoop, int firstPort, int nodeCount) {
+        Bootstrap bootstrap = new Bootstrap().group(eventLoop).channel(NettyTransport.CHANNEL);
+        channels = new Channel[StorageFleet.getHostCount(nodeCount)];
+        for (int host = 0; host < channels.length; host++) {
+            channels[host] = bootstrap
+                    .handler(new ChannelInboundHandlerAdapter())
+                    .connect(FleetSpec.HOST, getPort(firstPort, host))
+                    .syncUninterruptibly()
+                    .channel();
+        }
+    }
+
+    /** Listens for the host whose lowest node index is {@code hostIndex}. */
+    public static void listen(int firstPort, int hostIndex, Handler handler) {
+        new ServerBootstrap()
+                .group(NettyTransport.createGroup("receipts", 1))
+                .channel(NettyTransport.SERVER_CHANNEL)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline().addLast(new ByteToMessageDecoder() {
+                            @Override
+                            protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+                                while (input.readableBytes() >= MESSAGE_BYTES) {
+                                    handler.addReplica(
+                                            input.readInt(), input.readLong(), input.readLong(), input.readInt());
+                                }
+                            }
+                        });
+                    }
+                })
+                .bind(FleetSpec.HOST, getPort(firstPort, hostIndex))
+                .syncUninterruptibly();
+    }
+
+    /** Queues a message until {@link #flush}. */
+    public void addReplica(int nodeIndex, long blockId, long generationStamp, int length) {
+        Channel channel = channels[nodeIndex % channels.length];
+        channel.write(
+                channel.alloc()
+                        .ioBuffer(MESSAGE_BYTES)
+                        .writeInt(nodeIndex)
+                        .writeLong(blockId)
+                        .writeLong(generationStamp)
+                        .writeInt(length),
+                channel.voidPromise());
+    }
+
+    public void flush() {
+        for (Channel channel : channels) {
+            channel.flush();
+        }
+    }
+
+    /** Uses the HTTP port of the host's first node, on which a synthetic node does not listen. */
+    private static int getPort(int firstPort, int hostIndex) {
+        return FleetSpec.getPort(firstPort, hostIndex) + Port.HTTP.getOffset();
+    }
+}

@@ -1,0 +1,139 @@
+package org.keelfs.bench.load;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.hadoop.conf.Configuration;
+import org.keelfs.bench.dataset.SeededHash;
+
+/**
+ * Runs unmodified Hadoop clients. Each client has two threads, one for reads and one for changes, so that a refused
+ * write does not count as a read outage. A thread follows a Poisson schedule that does not wait for it: operations that
+ * come due while it is blocked run late, and their latency includes that wait.
+ */
+public final class HadoopGenerator implements LoadGenerator {
+    private static final long IDLE = Long.MAX_VALUE;
+
+    private record Rate(Mix mix, double operationsPerSecond, long startNanos) {}
+
+    private final LoadRecorder recorder = new LoadRecorder();
+    private final List<HadoopClient> clients = new ArrayList<>();
+    private final List<ClientFiles> clientFiles = new ArrayList<>();
+    private final List<ClientThread> clientThreads = new ArrayList<>();
+    private volatile Rate rate = new Rate(Mix.PRODUCTION, 0, 0);
+
+    @Override
+    public void initialize(LoadSpec spec, int firstClient, int endClient) throws IOException {
+        AnswerChecker checker = new AnswerChecker(spec);
+        Configuration configuration = HadoopClient.createConfiguration(spec);
+        SeededHash seeds = new SeededHash(spec.fleet().dataset().seed(), spec.name());
+        for (int clientIndex = firstClient; clientIndex < endClient; clientIndex++) {
+            HadoopClient client = new HadoopClient(configuration, checker);
+            ClientFiles files = new ClientFiles(spec.name(), clientIndex);
+            clients.add(client);
+            clientFiles.add(files);
+            SplittableRandom random = new SplittableRandom(seeds.getLong(clientIndex));
+            for (boolean makesChanges : new boolean[] {false, true}) {
+                Workload workload = new Workload(checker.getDataset(), random.split());
+                clientThreads.add(new ClientThread(client, files, workload, makesChanges, spec.readPercent()));
+            }
+        }
+        clientThreads.forEach(clientThread -> clientThread.thread.start());
+    }
+
+    @Override
+    public void setRate(Mix mix, double operationsPerSecond) {
+        rate = new Rate(mix, operationsPerSecond, System.nanoTime());
+        clientThreads.forEach(clientThread -> LockSupport.unpark(clientThread.thread));
+    }
+
+    @Override
+    public boolean hasCompleted(long dueNanos) {
+        return clientThreads.stream().allMatch(clientThread -> clientThread.dueNanos > dueNanos);
+    }
+
+    @Override
+    public LoadSummary takeSummary() {
+        return recorder.takeSummary();
+    }
+
+    @Override
+    public long[] verifyChanges() {
+        return new ChangeVerifier(recorder, true).verify(clientFiles, clients);
+    }
+
+    private final class ClientThread implements Runnable {
+        private final Thread thread = Thread.ofVirtual().unstarted(this);
+        private final HadoopClient client;
+        private final ClientFiles files;
+        private final Workload workload;
+        private final boolean makesChanges;
+        private final int readPercent;
+
+        /** The due time of the running or next operation. */
+        private volatile long dueNanos = IDLE;
+
+        ClientThread(HadoopClient client, ClientFiles files, Workload workload, boolean makesChanges, int readPercent) {
+            this.client = client;
+            this.files = files;
+            this.workload = workload;
+            this.makesChanges = makesChanges;
+            this.readPercent = readPercent;
+        }
+
+        @Override
+        public void run() {
+            while (true) {
+                Rate current = rate;
+                if (current.operationsPerSecond() == 0) {
+                    dueNanos = IDLE;
+                    LockSupport.park();
+                } else {
+                    followSchedule(current);
+                }
+            }
+        }
+
+        /** Returns when the rate changes. */
+        private void followSchedule(Rate current) {
+            double operationsPerSecond =
+                    current.operationsPerSecond() * current.mix().getShare(makesChanges);
+            long nextNanos = current.startNanos() + workload.drawIntervalNanos(operationsPerSecond);
+            for (dueNanos = nextNanos; rate == current; dueNanos = nextNanos) {
+                long waitNanos = nextNanos - System.nanoTime();
+                if (waitNanos > 0) {
+                    LockSupport.parkNanos(waitNanos);
+                } else {
+                    runOperation(current.mix().drawKind(workload.getRandom(), makesChanges));
+                    nextNanos += workload.drawIntervalNanos(operationsPerSecond);
+                }
+            }
+        }
+
+        private void runOperation(OperationKind drawnKind) {
+            OperationKind kind = drawnKind;
+            try {
+                switch (kind) {
+                    case OPEN ->
+                        client.openFile(
+                                workload.drawFile(), workload.getRandom().nextInt(100) < readPercent, workload);
+                    case STAT -> client.statFile(workload.drawFile());
+                    case LIST -> client.listDirectory(workload.drawListedDirectory());
+                    default -> {
+                        ClientFiles.Change change = files.planChange(kind, workload);
+                        kind = change.kind();
+                        client.applyChange(change);
+                        files.recordSuccess(change);
+                    }
+                }
+            } catch (IOException | RuntimeException e) {
+                recorder.recordProblem(kind.name(), e);
+            }
+            long latencyNanos = System.nanoTime() - dueNanos;
+            recorder.recordCall(latencyNanos);
+            recorder.recordOperation(kind, latencyNanos);
+        }
+    }
+}

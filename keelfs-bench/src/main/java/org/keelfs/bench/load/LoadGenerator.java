@@ -1,0 +1,26 @@
+package org.keelfs.bench.load;
+
+import java.io.IOException;
+
+/** A child JVM that runs some of a load's clients. Times are {@link System#nanoTime}, which Linux processes share. */
+public interface LoadGenerator {
+    /** Creates the clients {@code firstClient} to {@code endClient - 1}, idle. */
+    void initialize(LoadSpec spec, int firstClient, int endClient) throws IOException;
+
+    /** Sets the mix, and the mean rate of each client. A rate of 0 makes the clients idle. */
+    void setRate(Mix mix, double operationsPerSecond);
+
+    /** Returns whether every operation that was due before {@code dueNanos} has ended. */
+    boolean hasCompleted(long dueNanos);
+
+    /** Returns what ended since the previous call. */
+    LoadSummary takeSummary();
+
+    /**
+     * Checks that the acknowledged changes are all there, and records each one that is not as a wrong answer. The
+     * clients must be idle.
+     *
+     * @return the block ids of the files that were read back
+     */
+    long[] verifyChanges() throws IOException;
+}

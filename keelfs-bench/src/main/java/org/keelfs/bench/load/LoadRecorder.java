@@ -1,0 +1,67 @@
+package org.keelfs.bench.load;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+
+/** Collects the outcomes of operations. Thread-safe. */
+final class LoadRecorder {
+    private final List<String> problems = new ArrayList<>();
+    private Histogram writeLatencies = new Histogram(3);
+    private Histogram readLatencies = new Histogram(3);
+    private Histogram callLatencies = new Histogram(3);
+    private long skippedCount;
+    private long failureCount;
+    private long wrongAnswerCount;
+
+    synchronized void recordCall(long latencyNanos) {
+        callLatencies.recordValue(toMicros(latencyNanos));
+    }
+
+    synchronized void recordOperation(OperationKind kind, long latencyNanos) {
+        if (kind == OperationKind.WRITE) {
+            writeLatencies.recordValue(toMicros(latencyNanos));
+        } else if (kind == OperationKind.OPEN) {
+            readLatencies.recordValue(toMicros(latencyNanos));
+        }
+    }
+
+    synchronized void recordSkipped() {
+        skippedCount++;
+    }
+
+    synchronized void recordProblem(String subject, Throwable problem) {
+        if (problem instanceof WrongAnswerException) {
+            wrongAnswerCount++;
+        } else {
+            failureCount++;
+        }
+        if (problems.size() < LoadSummary.MAX_PROBLEM_COUNT) {
+            problems.add(subject + ": " + problem.toString().lines().findFirst().orElse(""));
+        }
+    }
+
+    /** Returns what was recorded since the previous call. */
+    synchronized LoadSummary takeSummary() {
+        LoadSummary summary = new LoadSummary(
+                writeLatencies,
+                readLatencies,
+                callLatencies,
+                skippedCount,
+                failureCount,
+                wrongAnswerCount,
+                List.copyOf(problems));
+        writeLatencies = new Histogram(3);
+        readLatencies = new Histogram(3);
+        callLatencies = new Histogram(3);
+        skippedCount = 0;
+        failureCount = 0;
+        wrongAnswerCount = 0;
+        problems.clear();
+        return summary;
+    }
+
+    private static long toMicros(long nanos) {
+        return Math.max(0, nanos / 1_000);
+    }
+}

@@ -1,0 +1,78 @@
+package org.keelfs.bench.load;
+
+import java.io.Serializable;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/**
+ * What a load completed in one interval. Latencies are in microseconds, from the time at which the operation was due.
+ *
+ * @param writeLatencies of create, write and close together
+ * @param readLatencies of open, with the read that follows it
+ * @param callLatencies of each call for the light generator, and of each operation for the Hadoop client
+ * @param skippedCount the operations that the light generator did not send, because too many were outstanding
+ * @param problems the first few failures and wrong answers
+ */
+public record LoadSummary(
+        Histogram writeLatencies,
+        Histogram readLatencies,
+        Histogram callLatencies,
+        long skippedCount,
+        long failureCount,
+        long wrongAnswerCount,
+        List<String> problems)
+        implements Serializable {
+    static final int MAX_PROBLEM_COUNT = 5;
+
+    public LoadSummary add(LoadSummary other) {
+        return new LoadSummary(
+                addHistograms(writeLatencies, other.writeLatencies),
+                addHistograms(readLatencies, other.readLatencies),
+                addHistograms(callLatencies, other.callLatencies),
+                skippedCount + other.skippedCount,
+                failureCount + other.failureCount,
+                wrongAnswerCount + other.wrongAnswerCount,
+                Stream.concat(problems.stream(), other.problems.stream())
+                        .limit(MAX_PROBLEM_COUNT)
+                        .toList());
+    }
+
+    public double getWriteOutageSeconds() {
+        return writeLatencies.getMaxValue() / 1e6;
+    }
+
+    public double getReadOutageSeconds() {
+        return readLatencies.getMaxValue() / 1e6;
+    }
+
+    public double getLatencyMillis(double percentile) {
+        return callLatencies.getValueAtPercentile(percentile) / 1e3;
+    }
+
+    public long getViolationCount() {
+        return failureCount + wrongAnswerCount;
+    }
+
+    @Override
+    public String toString() {
+        return String.format(
+                Locale.ROOT,
+                "%d done, %d skipped, p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, longest write %.3f s, longest read %.3f s",
+                callLatencies.getTotalCount(),
+                skippedCount,
+                getLatencyMillis(50),
+                getLatencyMillis(99),
+                getLatencyMillis(99.9),
+                getWriteOutageSeconds(),
+                getReadOutageSeconds());
+    }
+
+    private static Histogram addHistograms(Histogram first, Histogram second) {
+        Histogram sum = new Histogram(3);
+        sum.add(first);
+        sum.add(second);
+        return sum;
+    }
+}

@@ -1,0 +1,18 @@
+package org.keelfs.bench.load;
+
+/** What a client does. Each kind is one call to the metadata server, except {@link #WRITE}, which is three. */
+enum OperationKind {
+    OPEN,
+    STAT,
+    LIST,
+    /** Create, write and close. */
+    WRITE,
+    RENAME,
+    DELETE,
+    MKDIR,
+    SET_PERMISSION;
+
+    boolean isChange() {
+        return compareTo(WRITE) >= 0;
+    }
+}

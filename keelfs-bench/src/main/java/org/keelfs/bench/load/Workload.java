@@ -1,0 +1,61 @@
+package org.keelfs.bench.load;
+
+import java.util.random.RandomGenerator;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+import org.keelfs.bench.dataset.Dataset;
+import org.keelfs.bench.dataset.SeededHash;
+
+/** Draws the files and directories that one thread of the load uses, from Zipf distributions. Not thread-safe. */
+final class Workload {
+    private static final double ZIPF_EXPONENT = 0.99;
+
+    /** A prime above every count, so that multiplying by it permutes the ranks. */
+    private static final long RANK_MULTIPLIER = 2_654_435_761L;
+
+    private final Dataset dataset;
+    private final RandomGenerator random;
+    private final DiscreteSampler fileRanks;
+    private final DiscreteSampler directoryRanks;
+    private final SeededHash rankOffsets;
+    private final int firstDirectory;
+    private final int directoryCount;
+
+    Workload(Dataset dataset, RandomGenerator random) {
+        this.dataset = dataset;
+        this.random = random;
+        firstDirectory = dataset.getDirectories().getFirstFileDirectory();
+        directoryCount = dataset.getDirectories().getCount() - firstDirectory;
+        fileRanks = RejectionInversionZipfSampler.of(
+                random::nextLong, dataset.getSpec().getFileCount(), ZIPF_EXPONENT);
+        directoryRanks = RejectionInversionZipfSampler.of(random::nextLong, directoryCount, ZIPF_EXPONENT);
+        rankOffsets = new SeededHash(dataset.getSpec().seed(), "rank offset");
+    }
+
+    RandomGenerator getRandom() {
+        return random;
+    }
+
+    /** Returns the time to the next arrival of a Poisson process. */
+    long drawIntervalNanos(double ratePerSecond) {
+        return (long) (random.nextExponential() * 1e9 / ratePerSecond);
+    }
+
+    int drawFile() {
+        return permuteRank(fileRanks.sample(), 0, dataset.getSpec().getFileCount());
+    }
+
+    int drawListedDirectory() {
+        return firstDirectory + permuteRank(directoryRanks.sample(), 1, directoryCount);
+    }
+
+    /** Returns a directory for a new file. The busiest of these differ from the most listed ones. */
+    String drawOutputDirectoryPath() {
+        return dataset.getDirectories()
+                .getPath(firstDirectory + permuteRank(directoryRanks.sample(), 2, directoryCount));
+    }
+
+    private int permuteRank(int rank, int permutationIndex, int count) {
+        return (int) ((rank * RANK_MULTIPLIER + rankOffsets.getInt(permutationIndex, count)) % count);
+    }
+}
