@@ -18,6 +18,7 @@ import org.keelfs.metadata.proto.ServiceState;
 final class BlockAssessment {
     private final ClusterView cluster;
     private final RepairEvidence evidence;
+private final BitSet presumedAbsentVolumes;
     private final IntArrayList volumeIndexes = new IntArrayList();
     private final IntArrayList rackIndexes = new IntArrayList();
     private final IntArrayList countedNodes = new IntArrayList();
@@ -27,6 +28,12 @@ final class BlockAssessment {
     private int absentCount;
 
     BlockAssessment(ClusterView cluster, RepairEvidence evidence) {
+        this(cluster, evidence, new BitSet(0));
+    }
+
+    /** Creates an assessment that also takes {@code presumedAbsentVolumes} for absent. */
+    BlockAssessment(ClusterView cluster, RepairEvidence evidence, BitSet presumedAbsentVolumes) {
+        this.presumedAbsentVolumes = presumedAbsentVolumes;
         this.cluster = cluster;
         this.evidence = evidence;
     }
@@ -50,13 +57,13 @@ final class BlockAssessment {
                 addDistinct(leavingNodes, node.index());
             } else if (addDistinct(countedNodes, node.index())) {
                 addDistinct(rackIndexes, node.rackIndex());
-                absentCount += volume.isAbsent() ? 1 : 0;
+                absentCount += volume.isAbsent() || presumedAbsentVolumes.get(volume.index()) ? 1 : 0;
             }
         }
         return true;
     }
 
-    static boolean isLeaving(RosterNode node) {
+    private static boolean isLeaving(RosterNode node) {
         return node.serviceState() == ServiceState.DRAINING || node.serviceState() == ServiceState.DECOMMISSIONED;
     }
 

@@ -24,7 +24,7 @@ final class CensusScanner {
     }
 
     /** Starts a pass. The call and {@code callback} run on the apply thread. */
-    void takeCensus(NodeCounts counts, int maxUnreadableCount, Consumer<BlockCensus> callback) {
+    void takeCensus(NodeCounts counts, BitSet presumedAbsentVolumes, int maxUnreadableCount, Consumer<BlockCensus> callback) {
         NodeRuntime runtime = cluster.runtime();
         int slotCount = cluster.blocks().getSlotCount();
         int taskCount = Math.clamp(slotCount / MIN_SLOTS_PER_TASK, 1, Math.max(1, runtime.getProcessorCount() / 4));
@@ -38,8 +38,9 @@ final class CensusScanner {
                 int fromSlot = taskIndex * slotsPerTask;
                 int toSlot = Math.min(slotCount, fromSlot + slotsPerTask);
                 int startSlot = Math.min(toSlot, fromSlot + rotation);
-                scanSlots(startSlot, toSlot, counts, part);
-                scanSlots(fromSlot, startSlot, counts, part);
+                BlockAssessment assessment = new BlockAssessment(cluster, evidence, presumedAbsentVolumes);
+scanSlots(startSlot, toSlot, assessment, counts, part);
+                scanSlots(fromSlot, startSlot, assessment, counts, part);
                 parts[taskIndex] = part;
             });
             BlockCensus census = new BlockCensus(BlockCensus.MAX_CANDIDATE_COUNT, maxUnreadableCount);
@@ -48,9 +49,9 @@ final class CensusScanner {
         });
     }
 
-    private void scanSlots(int fromSlot, int toSlot, NodeCounts counts, BlockCensus census) {
+    private void scanSlots(int fromSlot, int toSlot, BlockAssessment assessment, NodeCounts counts, BlockCensus census) {
         BlockTable blocks = cluster.blocks();
-        BlockAssessment assessment = new BlockAssessment(cluster, evidence);
+        
         for (int slot = fromSlot; slot < toSlot; slot++) {
             long blockId = blocks.getBlockIdAt(slot);
             if (assessment.assessBlock(blockId)) {

@@ -95,9 +95,9 @@ public final class RepairManager implements AutoCloseable {
                 (long) (DEADLINE_TRANSFER_FACTOR * 1000 * (double) missingBytes / bytesPerSecond));
     }
 
-    /** Takes a new census, also in safe mode. {@code callback} runs on the apply thread unless the epoch ends first. */
-    public void takeCensus(int maxUnreadableCount, Consumer<BlockCensus> callback) {
-        scanner.takeCensus(NodeCounts.take(cluster, placement), maxUnreadableCount, census -> {
+    /** Takes a new census, also in safe mode, in which {@code presumedAbsentVolumes} count as absent. {@code callback} runs on the apply thread unless the epoch ends first. */
+    public void takeCensus(BitSet presumedAbsentVolumes, int maxUnreadableCount, Consumer<BlockCensus> callback) {
+        scanner.takeCensus(NodeCounts.take(cluster, placement), presumedAbsentVolumes, maxUnreadableCount, census -> {
             if (!closed) {
                 callback.accept(census);
             }
@@ -154,7 +154,7 @@ public final class RepairManager implements AutoCloseable {
         censusNeeded = false;
         censusRunning = true;
         long startNanos = cluster.nowNanos();
-        takeCensus(0, census -> {
+        takeCensus(new BitSet(0), 0, census -> {
             censusRunning = false;
             censusEndNanos = cluster.nowNanos();
             censusDurationNanos = censusEndNanos - startNanos;

@@ -1,0 +1,38 @@
+package org.keelfs.cli.admin;
+
+import com.google.protobuf.Empty;
+import picocli.CommandLine.ParameterException;
+
+/** {@code keelfs admin declare-lost}. */
+@Command(
+        name = "declare-lost",
+        description = "Stops waiting for absent storage nodes, or for the missing volumes of running ones, and repairs their"
+                + " blocks now. It shows the consequences first.")
+final class DeclareLostCommand extends AdminSubcommand {
+    @Mixin
+    private NodeOptions nodes;
+
+    @Mixin
+    private Confirmation confirmation;
+
+    @Option(
+            names = "--blocks",
+            description = "Instead of nodes, declare the blocks that no node has lost, so that safe mode stops waiting for them.")
+    private boolean declaresBlocks;
+
+    @Override
+    int run(AdminClient client) throws IOException {
+        if (declaresBlocks != nodes.isEmpty()) {
+            throw new ParameterException(spec.commandLine(), "Name either storage nodes and racks, or --blocks");
+        }
+        if (declaresBlocks) {
+            String reason = confirmation.confirm(Text.formatCount(client.getActiveStatus().getUnreportedBlocks())
+                    + " blocks have no reported replica; 'keelfs admin fsck' lists them. Safe mode will stop waiting for"
+                    + " them. Their files stay, and are readable again if a replica returns.");
+            return printResult(client.call(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance(), reason));
+        }
+        NodeActionRequest request = nodes.createRequest(NodeActionRequest.Action.DECLARE_LOST).build();
+        ActionResult preview = client.call(RepairOperations.NODE_ACTION, request.toBuilder().setPreview(true).build(), "");
+        return printResult(client.call(RepairOperations.NODE_ACTION, request, confirmation.confirm(preview.getSummary())));
+    }
+}

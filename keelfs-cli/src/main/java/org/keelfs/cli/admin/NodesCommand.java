@@ -1,0 +1,28 @@
+package org.keelfs.cli.admin;
+
+/** {@code keelfs admin nodes}. */
+@Command(name = "nodes", description = "Lists the storage nodes with their state, usage and last heartbeat.")
+final class NodesCommand extends AdminSubcommand {
+    @Override
+    int run(AdminClient client) throws IOException {
+        output.print(client.getStatus(true).getNodesList(), NodesCommand::formatNodes);
+        return ExitCode.SUCCESS;
+    }
+
+    private static String formatNodes(List<StorageNodeStatus> nodes) {
+        List<List<String>> rows = new ArrayList<>();
+        rows.add(List.of("NODE", "RACK", "ADDRESS", "STATE", "REPLICAS", "USED", "AVAILABLE", "LAST HEARTBEAT"));
+        for (StorageNodeStatus node : nodes) {
+            rows.add(List.of(
+                    node.getName(),
+                    node.getRack(),
+                    node.getHost() + ":" + node.getPort(),
+                    node.getState().name(),
+                    Text.formatCount(node.getReplicaCount()),
+                    Text.formatBytes(node.getUsedBytes()),
+                    Text.formatBytes(node.getRemainingBytes()),
+                    Text.formatMillis(node.getSilenceMillis()) + " ago"));
+        }
+        return Text.formatTable(rows);
+    }
+}

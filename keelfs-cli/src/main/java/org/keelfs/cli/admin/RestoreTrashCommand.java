@@ -1,0 +1,23 @@
+package org.keelfs.cli.admin;
+
+/** {@code keelfs admin restore-trash}. */
+@Command(
+        name = "restore-trash",
+        description = "Moves deleted replicas back from the storage nodes' trash, by default on every reachable node. Outside"
+                + " safe mode, those that no file needs are deleted again.")
+final class RestoreTrashCommand extends AdminSubcommand {
+    @Mixin
+    private NodeOptions nodes;
+
+    @Option(names = "--block", paramLabel = "ID", converter = BlockIdConverter.class, description = "Only this block.")
+    private List<Long> blockIds = new ArrayList<>();
+
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Why; it goes into the audit trail.")
+    private String reason = "";
+
+    @Override
+    int run(AdminClient client) throws IOException {
+        RestoreTrashRequest request = RestoreTrashRequest.newBuilder().setNodes(nodes.toSelection()).addAllBlockIds(blockIds).build();
+        return printResult(client.call(RepairOperations.RESTORE_TRASH, request, reason));
+    }
+}

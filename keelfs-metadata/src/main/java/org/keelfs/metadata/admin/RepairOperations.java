@@ -1,0 +1,44 @@
+package org.keelfs.metadata.admin;
+
+import com.google.protobuf.Empty;
+/** The operator calls about storage nodes and blocks. Only the active server answers them. */
+public final class RepairOperations {
+    public static final AdminOperation<NodeActionRequest, ActionResult> NODE_ACTION =
+            new AdminOperation<>("node-action", NodeActionRequest.parser(), ActionResult.parser());
+
+    /** Excludes the blocks that no node has from safe mode's threshold. */
+    public static final AdminOperation<Empty, ActionResult> DECLARE_BLOCKS_LOST =
+            new AdminOperation<>("declare-blocks-lost", Empty.parser(), ActionResult.parser());
+
+    public static final AdminOperation<RestoreTrashRequest, ActionResult> RESTORE_TRASH =
+            new AdminOperation<>("restore-trash", RestoreTrashRequest.parser(), ActionResult.parser());
+
+    public static final AdminOperation<FsckRequest, FsckReport> FSCK =
+            new AdminOperation<>("fsck", FsckRequest.parser(), FsckReport.parser());
+
+    public static final AdminOperation<BlockReportRequest, BlockReport> EXPLAIN_BLOCK =
+            new AdminOperation<>("explain-block", BlockReportRequest.parser(), BlockReport.parser());
+
+    private RepairOperations() {}
+
+    /** Adds the handlers for the epoch of {@code editLog}. */
+    public static void addHandlers(
+            AdminHandlers handlers, ClusterView cluster, EditLog editLog, OrderSender orders, RepairManager repair, RepairReports reports) {
+        ReplicaActions replicaActions = new ReplicaActions(cluster, editLog, orders);
+        handlers.add(NODE_ACTION, new NodeActions(cluster, editLog, repair))
+                .add(DECLARE_BLOCKS_LOST, (operator, _, reply) -> replicaActions.declareBlocksLost(operator, reply))
+                .add(RESTORE_TRASH, replicaActions::restoreTrash)
+                .add(FSCK, (_, request, reply) -> reports.checkBlocks(request, reply))
+                .add(EXPLAIN_BLOCK, (_, request, reply) -> reply.succeed(reports.explainBlock(request.getBlockId())));
+    }
+
+    static ActionResult createResult(String summary) {
+        return ActionResult.newBuilder().setSummary(summary).build();
+    }
+
+    /** Returns a record whose audit entry is {@code description}. */
+    static EditRecord.Builder createRecord(ClusterView cluster, Operator operator, String description) {
+        return EditRecord.newBuilder()
+                .setOperatorAction(operator.createAction(description, cluster.safeMode().getStatus().getCoverage()));
+    }
+}

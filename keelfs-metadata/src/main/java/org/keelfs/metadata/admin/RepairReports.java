@@ -1,0 +1,115 @@
+package org.keelfs.metadata.admin;
+
+/** Describes the state of repair for {@code admin status} and {@code admin fsck}. Apply thread only. */
+public final class RepairReports {
+    private static final int MAX_LISTED_BLOCK_COUNT = 10_000;
+
+    private final ClusterView cluster;
+    private final RepairManager repair;
+    private final OrderDispatcher orders;
+    private final Supplier<AbsencePolicy> absencePolicy;
+    private final IntFunction<String> pathByInode;
+
+    public RepairReports(
+            ClusterView cluster,
+            RepairManager repair,
+            OrderDispatcher orders,
+            Supplier<AbsencePolicy> absencePolicy,
+            IntFunction<String> pathByInode) {
+        this.cluster = cluster;
+        this.repair = repair;
+        this.orders = orders;
+        this.absencePolicy = absencePolicy;
+        this.pathByInode = pathByInode;
+    }
+
+    /** Sets the fields about repair and orders, from the latest census. */
+    public void fillStatus(ServerStatus.Builder status) {
+        BlockCensus census = repair.getLastCensus();
+        RepairProgress.Builder progress = RepairProgress.newBuilder()
+                .setActiveCopyCount(repair.getActiveCopyCount())
+                .setMissingBytes(census.getMissingBytes())
+                .setHeldBlocks(census.getHeldBlockCount())
+                .setHeldBytes(census.getHeldBytes());
+        AbsencePolicy policy = absencePolicy.get();
+        List<Optional<Duration>> timesUntilLoss = streamAwaitedVolumes().map(policy::getTimeUntilLoss).toList();
+        progress.setOperatorRequired(timesUntilLoss.contains(Optional.empty()));
+        if (!progress.getOperatorRequired()) {
+            Optional<Duration> heldFor = timesUntilLoss.stream().flatMap(Optional::stream).max(Comparator.naturalOrder());
+            heldFor.ifPresent(time -> progress.setHeldForMillis(time.toMillis()));
+            long missingBytes = census.getMissingBytes() + census.getHeldBytes();
+            if (missingBytes > 0) {
+                progress.setDeadlineMillis(repair.computeRepairTime(missingBytes).plus(heldFor.orElse(Duration.ZERO)).toMillis());
+            }
+        }
+        status.setUnderReplicatedBlocks(repair.getUnderReplicatedBlockCount())
+                .setCopyOrderCount(orders.getCopyOrderCount())
+                .setDeleteOrderCount(orders.getDeleteOrderCount())
+                .setRepair(progress);
+    }
+
+    void checkBlocks(FsckRequest request, Reply<FsckReport> reply) throws ClientException {
+        int maxListedCount = request.getMaxListedBlockCount();
+        if (maxListedCount < 0 || maxListedCount > MAX_LISTED_BLOCK_COUNT) {
+            throw new ClientException(
+                    ErrorKind.INVALID_ARGUMENT,
+                    "the number of listed blocks must be from 0 to " + MAX_LISTED_BLOCK_COUNT + ", got " + maxListedCount);
+        }
+        BitSet awaitedVolumes = new BitSet();
+        streamAwaitedVolumes().forEach(volume -> awaitedVolumes.set(volume.index()));
+        repair.takeCensus(awaitedVolumes, maxListedCount, census -> reply.succeed(createReport(census, awaitedVolumes)));
+    }
+
+    BlockReport explainBlock(long blockId) {
+        BlockTable blocks = cluster.blocks();
+        BlockReport.Builder report = BlockReport.newBuilder().setBlockId(blockId).addAllExplanation(repair.explainBlock(blockId));
+        if (blocks.exists(blockId)) {
+            report.setPath(pathByInode.apply(blocks.getOwner(blockId)))
+                    .setGenerationStamp(blocks.getStamp(blockId))
+                    .setLength(blocks.getLength(blockId))
+                    .setReplication(blocks.getReplication(blockId));
+        }
+        for (JudgedReplica judged : cluster.locations().getReplicas(blockId)) {
+            RosterNode node = cluster.roster().getNode(judged.nodeIndex());
+            report.addReplicasBuilder()
+                    .setNode(node.name())
+                    .setRack(node.rack())
+                    .setReachable(cluster.liveness().isResponsive(node.index()))
+                    .setGenerationStamp(judged.replica().stamp())
+                    .setLength(judged.replica().length())
+                    .setVerdict(judged.verdict().name());
+        }
+        return report.build();
+    }
+
+    private FsckReport createReport(BlockCensus census, BitSet awaitedVolumes) {
+        FsckReport.Builder report = FsckReport.newBuilder()
+                .setBlockCount(census.getClosedBlockCount())
+                .setUnderReplicatedBlocks(census.getUnderReplicatedBlockCount())
+                .setMissingBytes(census.getMissingBytes())
+                .setHeldBlocks(census.getHeldBlockCount())
+                .setHeldBytes(census.getHeldBytes())
+                .setCleanupBlocks(census.getCleanupBlockCount())
+                .setWaitingBlocks(census.getUnreadableBlockCount() - census.getLostBlockCount())
+                .setLostBlocks(census.getLostBlockCount());
+        awaitedVolumes.stream()
+                .map(cluster.roster()::getNodeIndexOfVolume)
+                .distinct()
+                .forEach(nodeIndex -> report.addAwaitedNodes(cluster.roster().getNode(nodeIndex).name()));
+        census.getUnreadableBlockIds().longStream().filter(cluster.blocks()::exists).forEach(blockId -> report.addUnreadableBlocksBuilder()
+                .setBlockId(blockId)
+                .setPath(pathByInode.apply(cluster.blocks().getOwner(blockId)))
+                .setLost(!cluster.accounting().hasUnaccountedVolume() && cluster.locations().getCurrentNodes(blockId).length == 0));
+        return report.build();
+    }
+
+    /** Returns the volumes that are not lost, and are absent, unreported or on a node that does not respond. */
+    private Stream<RosterVolume> streamAwaitedVolumes() {
+        return cluster.roster().getNodes().stream().flatMap(node -> {
+            boolean isResponsive = cluster.liveness().isResponsive(node.index());
+            return cluster.roster().streamVolumes(node)
+                    .filter(volume -> !volume.isLost()
+                            && (!isResponsive || volume.isAbsent() || !cluster.accounting().isVolumeAccounted(volume.index())));
+        });
+    }
+}
