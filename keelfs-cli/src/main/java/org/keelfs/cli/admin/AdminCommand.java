@@ -13,5 +13,11 @@ import picocli.CommandLine.Command;
             AuditCommand.class,
             FailoverCommand.class,
             CheckpointCommand.class,
+            NodesCommand.class,
+            FsckCommand.class,
+            MaintenanceCommand.class,
+            DecommissionCommand.class,
+            DeclareLostCommand.class,
+            RestoreTrashCommand.class,
         })
 public final class AdminCommand {}

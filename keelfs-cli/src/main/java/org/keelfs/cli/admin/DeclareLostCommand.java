@@ -1,13 +1,23 @@
 package org.keelfs.cli.admin;
 
 import com.google.protobuf.Empty;
+import java.io.IOException;
+import org.keelfs.cli.client.AdminClient;
+import org.keelfs.cli.support.Text;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.ActionResult;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
 /** {@code keelfs admin declare-lost}. */
 @Command(
         name = "declare-lost",
-        description = "Stops waiting for absent storage nodes, or for the missing volumes of running ones, and repairs their"
-                + " blocks now. It shows the consequences first.")
+        description =
+                "Stops waiting for absent storage nodes, or for the missing volumes of running ones, and repairs their"
+                        + " blocks now. It shows the consequences first.")
 final class DeclareLostCommand extends AdminSubcommand {
     @Mixin
     private NodeOptions nodes;
@@ -17,7 +27,8 @@ final class DeclareLostCommand extends AdminSubcommand {
 
     @Option(
             names = "--blocks",
-            description = "Instead of nodes, declare the blocks that no node has lost, so that safe mode stops waiting for them.")
+            description =
+                    "Instead of nodes, declare the blocks that no node has lost, so that safe mode stops waiting for them.")
     private boolean declaresBlocks;
 
     @Override
@@ -26,13 +37,19 @@ final class DeclareLostCommand extends AdminSubcommand {
             throw new ParameterException(spec.commandLine(), "Name either storage nodes and racks, or --blocks");
         }
         if (declaresBlocks) {
-            String reason = confirmation.confirm(Text.formatCount(client.getActiveStatus().getUnreportedBlocks())
-                    + " blocks have no reported replica; 'keelfs admin fsck' lists them. Safe mode will stop waiting for"
-                    + " them. Their files stay, and are readable again if a replica returns.");
+            String reason = confirmation.confirm(
+                    Text.formatCount(client.getActiveStatus().getUnreportedBlocks())
+                            + " blocks have no reported replica; 'keelfs admin fsck' lists them. Safe mode will stop waiting for"
+                            + " them. Their files stay, and are readable again if a replica returns.");
             return printResult(client.call(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance(), reason));
         }
-        NodeActionRequest request = nodes.createRequest(NodeActionRequest.Action.DECLARE_LOST).build();
-        ActionResult preview = client.call(RepairOperations.NODE_ACTION, request.toBuilder().setPreview(true).build(), "");
-        return printResult(client.call(RepairOperations.NODE_ACTION, request, confirmation.confirm(preview.getSummary())));
+        NodeActionRequest request =
+                nodes.createRequest(NodeActionRequest.Action.DECLARE_LOST).build();
+        ActionResult preview = client.call(
+                RepairOperations.NODE_ACTION,
+                request.toBuilder().setPreview(true).build(),
+                "");
+        return printResult(
+                client.call(RepairOperations.NODE_ACTION, request, confirmation.confirm(preview.getSummary())));
     }
 }

@@ -1,5 +1,8 @@
 package org.keelfs.cli.admin;
 
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import picocli.CommandLine.Command;
+
 /** {@code keelfs admin decommission}. */
 @Command(
         name = "decommission",
@@ -7,7 +10,9 @@ package org.keelfs.cli.admin;
         synopsisSubcommandLabel = "COMMAND",
         subcommands = {DecommissionCommand.Start.class, DecommissionCommand.Cancel.class})
 final class DecommissionCommand {
-    @Command(name = "start", description = "Drains the nodes. Stop them once 'keelfs admin nodes' shows DECOMMISSIONED.")
+    @Command(
+            name = "start",
+            description = "Drains the nodes. Stop them once 'keelfs admin nodes' shows DECOMMISSIONED.")
     static final class Start extends NodeActionSubcommand {
         @Override
         NodeActionRequest.Builder createRequest() {

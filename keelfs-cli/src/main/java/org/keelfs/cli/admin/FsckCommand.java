@@ -1,10 +1,27 @@
 package org.keelfs.cli.admin;
 
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.cli.client.AdminClient;
+import org.keelfs.cli.support.ExitCode;
+import org.keelfs.cli.support.Text;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.BlockReport;
+import org.keelfs.metadata.admin.proto.BlockReportRequest;
+import org.keelfs.metadata.admin.proto.FsckReport;
+import org.keelfs.metadata.admin.proto.FsckRequest;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
 /** {@code keelfs admin fsck}. */
 @Command(
         name = "fsck",
-        description = "Checks every block, and tells those that wait for a node from those that are lost. Exits with 1 if"
-                + " any is unreadable.")
+        description =
+                "Checks every block, and tells those that wait for a node from those that are lost. Exits with 1 if"
+                        + " any is unreadable.")
 final class FsckCommand extends AdminSubcommand {
     @Option(
             names = "--block",
@@ -19,11 +36,14 @@ final class FsckCommand extends AdminSubcommand {
     @Override
     int run(AdminClient client) throws IOException {
         if (blockId != null) {
-            BlockReportRequest request = BlockReportRequest.newBuilder().setBlockId(blockId).build();
+            BlockReportRequest request =
+                    BlockReportRequest.newBuilder().setBlockId(blockId).build();
             output.print(client.call(RepairOperations.EXPLAIN_BLOCK, request, ""), FsckCommand::formatBlock);
             return ExitCode.SUCCESS;
         }
-        FsckRequest request = FsckRequest.newBuilder().setMaxListedBlockCount(maxListedBlockCount).build();
+        FsckRequest request = FsckRequest.newBuilder()
+                .setMaxListedBlockCount(maxListedBlockCount)
+                .build();
         FsckReport report = client.call(RepairOperations.FSCK, request, "");
         output.print(report, FsckCommand::formatReport);
         return report.getWaitingBlocks() + report.getLostBlocks() == 0 ? ExitCode.SUCCESS : ExitCode.FAILURE;
@@ -37,11 +57,16 @@ final class FsckCommand extends AdminSubcommand {
                 List.of("Due for cleanup", Text.formatCount(report.getCleanupBlocks())),
                 List.of("Unreadable, waiting", Text.formatCount(report.getWaitingBlocks())),
                 List.of("Lost", Text.formatCount(report.getLostBlocks())),
-                List.of("Awaited nodes", report.getAwaitedNodesCount() == 0 ? "none" : Text.abbreviateNames(report.getAwaitedNodesList()))));
+                List.of(
+                        "Awaited nodes",
+                        report.getAwaitedNodesCount() == 0
+                                ? "none"
+                                : Text.abbreviateNames(report.getAwaitedNodesList()))));
         List<List<String>> rows = new ArrayList<>();
         rows.add(List.of("BLOCK", "STATE", "FILE"));
         report.getUnreadableBlocksList()
-                .forEach(block -> rows.add(List.of(Long.toString(block.getBlockId()), block.getLost() ? "lost" : "waiting", block.getPath())));
+                .forEach(block -> rows.add(List.of(
+                        Long.toString(block.getBlockId()), block.getLost() ? "lost" : "waiting", block.getPath())));
         return rows.size() == 1 ? summary : summary + "\n\n" + Text.formatTable(rows);
     }
 
@@ -53,17 +78,19 @@ final class FsckCommand extends AdminSubcommand {
         List<String> paragraphs = new ArrayList<>();
         if (!block.getPath().isEmpty()) {
             paragraphs.add(Text.escape("Block " + block.getBlockId() + " of " + block.getPath() + ": generation "
-                    + block.getGenerationStamp() + ", " + block.getLength() + " bytes, replication " + block.getReplication()));
+                    + block.getGenerationStamp() + ", " + block.getLength() + " bytes, replication "
+                    + block.getReplication()));
         }
         List<List<String>> rows = new ArrayList<>();
         rows.add(List.of("NODE", "RACK", "REACHABLE", "GENERATION", "LENGTH", "VERDICT"));
-        block.getReplicasList().forEach(replica -> rows.add(List.of(
-                replica.getNode(),
-                replica.getRack(),
-                replica.getReachable() ? "yes" : "no",
-                Long.toString(replica.getGenerationStamp()),
-                Long.toString(replica.getLength()),
-                replica.getVerdict())));
+        block.getReplicasList()
+                .forEach(replica -> rows.add(List.of(
+                        replica.getNode(),
+                        replica.getRack(),
+                        replica.getReachable() ? "yes" : "no",
+                        Long.toString(replica.getGenerationStamp()),
+                        Long.toString(replica.getLength()),
+                        replica.getVerdict())));
         paragraphs.add(rows.size() == 1 ? "No replica is reported." : Text.formatTable(rows));
         paragraphs.add(block.getExplanationList().stream().map(Text::escape).collect(Collectors.joining("\n")));
         return String.join("\n\n", paragraphs);

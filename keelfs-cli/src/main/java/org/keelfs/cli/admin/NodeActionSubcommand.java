@@ -1,5 +1,12 @@
 package org.keelfs.cli.admin;
 
+import java.io.IOException;
+import org.keelfs.cli.client.AdminClient;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
 /** The base of a command that changes the service state of storage nodes. */
 abstract class NodeActionSubcommand extends AdminSubcommand {
     @Mixin
@@ -12,6 +19,7 @@ abstract class NodeActionSubcommand extends AdminSubcommand {
 
     @Override
     final int run(AdminClient client) throws IOException {
-        return printResult(client.call(RepairOperations.NODE_ACTION, createRequest().build(), reason));
+        return printResult(
+                client.call(RepairOperations.NODE_ACTION, createRequest().build(), reason));
     }
 }

@@ -1,5 +1,12 @@
 package org.keelfs.cli.admin;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.NodeSelection;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
 /** The storage nodes that a command acts on. Use it as a {@code @Mixin}. */
 final class NodeOptions {
     @Parameters(paramLabel = "NODE", description = "A storage node's name, such as storage-3.")
@@ -13,7 +20,10 @@ final class NodeOptions {
     }
 
     NodeSelection toSelection() {
-        return NodeSelection.newBuilder().addAllNodeNames(nodeNames).addAllRacks(racks).build();
+        return NodeSelection.newBuilder()
+                .addAllNodeNames(nodeNames)
+                .addAllRacks(racks)
+                .build();
     }
 
     NodeActionRequest.Builder createRequest(NodeActionRequest.Action action) {

@@ -1,5 +1,14 @@
 package org.keelfs.cli.admin;
 
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.keelfs.cli.client.AdminClient;
+import org.keelfs.cli.support.ExitCode;
+import org.keelfs.cli.support.Text;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
+import picocli.CommandLine.Command;
+
 /** {@code keelfs admin nodes}. */
 @Command(name = "nodes", description = "Lists the storage nodes with their state, usage and last heartbeat.")
 final class NodesCommand extends AdminSubcommand {

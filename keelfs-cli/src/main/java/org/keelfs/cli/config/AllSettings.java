@@ -23,6 +23,7 @@ import org.keelfs.journal.JournalSettings;
 import org.keelfs.metadata.checkpoint.CheckpointSettings;
 import org.keelfs.metadata.membership.MembershipSettings;
 import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.replication.RepairSettings;
 import org.keelfs.metadata.report.ReportServerSettings;
 import org.keelfs.metadata.safemode.SafeModeSettings;
 import org.keelfs.storage.node.StorageNodeSettings;
@@ -40,7 +41,7 @@ public final class AllSettings {
             Map.entry("Checkpoints", CheckpointSettings.KEYS),
             Map.entry("Safe mode and block reports", concatenate(SafeModeSettings.KEYS, ReportServerSettings.KEYS)),
             Map.entry("Absent storage nodes", MembershipSettings.KEYS),
-            Map.entry("Repair", OrderSettings.KEYS),
+            Map.entry("Repair", concatenate(OrderSettings.KEYS, RepairSettings.KEYS)),
             Map.entry("Storage nodes", concatenate(StorageNodeSettings.KEYS, VolumeSettings.KEYS)),
             Map.entry("Data transfer", TransferSettings.KEYS),
             Map.entry("File defaults", NameNodeSettings.KEYS),

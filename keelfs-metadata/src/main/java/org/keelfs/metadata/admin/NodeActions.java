@@ -1,5 +1,26 @@
 package org.keelfs.metadata.admin;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.keelfs.metadata.admin.proto.ActionResult;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.membership.NodeHeartbeat;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.RosterVolume;
+import org.keelfs.metadata.proto.RosterEdit;
+import org.keelfs.metadata.proto.ServiceState;
+import org.keelfs.metadata.proto.VolumeSet;
+import org.keelfs.metadata.replication.ClusterView;
+import org.keelfs.metadata.replication.RepairManager;
+
 /** Maintenance, decommission and declared loss of storage nodes. A request is validated whole and becomes one record. */
 record NodeActions(ClusterView cluster, EditLog editLog, RepairManager repair)
         implements AdminHandlers.Handler<NodeActionRequest, ActionResult> {
@@ -18,10 +39,12 @@ record NodeActions(ClusterView cluster, EditLog editLog, RepairManager repair)
             case END_MAINTENANCE -> returnToService("maintenance end", nodes, Set.of(ServiceState.MAINTENANCE));
             case START_DECOMMISSION -> startDecommission(nodes);
             case CANCEL_DECOMMISSION ->
-                returnToService("decommission cancel", nodes, Set.of(ServiceState.DRAINING, ServiceState.DECOMMISSIONED));
+                returnToService(
+                        "decommission cancel", nodes, Set.of(ServiceState.DRAINING, ServiceState.DECOMMISSIONED));
             case DECLARE_LOST -> declareLost(nodes);
             case ACTION_UNSPECIFIED, UNRECOGNIZED ->
-                throw new ClientException(ErrorKind.INVALID_ARGUMENT, "unknown node action " + request.getActionValue());
+                throw new ClientException(
+                        ErrorKind.INVALID_ARGUMENT, "unknown node action " + request.getActionValue());
         };
         if (request.getPreview()) {
             describeLoss(change.edit().getLost(), reply);
@@ -30,7 +53,8 @@ record NodeActions(ClusterView cluster, EditLog editLog, RepairManager repair)
         if (change.edit().hasLost()) {
             operator.requireReason("declaring a node lost");
         }
-        editLog.append(RepairOperations.createRecord(cluster, operator, change.description() + " " + NodeSelections.formatNames(nodes))
+        editLog.append(RepairOperations.createRecord(
+                        cluster, operator, change.description() + " " + NodeSelections.formatNames(nodes))
                 .setRoster(change.edit()));
         reply.succeed(RepairOperations.createResult(change.summary() + ": " + NodeSelections.formatNames(nodes)));
     }
@@ -39,7 +63,8 @@ record NodeActions(ClusterView cluster, EditLog editLog, RepairManager repair)
         if (!window.isPositive() || window.compareTo(MAX_MAINTENANCE_WINDOW) > 0) {
             throw new ClientException(
                     ErrorKind.INVALID_ARGUMENT,
-                    "the maintenance window must be from 1 ms to " + MAX_MAINTENANCE_WINDOW.toDays() + " days, got " + window.toMillis() + " ms");
+                    "the maintenance window must be from 1 ms to " + MAX_MAINTENANCE_WINDOW.toDays() + " days, got "
+                            + window.toMillis() + " ms");
         }
         requireState(nodes, Set.of(ServiceState.MAINTENANCE));
         long endMillis = cluster.runtime().getClock().wallTimeMillis() + window.toMillis();
@@ -50,60 +75,74 @@ record NodeActions(ClusterView cluster, EditLog editLog, RepairManager repair)
     }
 
     private Change startDecommission(List<RosterNode> nodes) {
-        List<RosterNode> changedNodes = nodes.stream().filter(node -> node.serviceState() != ServiceState.DECOMMISSIONED).toList();
+        List<RosterNode> changedNodes = nodes.stream()
+                .filter(node -> node.serviceState() != ServiceState.DECOMMISSIONED)
+                .toList();
         return new Change(
                 "decommission start",
                 cluster.roster().createServiceStateEdit(changedNodes, ServiceState.DRAINING, 0),
                 "Draining; keep running until 'keelfs admin nodes' shows DECOMMISSIONED");
     }
 
-    private Change returnToService(String description, List<RosterNode> nodes, Set<ServiceState> endedStates) throws ClientException {
+    private Change returnToService(String description, List<RosterNode> nodes, Set<ServiceState> endedStates)
+            throws ClientException {
         requireState(nodes, endedStates);
-        return new Change(description, cluster.roster().createServiceStateEdit(nodes, ServiceState.IN_SERVICE, 0), "In service");
+        return new Change(
+                description, cluster.roster().createServiceStateEdit(nodes, ServiceState.IN_SERVICE, 0), "In service");
     }
 
     /** Of a node that heartbeats, only the missing and failed volumes can be lost: the others would return at once. */
     private Change declareLost(List<RosterNode> nodes) throws ClientException {
         VolumeSet.Builder volumes = VolumeSet.newBuilder();
         for (RosterNode node : nodes) {
-            NodeHeartbeat heartbeat = cluster.liveness().isResponsive(node.index()) ? cluster.liveness().findHeartbeat(node.index()) : null;
-            List<Integer> volumeIndexes = cluster.roster().streamVolumes(node)
+            NodeHeartbeat heartbeat = cluster.liveness().isResponsive(node.index())
+                    ? cluster.liveness().findHeartbeat(node.index())
+                    : null;
+            List<Integer> volumeIndexes = cluster.roster()
+                    .streamVolumes(node)
                     .filter(volume -> heartbeat == null || !heartbeat.hasWorkingVolume(volume.id()))
                     .map(RosterVolume::index)
                     .toList();
             if (volumeIndexes.isEmpty()) {
                 throw new ClientException(
                         ErrorKind.INVALID_ARGUMENT,
-                        "storage node " + node.name() + " is heartbeating and has all its volumes; stop it first, or decommission it");
+                        "storage node " + node.name()
+                                + " is heartbeating and has all its volumes; stop it first, or decommission it");
             }
             volumes.addAllVolumeIndexes(volumeIndexes);
         }
-        return new Change("declare-lost", RosterEdit.newBuilder().setLost(volumes).build(), "Declared lost");
+        return new Change(
+                "declare-lost", RosterEdit.newBuilder().setLost(volumes).build(), "Declared lost");
     }
 
     private void describeLoss(VolumeSet volumes, Reply<ActionResult> reply) {
         BitSet volumeIndexes = new BitSet();
         volumes.getVolumeIndexesList().forEach(volumeIndexes::set);
-        repair.takeCensus(volumeIndexes, 0, census -> reply.succeed(RepairOperations.createResult(String.format(
-                Locale.ROOT,
-                "Declaring %,d volumes lost starts their repair at once. Together with any other absent volumes:%n"
-                        + "- %,d blocks fall below their target, and up to %,d bytes are copied.%n"
-                        + "- %,d blocks have no other replica, and reads of them fail.%n"
-                        + "- Nothing on the volumes is deleted for it, and they count again if they return.",
-                volumeIndexes.cardinality(),
-                census.getHeldBlockCount(),
-                census.getHeldBytes(),
-                census.getUnreadableBlockCount()))));
+        repair.takeCensus(
+                volumeIndexes,
+                0,
+                census -> reply.succeed(RepairOperations.createResult(String.format(
+                        Locale.ROOT,
+                        "Declaring %,d volumes lost starts their repair at once. Together with any other absent volumes:%n"
+                                + "- %,d blocks fall below their target, and up to %,d bytes are copied.%n"
+                                + "- %,d blocks have no other replica, and reads of them fail.%n"
+                                + "- Nothing on the volumes is deleted for it, and they count again if they return.",
+                        volumeIndexes.cardinality(),
+                        census.getHeldBlockCount(),
+                        census.getHeldBytes(),
+                        census.getUnreadableBlockCount()))));
     }
 
     /** Refuses a node that is neither in service nor in one of {@code otherStates}. */
     private static void requireState(List<RosterNode> nodes, Set<ServiceState> otherStates) throws ClientException {
         for (RosterNode node : nodes) {
             if (node.serviceState() != ServiceState.IN_SERVICE && !otherStates.contains(node.serviceState())) {
-                String command = node.serviceState() == ServiceState.MAINTENANCE ? "maintenance end" : "decommission cancel";
+                String command =
+                        node.serviceState() == ServiceState.MAINTENANCE ? "maintenance end" : "decommission cancel";
                 throw new ClientException(
                         ErrorKind.INVALID_ARGUMENT,
-                        "storage node " + node.name() + " is in the state " + node.serviceState() + ", which 'keelfs admin " + command + "' ends");
+                        "storage node " + node.name() + " is in the state " + node.serviceState()
+                                + ", which 'keelfs admin " + command + "' ends");
             }
         }
     }

@@ -1,5 +1,16 @@
 package org.keelfs.metadata.admin;
 
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.keelfs.metadata.admin.proto.NodeSelection;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.RosterNode;
+
 /** Resolves the nodes and racks that an operator has typed. */
 final class NodeSelections {
     private NodeSelections() {}
@@ -25,10 +36,13 @@ final class NodeSelections {
             throws ClientException {
         boolean hasExactMatch = roster.getNodes().stream().map(property).anyMatch(value::equals);
         Predicate<String> matches = hasExactMatch ? value::equals : value::equalsIgnoreCase;
-        List<RosterNode> nodes = roster.getNodes().stream().filter(node -> matches.test(property.apply(node))).toList();
+        List<RosterNode> nodes = roster.getNodes().stream()
+                .filter(node -> matches.test(property.apply(node)))
+                .toList();
         if (nodes.isEmpty()) {
             throw new ClientException(
-                    ErrorKind.INVALID_ARGUMENT, "no storage node has the " + kind + " '" + value + "'; see 'keelfs admin nodes'");
+                    ErrorKind.INVALID_ARGUMENT,
+                    "no storage node has the " + kind + " '" + value + "'; see 'keelfs admin nodes'");
         }
         nodes.forEach(node -> nodeIndexes.set(node.index()));
     }

@@ -1,6 +1,19 @@
 package org.keelfs.metadata.admin;
 
 import com.google.protobuf.Empty;
+import org.keelfs.metadata.admin.proto.ActionResult;
+import org.keelfs.metadata.admin.proto.BlockReport;
+import org.keelfs.metadata.admin.proto.BlockReportRequest;
+import org.keelfs.metadata.admin.proto.FsckReport;
+import org.keelfs.metadata.admin.proto.FsckRequest;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.order.OrderSender;
+import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.replication.ClusterView;
+import org.keelfs.metadata.replication.RepairManager;
+
 /** The operator calls about storage nodes and blocks. Only the active server answers them. */
 public final class RepairOperations {
     public static final AdminOperation<NodeActionRequest, ActionResult> NODE_ACTION =
@@ -23,7 +36,12 @@ public final class RepairOperations {
 
     /** Adds the handlers for the epoch of {@code editLog}. */
     public static void addHandlers(
-            AdminHandlers handlers, ClusterView cluster, EditLog editLog, OrderSender orders, RepairManager repair, RepairReports reports) {
+            AdminHandlers handlers,
+            ClusterView cluster,
+            EditLog editLog,
+            OrderSender orders,
+            RepairManager repair,
+            RepairReports reports) {
         ReplicaActions replicaActions = new ReplicaActions(cluster, editLog, orders);
         handlers.add(NODE_ACTION, new NodeActions(cluster, editLog, repair))
                 .add(DECLARE_BLOCKS_LOST, (operator, _, reply) -> replicaActions.declareBlocksLost(operator, reply))
@@ -39,6 +57,7 @@ public final class RepairOperations {
     /** Returns a record whose audit entry is {@code description}. */
     static EditRecord.Builder createRecord(ClusterView cluster, Operator operator, String description) {
         return EditRecord.newBuilder()
-                .setOperatorAction(operator.createAction(description, cluster.safeMode().getStatus().getCoverage()));
+                .setOperatorAction(operator.createAction(
+                        description, cluster.safeMode().getStatus().getCoverage()));
     }
 }

@@ -1,5 +1,31 @@
 package org.keelfs.metadata.admin;
 
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.keelfs.metadata.admin.proto.BlockReport;
+import org.keelfs.metadata.admin.proto.FsckReport;
+import org.keelfs.metadata.admin.proto.FsckRequest;
+import org.keelfs.metadata.admin.proto.RepairProgress;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.membership.AbsencePolicy;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.RosterVolume;
+import org.keelfs.metadata.order.OrderDispatcher;
+import org.keelfs.metadata.replication.BlockCensus;
+import org.keelfs.metadata.replication.ClusterView;
+import org.keelfs.metadata.replication.RepairManager;
+
 /** Describes the state of repair for {@code admin status} and {@code admin fsck}. Apply thread only. */
 public final class RepairReports {
     private static final int MAX_LISTED_BLOCK_COUNT = 10_000;
@@ -32,14 +58,18 @@ public final class RepairReports {
                 .setHeldBlocks(census.getHeldBlockCount())
                 .setHeldBytes(census.getHeldBytes());
         AbsencePolicy policy = absencePolicy.get();
-        List<Optional<Duration>> timesUntilLoss = streamAwaitedVolumes().map(policy::getTimeUntilLoss).toList();
+        List<Optional<Duration>> timesUntilLoss =
+                streamAwaitedVolumes().map(policy::getTimeUntilLoss).toList();
         progress.setOperatorRequired(timesUntilLoss.contains(Optional.empty()));
         if (!progress.getOperatorRequired()) {
-            Optional<Duration> heldFor = timesUntilLoss.stream().flatMap(Optional::stream).max(Comparator.naturalOrder());
+            Optional<Duration> heldFor =
+                    timesUntilLoss.stream().flatMap(Optional::stream).max(Comparator.naturalOrder());
             heldFor.ifPresent(time -> progress.setHeldForMillis(time.toMillis()));
             long missingBytes = census.getMissingBytes() + census.getHeldBytes();
             if (missingBytes > 0) {
-                progress.setDeadlineMillis(repair.computeRepairTime(missingBytes).plus(heldFor.orElse(Duration.ZERO)).toMillis());
+                progress.setDeadlineMillis(repair.computeRepairTime(missingBytes)
+                        .plus(heldFor.orElse(Duration.ZERO))
+                        .toMillis());
             }
         }
         status.setUnderReplicatedBlocks(repair.getUnderReplicatedBlockCount())
@@ -53,16 +83,19 @@ public final class RepairReports {
         if (maxListedCount < 0 || maxListedCount > MAX_LISTED_BLOCK_COUNT) {
             throw new ClientException(
                     ErrorKind.INVALID_ARGUMENT,
-                    "the number of listed blocks must be from 0 to " + MAX_LISTED_BLOCK_COUNT + ", got " + maxListedCount);
+                    "the number of listed blocks must be from 0 to " + MAX_LISTED_BLOCK_COUNT + ", got "
+                            + maxListedCount);
         }
         BitSet awaitedVolumes = new BitSet();
         streamAwaitedVolumes().forEach(volume -> awaitedVolumes.set(volume.index()));
-        repair.takeCensus(awaitedVolumes, maxListedCount, census -> reply.succeed(createReport(census, awaitedVolumes)));
+        repair.takeCensus(
+                awaitedVolumes, maxListedCount, census -> reply.succeed(createReport(census, awaitedVolumes)));
     }
 
     BlockReport explainBlock(long blockId) {
         BlockTable blocks = cluster.blocks();
-        BlockReport.Builder report = BlockReport.newBuilder().setBlockId(blockId).addAllExplanation(repair.explainBlock(blockId));
+        BlockReport.Builder report =
+                BlockReport.newBuilder().setBlockId(blockId).addAllExplanation(repair.explainBlock(blockId));
         if (blocks.exists(blockId)) {
             report.setPath(pathByInode.apply(blocks.getOwner(blockId)))
                     .setGenerationStamp(blocks.getStamp(blockId))
@@ -95,11 +128,16 @@ public final class RepairReports {
         awaitedVolumes.stream()
                 .map(cluster.roster()::getNodeIndexOfVolume)
                 .distinct()
-                .forEach(nodeIndex -> report.addAwaitedNodes(cluster.roster().getNode(nodeIndex).name()));
-        census.getUnreadableBlockIds().longStream().filter(cluster.blocks()::exists).forEach(blockId -> report.addUnreadableBlocksBuilder()
-                .setBlockId(blockId)
-                .setPath(pathByInode.apply(cluster.blocks().getOwner(blockId)))
-                .setLost(!cluster.accounting().hasUnaccountedVolume() && cluster.locations().getCurrentNodes(blockId).length == 0));
+                .forEach(nodeIndex -> report.addAwaitedNodes(
+                        cluster.roster().getNode(nodeIndex).name()));
+        census.getUnreadableBlockIds()
+                .longStream()
+                .filter(cluster.blocks()::exists)
+                .forEach(blockId -> report.addUnreadableBlocksBuilder()
+                        .setBlockId(blockId)
+                        .setPath(pathByInode.apply(cluster.blocks().getOwner(blockId)))
+                        .setLost(!cluster.accounting().hasUnaccountedVolume()
+                                && cluster.locations().getCurrentNodes(blockId).length == 0));
         return report.build();
     }
 
@@ -107,9 +145,12 @@ public final class RepairReports {
     private Stream<RosterVolume> streamAwaitedVolumes() {
         return cluster.roster().getNodes().stream().flatMap(node -> {
             boolean isResponsive = cluster.liveness().isResponsive(node.index());
-            return cluster.roster().streamVolumes(node)
+            return cluster.roster()
+                    .streamVolumes(node)
                     .filter(volume -> !volume.isLost()
-                            && (!isResponsive || volume.isAbsent() || !cluster.accounting().isVolumeAccounted(volume.index())));
+                            && (!isResponsive
+                                    || volume.isAbsent()
+                                    || !cluster.accounting().isVolumeAccounted(volume.index())));
         });
     }
 }

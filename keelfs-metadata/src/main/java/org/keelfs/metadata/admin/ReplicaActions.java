@@ -1,5 +1,26 @@
 package org.keelfs.metadata.admin;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.RestoreOrder;
+import org.keelfs.metadata.admin.proto.ActionResult;
+import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.block.ReplicaScanner;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.order.OrderGroup;
+import org.keelfs.metadata.order.OrderSender;
+import org.keelfs.metadata.proto.BlocksDeclaredLost;
+import org.keelfs.metadata.proto.SafeModeEdit;
+import org.keelfs.metadata.replication.ClusterView;
+
 /** The operator actions on blocks: accepting their loss, and restoring deleted replicas. Apply thread only. */
 record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders) {
     private static final int MAX_BLOCKS_PER_RECORD = 50_000;
@@ -9,44 +30,52 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders) 
         if (cluster.accounting().hasUnaccountedVolume()) {
             throw new ClientException(
                     ErrorKind.INVALID_ARGUMENT,
-                    "unreported blocks may be on " + NodeSelections.formatNames(cluster.accounting().getUnaccountedNodes())
+                    "unreported blocks may be on "
+                            + NodeSelections.formatNames(cluster.accounting().getUnaccountedNodes())
                             + "; start these nodes or declare them lost first");
         }
         declareNextBlocksLost(operator, 0, reply);
     }
 
-    void restoreTrash(Operator operator, RestoreTrashRequest request, Reply<ActionResult> reply) throws ClientException {
+    void restoreTrash(Operator operator, RestoreTrashRequest request, Reply<ActionResult> reply)
+            throws ClientException {
         if (request.getBlockIdsCount() > OrderProtocol.MAX_BLOCKS_PER_ORDER) {
             throw new ClientException(
                     ErrorKind.INVALID_ARGUMENT,
-                    "at most " + OrderProtocol.MAX_BLOCKS_PER_ORDER + " blocks can be named, got " + request.getBlockIdsCount());
+                    "at most " + OrderProtocol.MAX_BLOCKS_PER_ORDER + " blocks can be named, got "
+                            + request.getBlockIdsCount());
         }
         List<RosterNode> selectedNodes = NodeSelections.resolveNodes(cluster.roster(), request.getNodes());
         List<RosterNode> nodes = selectedNodes.isEmpty()
-                ? cluster.roster().getNodes().stream().filter(node -> cluster.liveness().isResponsive(node.index())).toList()
+                ? cluster.roster().getNodes().stream()
+                        .filter(node -> cluster.liveness().isResponsive(node.index()))
+                        .toList()
                 : selectedNodes;
         if (nodes.isEmpty()) {
             throw new ClientException(ErrorKind.IO, "no storage node is reachable");
         }
         editLog.append(RepairOperations.createRecord(cluster, operator, "trash restore on " + nodes.size() + " nodes"));
-        RestoreOrder order = RestoreOrder.newBuilder().addAllBlockIds(request.getBlockIdsList()).build();
+        RestoreOrder order = RestoreOrder.newBuilder()
+                .addAllBlockIds(request.getBlockIdsList())
+                .build();
         AtomicLong restoredCount = new AtomicLong();
         OrderGroup.sendToAll(
                 nodes.stream().mapToInt(RosterNode::index).toArray(),
-                (nodeIndex, onResult) -> orders.sendOrder(
-                        nodeIndex,
-                        Order.newBuilder().setRestore(order),
-                        result -> {
+                (nodeIndex, onResult) ->
+                        orders.sendOrder(nodeIndex, Order.newBuilder().setRestore(order), result -> {
                             restoredCount.addAndGet(result.getReplicaCount());
                             onResult.accept(result);
                         }),
                 succeededNodes -> {
                     String summary = "Restored " + restoredCount + " replicas on " + succeededNodes.length + " nodes";
-                    List<RosterNode> failedNodes = nodes.stream().filter(node -> !IntList.of(succeededNodes).contains(node.index())).toList();
+                    List<RosterNode> failedNodes = nodes.stream()
+                            .filter(node -> !IntList.of(succeededNodes).contains(node.index()))
+                            .toList();
                     if (failedNodes.isEmpty()) {
                         reply.succeed(RepairOperations.createResult(summary));
                     } else {
-                        reply.fail(new ClientException(ErrorKind.IO, summary + ", but failed on " + NodeSelections.formatNames(failedNodes)));
+                        reply.fail(new ClientException(
+                                ErrorKind.IO, summary + ", but failed on " + NodeSelections.formatNames(failedNodes)));
                     }
                 });
     }
@@ -56,18 +85,22 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders) 
         cluster.runtime().getWorkerPool("census", 1).execute(() -> {
             LongList blockIds = scanner.findUncoveredBlocks(MAX_BLOCKS_PER_RECORD);
             // The gate never runs its action once the epoch has ended.
-            cluster.applyLoop().execute(() -> editLog.runWhenCommitted(() -> {
-                if (!blockIds.isEmpty()) {
-                    editLog.append(RepairOperations.createRecord(cluster, operator, "declare-lost " + blockIds.size() + " blocks")
-                            .setSafeMode(SafeModeEdit.newBuilder()
-                                    .setBlocksDeclaredLost(BlocksDeclaredLost.newBuilder().addAllBlockIds(blockIds))));
-                }
-                if (blockIds.size() == MAX_BLOCKS_PER_RECORD) {
-                    declareNextBlocksLost(operator, declaredCount + blockIds.size(), reply);
-                } else {
-                    reply.succeed(RepairOperations.createResult("Declared " + (declaredCount + blockIds.size()) + " blocks lost"));
-                }
-            }));
+            cluster.applyLoop()
+                    .execute(() -> editLog.runWhenCommitted(() -> {
+                        if (!blockIds.isEmpty()) {
+                            editLog.append(RepairOperations.createRecord(
+                                            cluster, operator, "declare-lost " + blockIds.size() + " blocks")
+                                    .setSafeMode(SafeModeEdit.newBuilder()
+                                            .setBlocksDeclaredLost(BlocksDeclaredLost.newBuilder()
+                                                    .addAllBlockIds(blockIds))));
+                        }
+                        if (blockIds.size() == MAX_BLOCKS_PER_RECORD) {
+                            declareNextBlocksLost(operator, declaredCount + blockIds.size(), reply);
+                        } else {
+                            reply.succeed(RepairOperations.createResult(
+                                    "Declared " + (declaredCount + blockIds.size()) + " blocks lost"));
+                        }
+                    }));
         });
     }
 }

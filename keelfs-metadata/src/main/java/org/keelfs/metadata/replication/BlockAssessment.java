@@ -2,6 +2,7 @@ package org.keelfs.metadata.replication;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
@@ -18,7 +19,7 @@ import org.keelfs.metadata.proto.ServiceState;
 final class BlockAssessment {
     private final ClusterView cluster;
     private final RepairEvidence evidence;
-private final BitSet presumedAbsentVolumes;
+    private final BitSet presumedAbsentVolumes;
     private final IntArrayList volumeIndexes = new IntArrayList();
     private final IntArrayList rackIndexes = new IntArrayList();
     private final IntArrayList countedNodes = new IntArrayList();

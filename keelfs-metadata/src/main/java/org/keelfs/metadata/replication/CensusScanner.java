@@ -1,6 +1,7 @@
 package org.keelfs.metadata.replication;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -24,7 +25,8 @@ final class CensusScanner {
     }
 
     /** Starts a pass. The call and {@code callback} run on the apply thread. */
-    void takeCensus(NodeCounts counts, BitSet presumedAbsentVolumes, int maxUnreadableCount, Consumer<BlockCensus> callback) {
+    void takeCensus(
+            NodeCounts counts, BitSet presumedAbsentVolumes, int maxUnreadableCount, Consumer<BlockCensus> callback) {
         NodeRuntime runtime = cluster.runtime();
         int slotCount = cluster.blocks().getSlotCount();
         int taskCount = Math.clamp(slotCount / MIN_SLOTS_PER_TASK, 1, Math.max(1, runtime.getProcessorCount() / 4));
@@ -39,7 +41,7 @@ final class CensusScanner {
                 int toSlot = Math.min(slotCount, fromSlot + slotsPerTask);
                 int startSlot = Math.min(toSlot, fromSlot + rotation);
                 BlockAssessment assessment = new BlockAssessment(cluster, evidence, presumedAbsentVolumes);
-scanSlots(startSlot, toSlot, assessment, counts, part);
+                scanSlots(startSlot, toSlot, assessment, counts, part);
                 scanSlots(fromSlot, startSlot, assessment, counts, part);
                 parts[taskIndex] = part;
             });
@@ -49,9 +51,10 @@ scanSlots(startSlot, toSlot, assessment, counts, part);
         });
     }
 
-    private void scanSlots(int fromSlot, int toSlot, BlockAssessment assessment, NodeCounts counts, BlockCensus census) {
+    private void scanSlots(
+            int fromSlot, int toSlot, BlockAssessment assessment, NodeCounts counts, BlockCensus census) {
         BlockTable blocks = cluster.blocks();
-        
+
         for (int slot = fromSlot; slot < toSlot; slot++) {
             long blockId = blocks.getBlockIdAt(slot);
             if (assessment.assessBlock(blockId)) {

@@ -1,6 +1,7 @@
 package org.keelfs.metadata.replication;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.keelfs.core.config.Configuration;

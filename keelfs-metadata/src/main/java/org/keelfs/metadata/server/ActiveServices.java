@@ -4,6 +4,8 @@ import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.metadata.admin.AdminHandlers;
 import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.RepairReports;
 import org.keelfs.metadata.admin.SafeModeActions;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.block.ReceiptListener;
@@ -20,6 +22,8 @@ import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.recovery.MemberStates;
 import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.ReplicaVerifier;
+import org.keelfs.metadata.replication.ClusterView;
+import org.keelfs.metadata.replication.RepairManager;
 import org.keelfs.metadata.report.ReportServer;
 import org.keelfs.metadata.safemode.RollbackDetector;
 
@@ -33,6 +37,8 @@ public final class ActiveServices implements AutoCloseable {
     private final OrderDispatcher orders;
     private final BlockPlacement placement;
     private final BlockRecovery recovery;
+    private final RepairManager repair;
+    private final RepairReports repairReports;
     private final NamespaceService namespace;
     private final ReceiptListener receiptListener;
 
@@ -64,6 +70,16 @@ public final class ActiveServices implements AutoCloseable {
         placement = new BlockPlacement(runtime, state.roster(), liveness, accounting);
         recovery = new BlockRecovery(
                 applyLoop, orders, new MemberStates(state.roster()::isLost, accounting::isNodeAccounted));
+        ClusterView view = standing.getClusterView();
+        repair = new RepairManager(
+                view, context.configuration(), standing.getRepairEvidence(), placement, orders, editLog);
+        repairReports = new RepairReports(
+                view,
+                repair,
+                orders,
+                rosterMonitor::evaluateAbsences,
+                state.namespace().getTree()::getPath);
+        RepairOperations.addHandlers(adminHandlers, view, editLog, orders, repair, repairReports);
         LiveStorageCluster cluster = new LiveStorageCluster(
                 state.roster(),
                 liveness,
@@ -86,6 +102,10 @@ public final class ActiveServices implements AutoCloseable {
         state.locations().addReceiptListener(receiptListener);
     }
 
+    RepairReports getRepairReports() {
+        return repairReports;
+    }
+
     public OrderDispatcher getOrders() {
         return orders;
     }
@@ -103,6 +123,7 @@ public final class ActiveServices implements AutoCloseable {
     public void close() {
         state.locations().removeReceiptListener(receiptListener);
         namespace.close();
+        repair.close();
         recovery.close();
         placement.close();
         orders.close();

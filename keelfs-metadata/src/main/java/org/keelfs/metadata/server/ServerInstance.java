@@ -70,7 +70,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
                 context.configuration(), context.runtime().getClock(), context.getApplyLoop(), memory);
         state.safeMode().addListener(this::handleSafeModeChange);
         checkpointStore = server.createCheckpointStore(state);
-        standingServices = new StandingServices(context, state);
+        standingServices = new StandingServices(context, state, memory);
         clusterStatus = new ClusterStatus(
                 context.runtime().getClock(),
                 state.safeMode(),

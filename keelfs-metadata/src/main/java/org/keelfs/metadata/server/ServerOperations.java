@@ -70,6 +70,10 @@ final class ServerOperations {
                         .setName(milestone.getKey().getLabel())
                         .setElapsedMillis(milestone.getValue().toMillis()));
         instance.getClusterStatus().fill(status, includeNodes);
+        ActiveServices activeServices = instance.getActiveServices();
+        if (activeServices != null) {
+            activeServices.getRepairReports().fillStatus(status);
+        }
         return status.build();
     }
 

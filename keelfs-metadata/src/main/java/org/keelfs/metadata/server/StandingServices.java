@@ -6,7 +6,10 @@ import org.keelfs.metadata.block.ReplicaUpdater;
 import org.keelfs.metadata.membership.HeartbeatServer;
 import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.replication.ClusterView;
+import org.keelfs.metadata.replication.RepairEvidence;
 import org.keelfs.metadata.report.ReportServer;
+import org.keelfs.metadata.table.TableMemory;
 
 /** Wires the services that run in every role: heartbeats, block reports and the safe mode rule. */
 public final class StandingServices implements AutoCloseable {
@@ -17,11 +20,23 @@ public final class StandingServices implements AutoCloseable {
     private final ReplicaScanner scanner;
     private final HeartbeatServer heartbeatServer;
     private final ReportServer reportServer;
+    private final ClusterView clusterView;
+    private final RepairEvidence repairEvidence;
 
-    StandingServices(ServerContext context, MetadataState state) throws IOException {
+    StandingServices(ServerContext context, MetadataState state, TableMemory memory) throws IOException {
         this.state = state;
         liveness = new Liveness(context.configuration(), state.roster());
         accounting = new VolumeAccounting(state.roster());
+        clusterView = new ClusterView(
+                context.runtime(),
+                context.getApplyLoop(),
+                state.blocks(),
+                state.locations(),
+                state.roster(),
+                liveness,
+                accounting,
+                state.safeMode());
+        repairEvidence = new RepairEvidence(clusterView, memory);
         updater = new ReplicaUpdater(state.blocks(), state.locations());
         scanner = new ReplicaScanner(context.runtime(), state.blocks(), state.locations());
         heartbeatServer = new HeartbeatServer(context.runtime(), state.roster(), liveness);
@@ -51,6 +66,14 @@ public final class StandingServices implements AutoCloseable {
         return scanner;
     }
 
+    ClusterView getClusterView() {
+        return clusterView;
+    }
+
+    RepairEvidence getRepairEvidence() {
+        return repairEvidence;
+    }
+
     ReplicaUpdater getUpdater() {
         return updater;
     }
@@ -76,6 +99,7 @@ public final class StandingServices implements AutoCloseable {
     public void close() {
         reportServer.close();
         heartbeatServer.close();
+        repairEvidence.close();
         state.safeMode().close();
     }
 }
