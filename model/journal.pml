@@ -270,6 +270,7 @@ end:
         if
         :: d_step { start_election(2) }
         :: d_step { MAX_EPOCH >= 3 -> start_election(3) }
+        :: d_step { MAX_EPOCH >= 4 -> start_election(4) }
         fi
     }
     :: d_step { /* Election.hasEnoughPromises */

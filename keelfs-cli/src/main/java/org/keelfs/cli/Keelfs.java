@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.keelfs.cli.admin.AdminCommand;
+import org.keelfs.cli.backup.BackupCommand;
 import org.keelfs.cli.client.AdminException;
 import org.keelfs.cli.cluster.ClusterCommand;
 import org.keelfs.cli.config.ClientConfCommand;
@@ -66,6 +67,7 @@ public final class Keelfs {
             StorageNodeCommand.class,
             FsCommand.class,
             AdminCommand.class,
+            BackupCommand.class,
             ClientConfCommand.class,
             SettingsCommand.class);
 
