@@ -5,32 +5,18 @@ import org.apache.hadoop.fs.FsShell;
 import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.config.ClusterOptions;
 import org.keelfs.cli.support.ExitCode;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code keelfs fs}. */
 @Command(
         name = "fs",
         description =
-                "Runs Hadoop's file system shell against the cluster, for example: fs --dir D -put local /remote. '-help' lists its commands.",
-        modelTransformer = FsCommand.PassThrough.class)
+                "Runs Hadoop's file system shell against the cluster, for example: fs --dir D -put local /remote. '-help' lists its commands.")
 final class FsCommand implements Callable<Integer> {
-    /** Leaves everything from the first shell argument on, such as the -h of "-ls -h", to the shell. */
-    static final class PassThrough implements CommandLine.IModelTransformer {
-        @Override
-        public CommandSpec transform(CommandSpec commandSpec) {
-            commandSpec
-                    .parser()
-                    .unmatchedOptionsArePositionalParams(true)
-                    .stopAtPositional(true)
-                    .posixClusteredShortOptionsAllowed(false);
-            return commandSpec;
-        }
-    }
-
     /** About 30 s: a person at a terminal should see why a call is refused sooner than a batch job needs to. */
     private static final int MAX_ATTEMPTS = 600;
 
@@ -39,6 +25,15 @@ final class FsCommand implements Callable<Integer> {
 
     @Parameters(paramLabel = "ARGUMENT", arity = "1..*", description = "The shell's command and its arguments.")
     private String[] arguments;
+
+    /** Leaves everything from the first shell argument on, such as the -h of "-ls -h", to the shell. */
+    @Spec
+    void configureParser(CommandSpec spec) {
+        spec.parser()
+                .unmatchedOptionsArePositionalParams(true)
+                .stopAtPositional(true)
+                .posixClusteredShortOptionsAllowed(false);
+    }
 
     @Override
     public Integer call() throws Exception {
