@@ -7,6 +7,7 @@ import org.keelfs.bench.command.DatasetCommand;
 import org.keelfs.bench.command.FailoverCommand;
 import org.keelfs.bench.command.RestartCommand;
 import org.keelfs.bench.command.ThroughputCommand;
+import org.keelfs.bench.repair.RepairCommand;
 import org.keelfs.cli.Keelfs;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Command;
             RestartCommand.class,
             FailoverCommand.class,
             ThroughputCommand.class,
+            RepairCommand.class,
             DatasetCommand.class,
         })
 public final class KeelfsBench {

@@ -91,9 +91,13 @@ public final class RepairManager implements AutoCloseable {
 
     /** Returns the stated time (P5) for copying {@code missingBytes}, once the gate allows it. */
     public Duration computeRepairTime(long missingBytes) {
-        double bytesPerSecond = (double) bytesPerSecondPerNode * Math.max(1, placement.getWritableNodeCount());
+        return computeRepairTime(missingBytes, bytesPerSecondPerNode * Math.max(1, placement.getWritableNodeCount()));
+    }
+
+    /** Returns the stated time for {@code missingBytes} at the repair bandwidth of a whole cluster. */
+    public static Duration computeRepairTime(long missingBytes, long bytesPerSecond) {
         return DEADLINE_SLACK.plusMillis(
-                (long) (DEADLINE_TRANSFER_FACTOR * 1000 * (double) missingBytes / bytesPerSecond));
+                (long) (DEADLINE_TRANSFER_FACTOR * 1000 * (double) missingBytes / (double) bytesPerSecond));
     }
 
     /** Takes a new census, also in safe mode, in which {@code presumedAbsentVolumes} count as absent. {@code callback} runs on the apply thread unless the epoch ends first. */
