@@ -12,7 +12,7 @@ import org.keelfs.cli.config.NodeKind;
 record OrderTotals(long copyCount, long deleteCount) {
     static OrderTotals readLogs(LocalCluster cluster) throws IOException {
         List<String> orderLines = new ArrayList<>();
-        for (String name : cluster.getNodeNames(NodeKind.STORAGE)) {
+        for (String name : cluster.getNodeNames(NodeKind.STORAGE_NODE)) {
             try (Stream<String> lines = Files.lines(cluster.getNode(name).getLogFile())) {
                 lines.filter(line -> line.contains("ORDER at=")).forEach(orderLines::add);
             }

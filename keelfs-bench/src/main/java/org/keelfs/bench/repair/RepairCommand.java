@@ -104,7 +104,7 @@ public final class RepairCommand extends MeasurementCommand {
     private static void measureRepair(LocalCluster cluster, StoredFiles files, long missingBytes, Results results)
             throws IOException {
         Configuration configuration = cluster.getConfiguration();
-        int remainingNodeCount = cluster.getNodeNames(NodeKind.STORAGE).size() - 1;
+        int remainingNodeCount = cluster.getNodeNames(NodeKind.STORAGE_NODE).size() - 1;
         long bytesPerSecond = configuration.get(OrderSettings.REPAIR_BANDWIDTH) * remainingNodeCount;
         Duration statedTime = configuration
                 .get(MembershipSettings.ABSENCE_TIMEOUT)
