@@ -22,7 +22,7 @@ import org.keelfs.core.runtime.Clock;
  * 28     the first 16 bytes of the HMAC-SHA256 of bytes 0 to 27
  * </pre>
  */
-public final class BlockTokens {
+public final class BlockTokens implements TokenVerifier {
     public static final ConfigKey<Duration> LIFETIME = ConfigKey.ofPositiveDuration(
             "token.lifetime", "10h", "How long a block token is valid. It must exceed the clock skew between nodes.");
     public static final List<ConfigKey<?>> KEYS = List.of(LIFETIME);
@@ -54,7 +54,7 @@ public final class BlockTokens {
         return issueToken(blockId, true, maxGenerationStamp, minReplicaCount);
     }
 
-    /** Returns the contents of an authentic, unexpired token for {@code blockId}. */
+    @Override
     public BlockToken verifyToken(byte[] token, long blockId) throws InvalidTokenException {
         if (token.length != BODY_BYTES + SIGNATURE_BYTES || token[0] != FORMAT_VERSION) {
             throw new InvalidTokenException("The token for block " + blockId + " is missing or has an unknown format");

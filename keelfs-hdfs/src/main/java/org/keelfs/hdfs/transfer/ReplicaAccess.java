@@ -7,8 +7,8 @@ import java.util.function.Predicate;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BaseHeaderProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.keelfs.core.token.BlockToken;
-import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.token.InvalidTokenException;
+import org.keelfs.core.token.TokenVerifier;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaException.Reason;
@@ -21,7 +21,7 @@ import org.keelfs.storage.replica.ReplicaStore;
  *
  * @param readGate whether an active metadata server has judged the replica fit to serve
  */
-public record ReplicaAccess(ReplicaStore store, BlockTokens tokens, Predicate<Replica> readGate) {
+public record ReplicaAccess(ReplicaStore store, TokenVerifier tokens, Predicate<Replica> readGate) {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
     private static final int MAX_RETRY_COUNT = 200;
 
