@@ -22,8 +22,11 @@ final class WireFormat {
     static final int BLOCK_CHECKSUM = 85;
     static final int TRANSFER_BLOCK = 86;
 
-    static final BlockOpResponseProto SUCCESS =
-            BlockOpResponseProto.newBuilder().setStatus(Status.SUCCESS).build();
+    /** The empty field makes it five bytes long; rclone reads that many before it decodes the length. */
+    static final BlockOpResponseProto SUCCESS = BlockOpResponseProto.newBuilder()
+            .setStatus(Status.SUCCESS)
+            .setFirstBadLink("")
+            .build();
 
     private WireFormat() {}
 
