@@ -49,9 +49,8 @@ typedef Server {
     Log log;
     byte phase;
     byte epoch;
-    byte promisers;
-    byte admitted_promisers;
-    byte confirmers;
+    byte answers;          /* the nodes that have promised, and then those that have confirmed */
+    byte admitted_answers;
     byte connections;      /* the promisers that are still on the same connection */
     byte matched[3];
     bit round_open;
@@ -94,6 +93,15 @@ hidden byte holders;
 #endif
 
 #define IS_VOTER(n) (IS_VOTING(n) && (IS_ADMITTED(n) || HAS(S.connections, n)))
+
+/* Election.isQuorum */
+#define IS_QUORUM (IS_MAJORITY(S.admitted_answers) || S.answers == ALL_NODES)
+
+#ifdef BUG_CONFIRM_WITH_RESTARTED_NODE
+#define IS_CONFIRMED IS_MAJORITY(S.answers)
+#else
+#define IS_CONFIRMED IS_QUORUM
+#endif
 
 #ifdef BUG_ACCEPT_OLD_EPOCH
 #define ACCEPTS_EPOCH true
@@ -162,6 +170,15 @@ inline accept_next_entry(source) {
     fi
 }
 
+inline record_answer() {
+    S.answers = S.answers | BIT(n);
+    S.admitted_answers = S.admitted_answers | (IS_ADMITTED(n) -> BIT(n) : 0)
+}
+
+inline clear_answers() {
+    S.answers = 0; S.admitted_answers = 0
+}
+
 inline close_round() {
     S.round_open = 0; S.round_acks = 0; S.round_floor = 0; S.round_after_loss = 0
 }
@@ -171,7 +188,7 @@ inline start_election(new_epoch) {
     truncate_log(S.log, 0);
     close_round();
     S.phase = PREPARING; S.epoch = new_epoch;
-    S.promisers = 0; S.admitted_promisers = 0; S.confirmers = 0; S.connections = 0;
+    clear_answers(); S.connections = 0;
     S.matched[0] = 0; S.matched[1] = 0; S.matched[2] = 0;
     S.may_admit = 0; S.admission_length = 0
 }
@@ -206,9 +223,8 @@ end:
     :: d_step { /* prepare */
         S.phase == PREPARING && IS_VOTING(n) && GRANTS_EPOCH && !HAS(S.connections, n) ->
         N.promised = S.epoch;
-        S.promisers = S.promisers | BIT(n);
+        record_answer();
         S.connections = S.connections | BIT(n);
-        S.admitted_promisers = S.admitted_promisers | (IS_ADMITTED(n) -> BIT(n) : 0);
         if
         :: NODE_IS_MORE_RECENT -> copy_log(S.log, N.log)
         :: else
@@ -217,7 +233,7 @@ end:
     }
     :: d_step { /* confirm */
         S.phase == CONFIRMING && HAS(S.connections, n) && N.promised == S.epoch ->
-        S.confirmers = S.confirmers | BIT(n)
+        record_answer()
     }
     :: d_step { /* append */
         S.phase == WRITING && ACCEPTS_EPOCH ->
@@ -273,19 +289,18 @@ end:
         :: d_step { MAX_EPOCH >= 4 -> start_election(4) }
         fi
     }
-    :: d_step { /* Election.hasEnoughPromises */
-        S.phase == PREPARING && (IS_MAJORITY(S.admitted_promisers) || S.promisers == ALL_NODES) ->
-        S.phase = CONFIRMING;
-#ifdef BUG_SKIP_CONFIRMATION
-        S.confirmers = S.promisers;
+    :: d_step {
+        S.phase == PREPARING && IS_QUORUM ->
+#ifndef BUG_SKIP_CONFIRMATION
+        clear_answers();
 #endif
-        S.promisers = 0; S.admitted_promisers = 0
+        S.phase = CONFIRMING
     }
     :: d_step {
-        S.phase == CONFIRMING && IS_MAJORITY(S.confirmers) && S.log.length < MAX_LENGTH ->
+        S.phase == CONFIRMING && IS_CONFIRMED && S.log.length < MAX_LENGTH ->
         assert(!HAS(won_epochs, S.epoch));
         won_epochs = won_epochs | BIT(S.epoch);
-        S.phase = WRITING; S.confirmers = 0;
+        S.phase = WRITING; clear_answers();
         S.connections = S.connections & (node[0].restarted -> BIT(0) : 0);
         append_entry()
     }

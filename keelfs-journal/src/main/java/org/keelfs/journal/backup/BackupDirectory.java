@@ -60,6 +60,16 @@ public final class BackupDirectory {
         return Envelope.decode(file, disk.readAllBytes(file), BackupManifest.parser());
     }
 
+    /** Reads every file that {@code manifest} needs, and throws if one is missing or damaged. */
+    public void verify(BackupManifest manifest) throws IOException {
+        for (int fileIndex = 0; fileIndex < manifest.getLogFileCount(); fileIndex++) {
+            readLogFile(fileIndex);
+        }
+        if (manifest.getCheckpointTransactionId() > 0) {
+            openCheckpoints().verify(manifest.getCheckpointTransactionId());
+        }
+    }
+
     private Path getCheckpointDirectory() {
         return path.resolve("checkpoints");
     }

@@ -111,12 +111,17 @@ public final class CheckpointDirectory {
     }
 
     /** Copies the checkpoint at {@code transactionId} to {@code target}, verifying each chunk. */
-    public synchronized void copyTo(CheckpointDirectory target, long transactionId) throws IOException {
-        StoredCheckpoint checkpoint = checkpoints.get(transactionId);
-        if (checkpoint == null) {
-            throw new IOException(getCheckpointFile(transactionId) + " is missing or damaged");
+    public void copyTo(CheckpointDirectory target, long transactionId) throws IOException {
+        target.write(
+                CheckpointProtocol.decode(getCheckpoint(transactionId)),
+                key -> getChunk(key).getData());
+    }
+
+    /** Throws unless the checkpoint at {@code transactionId} is complete and intact. */
+    public void verify(long transactionId) throws IOException {
+        for (String key : getCheckpoint(transactionId).getChunkKeysList()) {
+            getChunk(key);
         }
-        target.write(CheckpointProtocol.decode(checkpoint), key -> getChunk(key).getData());
     }
 
     synchronized List<StoredCheckpoint> listAfter(long transactionId) {
@@ -195,6 +200,14 @@ public final class CheckpointDirectory {
     /** Returns the stored key after {@code key}, or the first after the last. */
     synchronized Optional<String> findNextKey(String key) {
         return Optional.ofNullable(storedKeys.higher(key)).or(() -> Optional.ofNullable(storedKeys.ceiling("")));
+    }
+
+    private synchronized StoredCheckpoint getCheckpoint(long transactionId) throws IOException {
+        StoredCheckpoint checkpoint = checkpoints.get(transactionId);
+        if (checkpoint == null) {
+            throw new IOException(getCheckpointFile(transactionId) + " is missing or damaged");
+        }
+        return checkpoint;
     }
 
     private synchronized void loadFile(String name) throws IOException {

@@ -114,24 +114,24 @@ final class Election {
                 || links.getHighestPromisedEpoch() > epoch
                 || (phase != Phase.WON && tickCount > admissionTickCount + TIMEOUT_TICK_COUNT)) {
             phase = Phase.LOST;
-        } else if (phase == Phase.PREPARING && hasEnoughPromises()) {
+        } else if (phase == Phase.PREPARING && isQuorum(promised)) {
             phase = Phase.CONFIRMING;
             getVoters().forEach(link -> sendPrepare(link, true));
-        } else if (phase == Phase.CONFIRMING && confirmed.cardinality() >= links.getMajority()) {
+        } else if (phase == Phase.CONFIRMING && isQuorum(confirmed)) {
             phase = Phase.WON;
         }
     }
 
     /**
-     * A restarted node may have an old disk that no mark reveals. So if the majority depends on one, the other nodes'
-     * logs are awaited too, up to the admission timeout.
+     * A restarted node may have an old disk that no mark reveals, and so have forgotten records or a promise. If the
+     * majority depends on one, the other nodes' answers are awaited too, up to the admission timeout.
      */
-    private boolean hasEnoughPromises() {
+    private boolean isQuorum(BitSet answered) {
         int admittedCount = links.count(
-                link -> promised.get(link.getIndex()) && link.getReport().getAdmitted());
+                link -> answered.get(link.getIndex()) && link.getReport().getAdmitted());
         int awaitedCount =
-                links.count(link -> !promised.get(link.getIndex()) && (link.isVoting() || !link.isReachable()));
-        return promised.cardinality() >= links.getMajority()
+                links.count(link -> !answered.get(link.getIndex()) && (link.isVoting() || !link.isReachable()));
+        return answered.cardinality() >= links.getMajority()
                 && (admittedCount >= links.getMajority() || awaitedCount == 0 || tickCount > admissionTickCount);
     }
 

@@ -32,9 +32,9 @@ public final class NodeRestorer {
     private final long epoch;
 
     /**
-     * Reads the backup's manifest.
+     * Verifies the whole backup.
      *
-     * @throws IOException if it is incomplete or another cluster's, or {@code epoch} is not above its last
+     * @throws IOException if it is incomplete, damaged or another cluster's, or {@code epoch} is not above its last
      */
     public NodeRestorer(NodeRuntime runtime, Configuration configuration, Path backupPath, long epoch)
             throws IOException {
@@ -53,6 +53,7 @@ public final class NodeRestorer {
             throw new IOException(
                     "epoch must be above the backup's " + manifest.getLogEnd().getEpoch() + ", got " + epoch);
         }
+        backup.verify(manifest);
     }
 
     public BackupManifest getManifest() {
@@ -65,7 +66,7 @@ public final class NodeRestorer {
     }
 
     /**
-     * Copies and verifies the backup. The state file is written last, so a node does not start from a failed restore.
+     * Copies the backup. The state file is written last, so a node does not start from a failed restore.
      *
      * @param record what follows the backup's last record; it must be the same on every node
      */

@@ -1,0 +1,133 @@
+package org.keelfs.test.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.keelfs.test.journal.JournalCluster.TIMEOUT;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelfs.cli.cluster.NodeProcess;
+import org.keelfs.cli.config.NodeKind;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.test.journal.JournalCluster.CommandResult;
+
+@Timeout(300)
+class BackupRestoreIT {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    private Path directory;
+
+    private JournalCluster cluster;
+    private String backup;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new JournalCluster(directory.resolve("cluster"));
+        backup = directory.resolve("backup").toString();
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    /** HDFS-4015: the blocks that were written after the backup must not be deleted as orphans. */
+    @Test
+    void restoredMetadataHoldsSafeModeAndDeletesNoLaterReplica() throws IOException {
+        cluster.writeFiles(3);
+        cluster.runSuccessfully("admin", "checkpoint");
+        cluster.writeFiles(3);
+        cluster.runSuccessfully("backup", "create", backup);
+        var laterFile = cluster.writeFiles(4);
+        cluster.closedFiles.subList(6, 10).clear();
+        cluster.nodes.stop();
+        assertFails("is not empty", "backup", "restore", backup);
+        replaceJournalDisks("journal-0", "journal-1", "journal-2");
+
+        cluster.runSuccessfully("backup", "restore", backup);
+        startAllNodes();
+
+        await().atMost(TIMEOUT).ignoreExceptions().until(() -> getStatus().getFutureReplicas() == 12);
+        assertThat(getStatus().getFutureBytes()).isEqualTo(12 * 3000);
+        assertThat(getStatus().getSafeMode()).isTrue();
+        assertThat(cluster.fileSystem.exists(laterFile)).isFalse();
+        cluster.verifyClosedFiles();
+
+        cluster.runSuccessfully("admin", "safemode", "override-rollback", "--yes", "--reason", "restore drill");
+        cluster.nodes.waitUntilWritable();
+        cluster.writeFiles(6);
+        cluster.verifyClosedFiles();
+        assertThat(getStatus().getDeleteOrderCount()).isZero();
+
+        cluster.nodes.stop();
+        cluster.nodes.startAll();
+        cluster.verifyClosedFiles();
+        assertThat(getStatus().getDeleteOrderCount()).isZero();
+        assertThat(cluster.runCommand("admin", "audit").output()).contains("restore drill");
+    }
+
+    @Test
+    void recoversFromLossOfJournalMajorityAndRejectsNodeThatWasNotRestored() throws IOException {
+        cluster.writeFiles(5);
+        cluster.runSuccessfully("backup", "create", directory.resolve("earlier").toString());
+        cluster.nodes.kill("metadata-0", "metadata-1");
+        replaceJournalDisks("journal-0", "journal-1");
+        cluster.nodes.restart("journal-0", "journal-1");
+
+        cluster.runSuccessfully("backup", "create", backup);
+        cluster.nodes.stop();
+        replaceJournalDisks("journal-0", "journal-1");
+        String epoch = String.valueOf(Instant.now().getEpochSecond());
+        for (String name : List.of("journal-0", "journal-1")) {
+            cluster.runSuccessfully("backup", "restore", backup, "--name", name, "--epoch", epoch);
+        }
+        startAllNodes();
+
+        NodeProcess leftover = cluster.nodes.getNode("journal-2");
+        await().atMost(TIMEOUT).until(() -> leftover.getState() == NodeProcess.State.STOPPED);
+        assertThat(leftover.getLogFile()).content().contains("restored from a backup");
+        replaceJournalDisks("journal-2");
+        cluster.nodes.restart("journal-2");
+        cluster.waitUntilJournalNodesVote();
+        cluster.verifyClosedFiles();
+
+        assertFails("is not empty", "backup", "create", backup);
+        assertFails("not a complete backup", "backup", "restore", directory.toString());
+        replaceJournalDisks("journal-2");
+        Files.write(Path.of(backup, "00000000.batches"), new byte[100]);
+        assertFails("is damaged", "backup", "restore", backup, "--name", "journal-2", "--epoch", epoch);
+        assertThat(leftover.getDataDirectory()).doesNotExist();
+    }
+
+    private void assertFails(String expectedMessage, String... arguments) {
+        CommandResult result = cluster.runCommand(arguments);
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.output()).contains(expectedMessage);
+    }
+
+    private void replaceJournalDisks(String... names) throws IOException {
+        for (String name : names) {
+            cluster.nodes.replaceDisk(name);
+        }
+    }
+
+    /** Unlike {@code startAll}, it does not wait for safe mode to end. */
+    private void startAllNodes() throws IOException {
+        cluster.nodes.restart(Stream.of(NodeKind.values())
+                .flatMap(kind -> cluster.nodes.getNodeNames(kind).stream())
+                .toArray(String[]::new));
+    }
+
+    private ServerStatus getStatus() throws IOException {
+        return cluster.nodes.getAdminClient().getActiveStatus();
+    }
+}
