@@ -26,5 +26,23 @@
       <artifactId>commons-rng-sampling</artifactId>
       <version>1.7</version>
     </dependency>
+    <dependency>
+      <groupId>org.keelfs</groupId>
+      <artifactId>keelfs-reference</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <!-- For compiling the simulated DataNodes and the fsimage writer, which run with keelfs-reference's jars. -->
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-hdfs</artifactId>
+      <version>${hadoop.version}</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 </project>

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.keelfs.bench.deployment.BenchOptions;
+import org.keelfs.bench.deployment.BenchOptions.SystemKind;
 import org.keelfs.bench.deployment.Deployment;
+import org.keelfs.bench.hdfs.HdfsDeployment;
 import org.keelfs.bench.keelfs.KeelfsDeployment;
 
 /** Starts the system that the options name. */
@@ -13,6 +15,9 @@ final class Deployments {
 
     /** Returns a deployment with an active server and a ready standby. */
     static Deployment start(BenchOptions options, Path runDirectory, boolean growsBacklog) throws IOException {
+        if (options.getSystem() == SystemKind.HDFS) {
+            return new HdfsDeployment(options, runDirectory);
+        }
         KeelfsDeployment deployment = new KeelfsDeployment(options, runDirectory, Map.of());
         if (growsBacklog) {
             deployment.suspendCheckpoints();
@@ -22,6 +27,8 @@ final class Deployments {
     }
 
     static Path prepareDataset(BenchOptions options) throws IOException {
-        return KeelfsDeployment.prepareDataset(options);
+        return options.getSystem() == SystemKind.HDFS
+                ? HdfsDeployment.prepareDataset(options)
+                : KeelfsDeployment.prepareDataset(options);
     }
 }

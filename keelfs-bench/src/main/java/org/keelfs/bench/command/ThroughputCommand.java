@@ -9,6 +9,7 @@ import org.keelfs.bench.deployment.BenchCommand;
 import org.keelfs.bench.deployment.Deployment;
 import org.keelfs.bench.deployment.LoadOptions;
 import org.keelfs.bench.deployment.Results;
+import org.keelfs.bench.keelfs.KeelfsDeployment;
 import org.keelfs.bench.load.Load;
 import org.keelfs.bench.load.LoadSummary;
 import picocli.CommandLine.Command;
@@ -46,7 +47,9 @@ public final class ThroughputCommand extends BenchCommand {
                     loadOptions.getOperationsPerSecond() * loadOptions.getMix().getCallsPerOperation();
             Step steady = measureStep(load, callsPerSecond, results);
             results.put("steady", steady);
-            results.put("duringCheckpoint", measureDuring(load, callsPerSecond, deployment::writeCheckpoint, results));
+            if (deployment instanceof KeelfsDeployment keelfs) {
+                results.put("duringCheckpoint", measureDuring(load, callsPerSecond, keelfs::writeCheckpoint, results));
+            }
             Step best = skipsSearch ? steady : searchMaximum(load, steady, results);
             results.put("callsPerSecond", best.callsPerSecond());
             results.put("p99Millis", best.p99Millis());

@@ -23,9 +23,6 @@ public interface Deployment extends AutoCloseable {
     /** Returns how many more edit records bring the log to the longest backlog that a restart can face, or 0. */
     long getMissingBacklogRecordCount() throws IOException;
 
-    /** Writes a checkpoint, and returns when it is stored. */
-    void writeCheckpoint() throws IOException;
-
     /**
      * Drops the page cache, kills every metadata server and starts one at once. Returns when it accepts writes and has
      * every node's report.

@@ -2,6 +2,7 @@ package org.keelfs.bench.fleet;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -29,11 +30,13 @@ public final class StorageFleet<H extends StorageHost> implements AutoCloseable 
     public StorageFleet(Class<H> type, String className, FleetSpec spec, List<String> jvmOptions, Path logDirectory)
             throws IOException {
         this.spec = spec;
+        List<String> allOptions = new ArrayList<>(List.of("-Xms256m", "-Xmx3g", "-XX:+UseZGC", "-Xss256k"));
+        allOptions.addAll(jvmOptions);
         hosts = new ChildGroup<>(
                 type,
                 className,
                 getHostCount(spec.dataset().nodeCount()),
-                jvmOptions,
+                allOptions,
                 logDirectory.resolve("storage-host"));
         runOnHosts(_ -> true, (host, nodeIndexes) -> host.initialize(spec, nodeIndexes));
     }

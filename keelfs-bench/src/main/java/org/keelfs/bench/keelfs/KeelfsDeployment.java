@@ -71,11 +71,7 @@ public final class KeelfsDeployment implements Deployment {
                 ports.getFirstPort(),
                 Map.copyOf(cluster.getConfiguration().getEntries()));
         fleet = new StorageFleet<>(
-                KeelfsStorageHost.class,
-                SyntheticStorageHost.class.getName(),
-                spec,
-                List.of("-Xms256m", "-Xmx3g", "-XX:+UseZGC", "-Xss256k"),
-                runDirectory);
+                KeelfsStorageHost.class, SyntheticStorageHost.class.getName(), spec, List.of(), runDirectory);
     }
 
     /** Builds the dataset unless an earlier run has, and returns its directory. */
@@ -139,7 +135,7 @@ public final class KeelfsDeployment implements Deployment {
         return Math.max(0, Math.min(2 * checkpointIntervalRecords, dataset.blockCount() / 10) - backlogRecordCount);
     }
 
-    @Override
+    /** Writes a checkpoint, and returns when it is stored. */
     public void writeCheckpoint() throws IOException {
         cluster.getAdminClient().call(AdminOperation.CHECKPOINT, Empty.getDefaultInstance(), "");
     }

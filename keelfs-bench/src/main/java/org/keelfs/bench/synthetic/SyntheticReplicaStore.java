@@ -44,7 +44,7 @@ public final class SyntheticReplicaStore implements ReplicaStore {
     private int nextVolumeIndex;
     private byte[] nodeState = new byte[0];
 
-    SyntheticReplicaStore(InventoryFile inventory, int nodeIndex) {
+    public SyntheticReplicaStore(InventoryFile inventory, int nodeIndex) {
         for (int volumeIndex = 0; volumeIndex < DatasetSpec.VOLUMES_PER_NODE; volumeIndex++) {
             volumes.add(new SyntheticVolume(
                     volumeIndex, getVolumeId(nodeIndex, volumeIndex), inventory.getVolume(nodeIndex, volumeIndex)));
@@ -69,13 +69,13 @@ public final class SyntheticReplicaStore implements ReplicaStore {
     }
 
     /** Adds or replaces a finalized replica with generated contents. */
-    synchronized void putReplica(long blockId, long generationStamp, long length) {
+    public synchronized void putReplica(long blockId, long generationStamp, long length) {
         dataByBlockId.remove(blockId);
         publishReplica(blockId, generationStamp, length, ReplicaState.FINALIZED);
     }
 
     /** Returns which replicas were deleted. The storage node counts the orders themselves. */
-    synchronized OrderCounts getDeletions() {
+    public synchronized OrderCounts getDeletions() {
         return new OrderCounts(0, 0, datasetDeleteCount, deletedWrittenBlockIds.toLongArray());
     }
 

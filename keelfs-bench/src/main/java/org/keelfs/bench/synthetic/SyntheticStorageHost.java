@@ -92,9 +92,7 @@ public final class SyntheticStorageHost implements KeelfsStorageHost {
 
     @Override
     public Histogram takeHeartbeatLatencies() {
-        Histogram latencies = new Histogram(3);
-        latencies.add(heartbeatLatencies.getIntervalHistogram());
-        return latencies;
+        return heartbeatLatencies.getIntervalHistogram().copy();
     }
 
     private Node getNode(int nodeIndex) {
