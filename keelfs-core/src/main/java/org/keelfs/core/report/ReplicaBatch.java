@@ -12,7 +12,7 @@ public final class ReplicaBatch {
     final long[] blockIds = new long[CAPACITY];
     final long[] stamps = new long[CAPACITY];
     final long[] lengths = new long[CAPACITY];
-    final byte[] statusNumbers = new byte[CAPACITY];
+    final long[] statusNumbers = new long[CAPACITY];
     int size;
 
     /** Appends an entry. Any order is valid, and slot order encodes best. */
@@ -23,7 +23,7 @@ public final class ReplicaBatch {
         blockIds[size] = blockId;
         stamps[size] = stamp;
         lengths[size] = length;
-        statusNumbers[size++] = (byte) status.getNumber();
+        statusNumbers[size++] = status.getNumber();
     }
 
     public void clear() {
@@ -51,7 +51,7 @@ public final class ReplicaBatch {
     }
 
     public ReplicaStatus getStatus(int index) {
-        return STATUSES[statusNumbers[index]];
+        return STATUSES[(int) statusNumbers[index]];
     }
 
     /** Adds every entry to {@code digest}. */

@@ -9,6 +9,9 @@ import org.keelfs.core.report.proto.VolumeDigest;
  * only once it is finalized. Not thread-safe.
  */
 public final class ReplicaDigest {
+    private static final long STAMP_MULTIPLIER = 0x9e3779b97f4a7c15L;
+    private static final long CONTENT_MULTIPLIER = 0xc2b2ae3d27d4eb4fL;
+
     private long replicaCount;
     private long hashSum;
 
@@ -47,6 +50,6 @@ public final class ReplicaDigest {
 
     private static long computeHash(long blockId, long stamp, long length, ReplicaStatus status) {
         long content = status == ReplicaStatus.REPLICA_STATUS_FINALIZED ? length : ~status.getNumber();
-        return HashCommon.murmurHash3(HashCommon.murmurHash3(HashCommon.murmurHash3(blockId) + stamp) + content);
+        return HashCommon.murmurHash3(blockId + stamp * STAMP_MULTIPLIER + content * CONTENT_MULTIPLIER);
     }
 }

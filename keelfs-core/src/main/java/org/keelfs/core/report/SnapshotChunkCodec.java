@@ -1,60 +1,66 @@
 package org.keelfs.core.report;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.core.report.proto.SnapshotChunk;
 
 /**
- * Encodes the entries of a snapshot chunk. Each entry is three or four varints:
+ * Encodes the entries of a snapshot chunk as five bit-packed columns: slot minus previous slot, reuse count, stamp,
+ * length and status. Unlike varints, this needs no unpredictable branch per value (journal/0033). Each column is:
  *
  * <pre>
- * (slot - previous slot) mod 2^32 &lt;&lt; 3 | length repeats &lt;&lt; 2 | status
- * reuse count
- * stamp
- * length, unless it repeats the previous entry's
+ * 8 bytes  base: the smallest value
+ * 1 byte   width in bits: 0 to 56, or 64
+ * n bytes  each value minus the base, in that many bits, rounded up to a whole byte at the end; all little-endian
  * </pre>
  */
 public final class SnapshotChunkCodec {
-    private static final int STATUS_MASK = 3;
-    private static final int LENGTH_REPEATS = 4;
-    private static final int SLOT_DELTA_SHIFT = 3;
+    private static final int COLUMN_COUNT = 5;
+    private static final int COLUMN_HEADER_BYTES = Long.BYTES + 1;
+    private static final int MAX_BYTES = COLUMN_COUNT * (COLUMN_HEADER_BYTES + ReplicaBatch.CAPACITY * Long.BYTES);
+
+    /** The widest value that one 8-byte access reaches at any bit offset. */
+    private static final int MAX_PACKED_WIDTH = 56;
+
+    /** Has room for an 8-byte access at the end of the longest chunk. */
+    private static final ThreadLocal<ByteBuffer> BUFFER = ThreadLocal.withInitial(
+            () -> ByteBuffer.allocate(MAX_BYTES + Long.BYTES).order(ByteOrder.LITTLE_ENDIAN));
+
+    private static final ThreadLocal<long[]> COLUMN = ThreadLocal.withInitial(() -> new long[ReplicaBatch.CAPACITY]);
 
     private SnapshotChunkCodec() {}
 
     public static SnapshotChunk encode(String volumeId, ReplicaBatch batch) {
-        ByteString.Output bytes = ByteString.newOutput(batch.size * 12 + 16);
-        CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+        ByteBuffer buffer = BUFFER.get().clear();
+        long[] column = COLUMN.get();
+        int count = batch.size;
         int previousSlot = 0;
-        long previousLength = 0;
-        try {
-            for (int index = 0; index < batch.size; index++) {
-                int slot = BlockId.getSlot(batch.blockIds[index]);
-                long length = batch.lengths[index];
-                output.writeUInt64NoTag(Integer.toUnsignedLong(slot - previousSlot) << SLOT_DELTA_SHIFT
-                        | (length == previousLength ? LENGTH_REPEATS : 0)
-                        | batch.statusNumbers[index]);
-                output.writeUInt32NoTag(BlockId.getReuseCount(batch.blockIds[index]));
-                output.writeUInt64NoTag(batch.stamps[index]);
-                if (length != previousLength) {
-                    output.writeUInt64NoTag(length);
-                }
-                previousSlot = slot;
-                previousLength = length;
-            }
-            output.flush();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        for (int index = 0; index < count; index++) {
+            int slot = BlockId.getSlot(batch.blockIds[index]);
+            int slotDelta = slot - previousSlot;
+            column[index] = slotDelta;
+            previousSlot = slot;
         }
+        // The first slot would widen the whole column, so it has a field of its own.
+        int firstSlot = count == 0 ? 0 : BlockId.getSlot(batch.blockIds[0]);
+        column[0] = 0;
+        writeColumn(buffer, column, count);
+        for (int index = 0; index < count; index++) {
+            column[index] = BlockId.getReuseCount(batch.blockIds[index]);
+        }
+        writeColumn(buffer, column, count);
+        writeColumn(buffer, batch.stamps, count);
+        writeColumn(buffer, batch.lengths, count);
+        writeColumn(buffer, batch.statusNumbers, count);
         return SnapshotChunk.newBuilder()
                 .setVolumeId(volumeId)
-                .setReplicaCount(batch.size)
-                .setEntries(bytes.toByteString())
+                .setReplicaCount(count)
+                .setFirstSlot(firstSlot)
+                .setEntries(ByteString.copyFrom(buffer.flip()))
                 .build();
     }
 
@@ -64,36 +70,74 @@ public final class SnapshotChunkCodec {
      * @throws ProtocolViolationException if the chunk is malformed
      */
     public static void decode(SnapshotChunk chunk, ReplicaBatch batch) {
-        int replicaCount = chunk.getReplicaCount();
-        if (replicaCount < 0 || replicaCount > ReplicaBatch.CAPACITY) {
-            throw new ProtocolViolationException(
-                    "replica_count must be from 0 to " + ReplicaBatch.CAPACITY + ", got " + replicaCount);
+        int count = chunk.getReplicaCount();
+        int byteCount = chunk.getEntries().size();
+        if (count < 0 || count > ReplicaBatch.CAPACITY || byteCount > MAX_BYTES) {
+            throw new ProtocolViolationException("a snapshot chunk has at most " + ReplicaBatch.CAPACITY
+                    + " entries in " + MAX_BYTES + " bytes, got " + count + " in " + byteCount);
         }
         batch.clear();
-        CodedInputStream input = chunk.getEntries().newCodedInput();
-        int slot = 0;
-        long length = 0;
-        try {
-            for (int index = 0; index < replicaCount; index++) {
-                long head = input.readRawVarint64();
-                if ((head & STATUS_MASK) == ReplicaStatus.REPLICA_STATUS_REMOVED_VALUE) {
-                    throw new ProtocolViolationException("snapshot entry " + index + " has the status REMOVED");
-                }
-                slot += (int) (head >>> SLOT_DELTA_SHIFT);
-                batch.statusNumbers[index] = (byte) (head & STATUS_MASK);
-                batch.blockIds[index] = BlockId.of(slot, input.readRawVarint32());
-                batch.stamps[index] = input.readRawVarint64();
-                if ((head & LENGTH_REPEATS) == 0) {
-                    length = input.readRawVarint64();
-                }
-                batch.lengths[index] = length;
-            }
-            if (!input.isAtEnd()) {
-                throw new ProtocolViolationException("snapshot chunk has bytes after its " + replicaCount + " entries");
-            }
-        } catch (IOException e) {
-            throw new ProtocolViolationException("snapshot chunk is malformed: " + e.getMessage());
+        ByteBuffer buffer = BUFFER.get().clear();
+        chunk.getEntries().copyTo(buffer);
+        buffer.clear();
+        long[] reuseCounts = COLUMN.get();
+        readColumn(buffer, byteCount, batch.blockIds, count);
+        readColumn(buffer, byteCount, reuseCounts, count);
+        readColumn(buffer, byteCount, batch.stamps, count);
+        readColumn(buffer, byteCount, batch.lengths, count);
+        readColumn(buffer, byteCount, batch.statusNumbers, count);
+        if (buffer.position() != byteCount) {
+            throw new ProtocolViolationException("snapshot chunk has bytes after its " + count + " entries");
         }
-        batch.size = replicaCount;
+        int slot = chunk.getFirstSlot();
+        for (int index = 0; index < count; index++) {
+            long statusNumber = batch.statusNumbers[index];
+            if (statusNumber < 0 || statusNumber >= ReplicaStatus.REPLICA_STATUS_REMOVED_VALUE) {
+                throw new ProtocolViolationException("snapshot entry " + index + " has the status " + statusNumber);
+            }
+            slot += (int) batch.blockIds[index];
+            batch.blockIds[index] = BlockId.of(slot, (int) reuseCounts[index]);
+        }
+        batch.size = count;
+    }
+
+    private static void writeColumn(ByteBuffer buffer, long[] values, int count) {
+        long min = Long.MAX_VALUE;
+        long max = Long.MIN_VALUE;
+        for (int index = 0; index < count; index++) {
+            min = Math.min(min, values[index]);
+            max = Math.max(max, values[index]);
+        }
+        int neededWidth = Long.SIZE - Long.numberOfLeadingZeros(max - min);
+        int width = neededWidth > MAX_PACKED_WIDTH ? Long.SIZE : neededWidth;
+        buffer.putLong(min).put((byte) width);
+        int start = buffer.position();
+        long partialByte = 0;
+        for (int index = 0, bitOffset = 0; width > 0 && index < count; index++, bitOffset += width) {
+            int shift = bitOffset & 7;
+            long bits = partialByte | (values[index] - min) << shift;
+            buffer.putLong(start + (bitOffset >>> 3), bits);
+            partialByte = width == Long.SIZE ? 0 : bits >>> ((shift + width) & ~7);
+        }
+        buffer.position(start + Math.ceilDiv(count * width, Byte.SIZE));
+    }
+
+    private static void readColumn(ByteBuffer buffer, int byteCount, long[] values, int count) {
+        if (buffer.position() + COLUMN_HEADER_BYTES > byteCount) {
+            throw new ProtocolViolationException("snapshot chunk of " + byteCount + " bytes lacks a column");
+        }
+        long base = buffer.getLong();
+        int width = Byte.toUnsignedInt(buffer.get());
+        int start = buffer.position();
+        int end = start + Math.ceilDiv(count * width, Byte.SIZE);
+        if ((width > MAX_PACKED_WIDTH && width != Long.SIZE) || end > byteCount) {
+            throw new ProtocolViolationException("snapshot chunk of " + byteCount + " bytes has a column of width "
+                    + width + " that ends at " + end);
+        }
+        long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
+        for (int index = 0, bitOffset = 0; index < count; index++, bitOffset += width) {
+            values[index] = base + ((buffer.getLong(start + (bitOffset >>> 3)) >>> (bitOffset & 7)) & mask);
+        }
+        buffer.position(end);
     }
 }

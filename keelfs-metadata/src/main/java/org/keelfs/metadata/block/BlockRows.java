@@ -23,8 +23,8 @@ final class BlockRows {
     static final int CLOSED = 2;
     static final int DELETED = 3;
     static final long MAX_LENGTH = (1L << 48) - 1;
+    static final int ROW_BYTES = 32;
 
-    private static final int ROW_BYTES = 32;
     private static final long MAX_ROW_COUNT = 2_000_000_000L;
     private static final int STAMP_OFFSET = 0;
     private static final int LENGTH_OFFSET = 8;

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.block;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.MemorySegment;
@@ -34,6 +35,7 @@ final class ReplicaMap {
     static final long OVERFLOW = 1L << 62;
     static final long LOCKED = 1L << 63;
 
+    private static final int PAGE_BYTES = 4096;
     private static final long INLINE_MASK = (1L << (INLINE_COUNT * VOLUME_BITS)) - 1;
     private static final VarHandle WORD = JAVA_LONG.arrayElementVarHandle().withInvokeExactBehavior();
 
@@ -73,6 +75,27 @@ final class ReplicaMap {
 
     long getWord(int slot) {
         return (long) WORD.getAcquire(words, 0L, (long) slot);
+    }
+
+    /** Makes the kernel back the words of {@code [fromSlot, toSlot)} with memory, and changes none. */
+    void touchPages(int fromSlot, int toSlot) {
+        for (long slot = fromSlot; slot < toSlot; slot += PAGE_BYTES / Long.BYTES) {
+            long _ = (long) WORD.getAndAdd(words, 0L, slot, 0L);
+        }
+    }
+
+    /** Loads the row and the word of each slot, in loops so short that the processor overlaps many cache misses. */
+    long prefetchSlots(int[] slots, int slotCount) {
+        MemorySegment rowMemory = rows.getTable().getReadOnlySegment();
+        MemorySegment wordMemory = words;
+        long sum = 0;
+        for (int index = 0; index < slotCount; index++) {
+            sum += rowMemory.get(JAVA_BYTE, (long) slots[index] * BlockRows.ROW_BYTES);
+        }
+        for (int index = 0; index < slotCount; index++) {
+            sum += wordMemory.get(JAVA_BYTE, (long) slots[index] * Long.BYTES);
+        }
+        return sum;
     }
 
     /** Returns whether {@code slot}, whose word is {@code word}, counts as covered. */

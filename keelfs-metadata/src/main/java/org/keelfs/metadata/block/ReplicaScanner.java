@@ -29,6 +29,17 @@ public final class ReplicaScanner {
         map = blocks.getReplicaMap();
     }
 
+    /**
+     * Writes to every page of the map. Otherwise the first report to reach a page would read it and then write it, which
+     * costs two faults and an interrupt of every core: a minute at full scale where there are no huge pages.
+     */
+    public void touchMemory() {
+        int slotCount = blocks.getSlotCount();
+        runtime.runParallel(
+                Math.ceilDiv(slotCount, SLOTS_PER_TASK),
+                taskIndex -> map.touchPages(taskIndex * SLOTS_PER_TASK, getEndSlot(taskIndex, slotCount)));
+    }
+
     /** Returns the ids of the blocks on each of {@code volumeIndexes} that has any. An id can appear twice. */
     public Int2ObjectMap<LongList> findBlocksOnVolumes(BitSet volumeIndexes) {
         Int2ObjectMap<LongList> result = new Int2ObjectOpenHashMap<>();
@@ -39,9 +50,8 @@ public final class ReplicaScanner {
                 .mapToObj(_ -> new Int2ObjectOpenHashMap<LongList>())
                 .toList();
         runtime.runParallel(parts.size(), taskIndex -> {
-            int fromSlot = taskIndex * SLOTS_PER_TASK;
-            int toSlot = fromSlot + Math.min(SLOTS_PER_TASK, slotCount - fromSlot);
-            for (int slot = fromSlot; slot < toSlot; slot++) {
+            int toSlot = getEndSlot(taskIndex, slotCount);
+            for (int slot = taskIndex * SLOTS_PER_TASK; slot < toSlot; slot++) {
                 if (mayHoldVolume(map.getWord(slot), volumeIndexes)) {
                     for (JudgedReplica judged : locations.getReplicasAt(slot)) {
                         addIfSelected(judged.replica(), volumeIndexes, parts.get(taskIndex));
@@ -98,6 +108,10 @@ public final class ReplicaScanner {
             }
         }
         return slotCount;
+    }
+
+    private static int getEndSlot(int taskIndex, int slotCount) {
+        return (int) Math.min((taskIndex + 1L) * SLOTS_PER_TASK, slotCount);
     }
 
     private static boolean mayHoldVolume(long word, BitSet volumeIndexes) {

@@ -16,7 +16,7 @@ public final class ReplicaUpdater {
     public static final int MAX_VOLUME_COUNT = ReplicaMap.VOLUME_MASK;
 
     /** The number of entries whose cache misses overlap. */
-    private static final int PREFETCH_COUNT = 64;
+    private static final int PREFETCH_COUNT = 256;
 
     private final BlockTable blocks;
     private final BlockRows rows;
@@ -51,11 +51,17 @@ public final class ReplicaUpdater {
         batch.addTo(batchDigest);
         volumeDigest.addAll(batchDigest);
         boolean skipsBlocks = !skippedBlockIds.isEmpty();
+        int[] slots = new int[PREFETCH_COUNT];
         long loadedSum = 0;
         int coveredCount = 0;
         for (int start = 0; start < batch.size(); start += PREFETCH_COUNT) {
             int end = Math.min(start + PREFETCH_COUNT, batch.size());
-            loadedSum += prefetchSlots(batch, start, end);
+            for (int index = start; index < end; index++) {
+                slots[index - start] = locations.getMapSlot(batch.getBlockId(index));
+            }
+            // Nearly every entry misses the cache twice, and misses that an atomic instruction separates do not
+            // overlap.
+            loadedSum += map.prefetchSlots(slots, end - start);
             for (int index = start; index < end; index++) {
                 if (skipsBlocks && skippedBlockIds.contains(batch.getBlockId(index))) {
                     createReplica(volumeIndex, batch, index).removeFrom(volumeDigest);
@@ -76,19 +82,6 @@ public final class ReplicaUpdater {
         }
         int slot = locations.getMapSlot(replica.blockId());
         replaceAndUnlock(slot, map.lock(slot), replica, volumeDigest);
-    }
-
-    /**
-     * Loads the row and the word of each entry. Nearly every entry misses the cache twice; the processor overlaps these
-     * independent loads, but not loads that an atomic instruction separates.
-     */
-    private long prefetchSlots(ReplicaBatch batch, int start, int end) {
-        long sum = 0;
-        for (int index = start; index < end; index++) {
-            int slot = locations.getMapSlot(batch.getBlockId(index));
-            sum += rows.getStamp(slot) + map.getWord(slot);
-        }
-        return sum;
     }
 
     /** Returns the number of newly covered blocks that the caller has to count. */

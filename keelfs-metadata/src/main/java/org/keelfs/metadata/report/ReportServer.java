@@ -44,6 +44,8 @@ public final class ReportServer implements AutoCloseable {
     private final Roster roster;
     private final Liveness liveness;
     private final ReportContext context;
+    private final ReplicaScanner scanner;
+    private final Executor scanThread;
     private final Executor workerPool;
     private final Cancellable purgeTimer;
     private final Map<String, NodeReportStream> streamsByName = new ConcurrentSkipListMap<>();
@@ -66,7 +68,8 @@ public final class ReportServer implements AutoCloseable {
         this.roster = roster;
         this.liveness = liveness;
         workerPool = skipWhenClosed(runtime.getWorkerPool("report", runtime.getProcessorCount()));
-        Executor scanThread = skipWhenClosed(runtime.getWorkerPool("report-scan", 1));
+        this.scanner = scanner;
+        scanThread = skipWhenClosed(runtime.getWorkerPool("report-scan", 1));
         Executor applyThread = skipWhenClosed(applyLoop);
         context = new ReportContext(
                 applyThread,
@@ -104,8 +107,11 @@ public final class ReportServer implements AutoCloseable {
 
     /** Starts applying reports, as soon as the checkpoint is loaded or known not to exist. Replay runs alongside. */
     public void onCheckpointLoaded() {
-        loaded = true;
-        streamsByName.values().forEach(stream -> stream.getExecutor().execute(stream::applyWaitingMessages));
+        scanThread.execute(() -> {
+            scanner.touchMemory();
+            loaded = true;
+            streamsByName.values().forEach(stream -> stream.getExecutor().execute(stream::applyWaitingMessages));
+        });
     }
 
     /** Sets the log at promotion, and null at demotion. Only an active server judges a restarted node's snapshots. */
