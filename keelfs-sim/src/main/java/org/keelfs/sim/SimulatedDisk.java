@@ -2,6 +2,7 @@ package org.keelfs.sim;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.disk.Disk;
@@ -45,6 +47,7 @@ public final class SimulatedDisk implements Disk {
     private final Map<Path, Long> capacitiesByDirectory = new TreeMap<>();
     private final List<Path> failedPaths = new ArrayList<>();
     private Directory root = new Directory();
+    private Consumer<Path> changeListener = _ -> {};
     private int processGeneration;
     private long changeCount;
     private long trapChangeCount;
@@ -203,8 +206,8 @@ public final class SimulatedDisk implements Disk {
     }
 
     /** Flips one bit of the byte at {@code position}. */
-    public void corrupt(Path file, long position) throws IOException {
-        requireFile(findInode(file), file).flipBit(position, random.nextInt(Byte.SIZE));
+    public void corrupt(Path file, long position) {
+        getContents(file).flipBit(position, random.nextInt(Byte.SIZE));
     }
 
     /** Returns the absolute paths of all files at or below {@code path}, sorted. It ignores injected faults. */
@@ -212,6 +215,16 @@ public final class SimulatedDisk implements Disk {
         List<Path> files = new ArrayList<>();
         forEachFile(ROOT.resolve(path), findInode(path), (file, _) -> files.add(file));
         return files;
+    }
+
+    /** Returns a view of a file's bytes, valid until the file changes. It ignores injected faults. */
+    public ByteBuffer inspectFile(Path file) {
+        return getContents(file).getRange(0, Long.MAX_VALUE).asReadOnlyBuffer();
+    }
+
+    /** Sets what is told the path of each change or sync before it happens; for an open file, its path when opened. */
+    public void setChangeListener(Consumer<Path> listener) {
+        changeListener = listener;
     }
 
     /** Durably removes the contents of {@code directory}, as if its device was replaced. */
@@ -280,6 +293,7 @@ public final class SimulatedDisk implements Disk {
         }
         checkAccess(path);
         changeCount++;
+        changeListener.accept(path);
     }
 
     long getRemainingBytes(Path path) {
@@ -306,6 +320,13 @@ public final class SimulatedDisk implements Disk {
             inode = inode instanceof Directory directory ? directory.entries.get(name) : null;
         }
         return inode;
+    }
+
+    private FileContents getContents(Path file) {
+        if (!(findInode(file) instanceof FileContents contents)) {
+            throw new IllegalArgumentException(file + " is not a file");
+        }
+        return contents;
     }
 
     private Entry getEntry(Path path) throws IOException {

@@ -20,6 +20,7 @@ public final class SimulatedNode {
     private DelayRange workerDelay = new DelayRange(50_000, 3_000_000);
     private long wallClockOffsetMillis;
     private boolean poweredOn = true;
+    private int powerLossCount;
     private @Nullable SimulatedProcess process;
     private @Nullable BiConsumer<String, Throwable> haltHandler;
 
@@ -72,6 +73,10 @@ public final class SimulatedNode {
         return process != null;
     }
 
+    public int getPowerLossCount() {
+        return powerLossCount;
+    }
+
     public boolean isPaused() {
         return process != null && process.isPaused();
     }
@@ -92,6 +97,7 @@ public final class SimulatedNode {
      */
     public void losePower() {
         poweredOn = false;
+        powerLossCount++;
         crash();
         disk.losePower();
     }

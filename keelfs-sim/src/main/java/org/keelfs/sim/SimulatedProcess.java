@@ -121,6 +121,7 @@ final class SimulatedProcess implements NodeRuntime, Clock {
 
     /** Runs {@code task} as code of this process. */
     void runTask(Runnable task) {
+        simulation.setCurrentNode(node);
         try {
             task.run();
         } catch (RuntimeException | Error e) {
@@ -131,6 +132,7 @@ final class SimulatedProcess implements NodeRuntime, Clock {
             }
         } finally {
             node.getDisk().setFrozen(false);
+            simulation.setCurrentNode(null);
         }
     }
 

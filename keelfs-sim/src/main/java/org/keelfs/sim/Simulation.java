@@ -48,6 +48,7 @@ public final class Simulation {
     private long nextSequenceNumber;
     private long stepCount;
     private long traceHash;
+    private @Nullable SimulatedNode currentNode;
     private @Nullable AssertionError failure;
 
     public Simulation(long seed) {
@@ -83,6 +84,11 @@ public final class Simulation {
     /** Returns the virtual time since the simulation began. */
     public long nowNanos() {
         return nowNanos;
+    }
+
+    /** Returns the node whose task is running, or null between tasks. */
+    public @Nullable SimulatedNode getCurrentNode() {
+        return currentNode;
     }
 
     public long getStepCount() {
@@ -161,6 +167,10 @@ public final class Simulation {
     public <T> T awaitResult(CompletableFuture<T> future) {
         runUntil(future::isDone);
         return future.join();
+    }
+
+    void setCurrentNode(@Nullable SimulatedNode node) {
+        currentNode = node;
     }
 
     void scheduleNanos(long delayNanos, Runnable action) {

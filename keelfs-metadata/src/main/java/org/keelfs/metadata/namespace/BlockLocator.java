@@ -149,7 +149,7 @@ final class BlockLocator {
 
     private LocatedBlocks locateBlocks(
             int file, long offset, long endOffset, String clientHost, BlockTokenSource tokenSource) {
-        boolean underConstruction = state.getLeases().findLease(file) != null;
+        boolean underConstruction = state.isOpenForWriting(file);
         int blockCount = inodes.getBlockCount(file);
         if (blockCount == 0) {
             return new LocatedBlocks(0, underConstruction, List.of(), null, false);

@@ -82,7 +82,7 @@ final class CompleteCalls {
      * never matches.
      */
     private boolean isClosedWith(int file, @Nullable BlockVersion last) {
-        if (file == 0 || inodes.isDirectory(file) || state.getLeases().findLease(file) != null) {
+        if (file == 0 || inodes.isDirectory(file) || state.isOpenForWriting(file)) {
             return false;
         }
         long lastBlockId = blocks.getLastBlock(file);

@@ -39,7 +39,7 @@ final class ConcatCalls {
                 1,
                 maxBlockCount);
         int file = resolver.resolveFile(call.getUser(), request.targetPath(), WRITE);
-        checkArgument(state.getLeases().findLease(file) == null, request.targetPath(), "is open for writing");
+        checkArgument(!state.isOpenForWriting(file), request.targetPath(), "is open for writing");
         IntSet sources = new IntLinkedOpenHashSet();
         long blockCount = inodes.getBlockCount(file);
         for (String sourcePath : request.sourcePaths()) {
@@ -63,7 +63,7 @@ final class ConcatCalls {
         int source = resolver.requireFile(path);
         checkArgument(path.getParent() == inodes.getParent(file), text, "is not in the target's directory");
         checkArgument(source != file, text, "is the target");
-        checkArgument(state.getLeases().findLease(source) == null, text, "is open for writing");
+        checkArgument(!state.isOpenForWriting(source), text, "is open for writing");
         checkArgument(inodes.getBlockCount(source) > 0, text, "is empty");
         checkArgument(
                 inodes.getBlockSize(source) <= inodes.getBlockSize(file),

@@ -72,6 +72,10 @@ public final class NamespaceState implements DurableState {
         return fileBlocks;
     }
 
+    public boolean isOpenForWriting(int inode) {
+        return leases.findLease(inode) != null;
+    }
+
     public int getOpenFileCount() {
         return leases.getLeaseCount();
     }

@@ -131,7 +131,7 @@ final class QueryCalls {
     }
 
     boolean isFileClosed(User user, IsFileClosed request) throws ClientException {
-        return state.getLeases().findLease(resolver.resolveFile(user, request.path(), 0)) == null;
+        return !state.isOpenForWriting(resolver.resolveFile(user, request.path(), 0));
     }
 
     Done checkAccess(User user, CheckAccess request) throws ClientException {

@@ -38,8 +38,8 @@ import org.keelfs.metadata.api.OpenFileListing;
 
 class TreeCallsTest extends NamespaceFixture {
     @Test
-    void listsPagesInByteOrder() {
-        List<String> names = List.of("A", "a b", "z", "é", "\uFF5E", "\uD83E\uDDEC", "\uD83E\uDDEC2");
+    void listsPagesInSignedByteOrder() {
+        List<String> names = List.of("é", "\uFF5E", "\uD83E\uDDEC", "\uD83E\uDDEC2", "A", "a b", "z");
         names.reversed().forEach(name -> makeDirectory("/d/" + name, 0755));
         assertThat(listDirectory("/d"))
                 .extracting(status -> status.name().toStringUtf8())

@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 
 /**
- * Keeps each directory's children in unsigned byte order of their names, as a treap threaded through their inode rows.
+ * Keeps each directory's children in signed byte order of their names, like HDFS, as a treap threaded through their inode rows.
  * A node's priority is a hash of its row number, so the expected depth is logarithmic for any names, and every server
  * builds the same tree.
  */
@@ -100,7 +100,7 @@ final class ChildOrder {
     /** Returns the side of {@code node} that {@code name} belongs to; an equal name counts as larger. */
     private int getSide(int node, byte[] name) {
         int nameLength = inodes.copyName(node, nameBuffer);
-        return Arrays.compareUnsigned(name, 0, name.length, nameBuffer, 0, nameLength) < 0 ? SMALLER : LARGER;
+        return Arrays.compare(name, 0, name.length, nameBuffer, 0, nameLength) < 0 ? SMALLER : LARGER;
     }
 
     private static int getPriority(int node) {

@@ -20,7 +20,7 @@ class DirectoryTreeTest {
     @Test
     void agreesWithSortedMapUnderRandomLinksAndDeletes() {
         DirectoryTree tree = createTree(new HeapTableMemory(1 << 20));
-        TreeMap<byte[], Integer> expected = new TreeMap<>(Arrays::compareUnsigned);
+        TreeMap<byte[], Integer> expected = new TreeMap<>(Arrays::compare);
         SplittableRandom random = new SplittableRandom(1);
         for (int step = 0; step < 20_000; step++) {
             byte[] name = new byte[1 + random.nextInt(InodeTable.MAX_NAME_BYTES)];

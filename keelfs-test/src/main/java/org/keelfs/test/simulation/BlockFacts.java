@@ -1,0 +1,100 @@
+package org.keelfs.test.simulation;
+
+import static org.keelfs.test.simulation.Violations.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** What the committed log, the clients and the fault injector establish about one block. */
+final class BlockFacts {
+    static final int BLOCK_SIZE = 1536;
+
+    final long blockId;
+
+    /** The correct bytes after each writer began. A writer's bytes are a function of its name and the block id. */
+    final List<byte[]> contentVersions = new ArrayList<>();
+
+    /** The bytes that must survive every fault: those that a client has synced or that the log has closed. */
+    long savedLength;
+
+    /** The bytes that must survive unless a holder loses power or a disk. */
+    long flushedLength;
+
+    boolean lostUnsyncedBytes;
+
+    /** Whether an injected fault has destroyed a replica. */
+    boolean damaged;
+
+    int lowestReplication;
+
+    /** Whether the block, while closed, was ever short of replicas or racks. */
+    boolean neededRepair;
+
+    private final Map<String, Long> finalLengthsByWriter = new HashMap<>();
+    private String writer = "";
+
+    BlockFacts(long blockId, int replication) {
+        this.blockId = blockId;
+        this.lowestReplication = replication;
+    }
+
+    static byte[] generateContent(String writer, long blockId) {
+        byte[] content = new byte[BLOCK_SIZE];
+        new SplittableRandom(blockId * 1_000_003 + writer.hashCode()).nextBytes(content);
+        return content;
+    }
+
+    byte[] getContent() {
+        return contentVersions.getLast();
+    }
+
+    long getDurableLength() {
+        return lostUnsyncedBytes ? savedLength : Math.max(savedLength, flushedLength);
+    }
+
+    /** Returns whether the promises no longer cover the block: it lost a disk, and its replication tolerates no loss. */
+    boolean isOutsideFaultModel() {
+        return damaged && lowestReplication < 3;
+    }
+
+    void beginWriter(String clientName) {
+        byte[] content = generateContent(clientName, blockId);
+        if (!contentVersions.isEmpty()) {
+            System.arraycopy(getContent(), 0, content, 0, (int) savedLength);
+        }
+        contentVersions.add(content);
+        writer = clientName;
+    }
+
+    /** Records that the log has closed the block at {@code length}, or dropped it from its file if that is 0. */
+    void endWriter(long length) {
+        check(
+                length >= getDurableLength() || isOutsideFaultModel(),
+                "P1: block %d was closed at %d bytes, but %d were acknowledged",
+                blockId,
+                length,
+                getDurableLength());
+        finalLengthsByWriter.put(writer, length);
+        savedLength = length;
+        flushedLength = length;
+    }
+
+    /** Records that a client's pipeline has acknowledged {@code length} bytes, which can be after its writer ended. */
+    void acknowledgeBytes(String clientName, long length, boolean synced) {
+        Long finalLength = finalLengthsByWriter.get(clientName);
+        if (finalLength != null) {
+            check(
+                    length <= finalLength || (lostUnsyncedBytes && !synced) || isOutsideFaultModel(),
+                    "P1: block %d acknowledged %d bytes, but was closed at %d",
+                    blockId,
+                    length,
+                    finalLength);
+        } else {
+            flushedLength = Math.max(flushedLength, length);
+            savedLength = synced ? Math.max(savedLength, length) : savedLength;
+        }
+    }
+}

@@ -1,0 +1,236 @@
+package org.keelfs.test.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.keelfs.test.simulation.Futures.DONE;
+import static org.keelfs.test.simulation.Futures.awaitSuccess;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientRequest.GetAdditionalNodes;
+import org.keelfs.metadata.api.ClientRequest.UpdateBlockForPipeline;
+import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
+import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.ReplicaWriter;
+import org.keelfs.test.simulation.SimulatedCluster.StorageProcess;
+
+/**
+ * Writes one block as Hadoop's client does, with pipeline recovery in every stage. It calls each member's production
+ * replica store as the data transfer server would. A refusal that ends the future means that the writer has failed.
+ */
+final class BlockWriter {
+    private static final ChecksumFormat FORMAT = ChecksumFormat.DEFAULT;
+    private static final int MAX_RECOVERY_COUNT = 5;
+
+    /** The file that is written, and by whom. */
+    record Session(ClusterClient client, String path, long fileId, String clientName, int replication) {}
+
+    /** A member's end of the pipeline, which dies with its process. */
+    private record Member(StorageProcess process, ReplicaWriter writer) {}
+
+    private interface MemberOperation {
+        void run(SimulatedNode node, ReplicaWriter writer) throws IOException;
+    }
+
+    private final Session session;
+    private final ClusterClient client;
+    private final DiskChecker disks;
+    private final BlockFacts facts;
+    private final byte[] content;
+    private final List<SimulatedNode> pipeline;
+    private final List<SimulatedNode> failedNodes = new ArrayList<>();
+    private Map<SimulatedNode, Member> members = new HashMap<>();
+    private BlockVersion acknowledged;
+    private long sentLength;
+    private int recoveryCount;
+
+    BlockWriter(Session session, LocatedBlock block, BlockFacts facts, DiskChecker disks) {
+        this.session = session;
+        this.client = session.client();
+        this.disks = disks;
+        this.facts = facts;
+        this.acknowledged = block.block();
+        this.sentLength = acknowledged.length();
+        this.content = BlockFacts.generateContent(session.clientName(), acknowledged.blockId());
+        this.pipeline =
+                new ArrayList<>(block.nodes().stream().map(client::getMachine).toList());
+    }
+
+    BlockVersion getBlock() {
+        return acknowledged;
+    }
+
+    List<String> getFailedNodes() {
+        return getNames(failedNodes);
+    }
+
+    /** Returns whether every member created its replica. If not, the caller abandons the block. */
+    CompletableFuture<Boolean> createReplicas() {
+        BlockVersion block = acknowledged;
+        return openMembers(process -> process.store().createReplica(block.blockId(), block.generation(), FORMAT));
+    }
+
+    /** Replaces the pipeline by one with a new stamp, for an append or after a failure. */
+    CompletableFuture<Done> renewPipeline() {
+        if (pipeline.isEmpty() || recoveryCount++ > MAX_RECOVERY_COUNT) {
+            return Futures.refuse("no pipeline is left");
+        }
+        return addReplacement()
+                .thenCompose(_ -> pipeline.size() < (session.replication() >= 3 ? 2 : 1)
+                        ? Futures.<LocatedBlock>refuse("the block token requires a longer pipeline")
+                        : client.call(new UpdateBlockForPipeline(session.clientName(), acknowledged)))
+                .thenCompose(located -> resumeReplicas(located.block()));
+    }
+
+    /** Writes up to {@code endOffset}, and flushes or syncs it. */
+    CompletableFuture<Done> writePacket(int endOffset, boolean sync) {
+        int offset = (int) acknowledged.length();
+        sentLength = endOffset;
+        return runOnMembers((node, writer) -> {
+                    // After a flush inside a chunk, Hadoop's client resends the chunk; this one sends only new bytes.
+                    int chunkEnd = Math.min(endOffset, (int) FORMAT.getChunkStart(offset) + FORMAT.chunkBytes());
+                    writeRange(writer, offset, chunkEnd);
+                    writeRange(writer, chunkEnd, endOffset);
+                    if (sync) {
+                        writer.sync();
+                        disks.noteSync(node, facts.blockId);
+                    }
+                })
+                .thenCompose(stored -> stored
+                        ? runOnMembers((_, writer) -> writer.markAcknowledged(endOffset))
+                        : CompletableFuture.completedFuture(false))
+                .thenCompose(succeeded -> succeeded
+                        ? acknowledgeBytes(endOffset, sync)
+                        : renewPipeline().thenCompose(_ -> writePacket(endOffset, sync)));
+    }
+
+    CompletableFuture<Done> finalizeReplicas() {
+        return runOnMembers((_, writer) -> {
+                    try (writer) {
+                        writer.finalizeReplica();
+                    }
+                })
+                .thenCompose(succeeded -> succeeded
+                        ? acknowledgeBytes(acknowledged.length(), true)
+                        : renewPipeline().thenCompose(_ -> finalizeReplicas()));
+    }
+
+    private CompletableFuture<Done> acknowledgeBytes(long length, boolean synced) {
+        acknowledged = new BlockVersion(acknowledged.blockId(), acknowledged.generation(), length);
+        facts.acknowledgeBytes(session.clientName(), length, synced);
+        return DONE;
+    }
+
+    private void writeRange(ReplicaWriter writer, int start, int end) throws IOException {
+        if (start < end) {
+            ByteBuffer data = ByteBuffer.wrap(content, start, end - start).slice();
+            writer.write(start, data, FORMAT.computeChecksums(data), FORMAT);
+        }
+    }
+
+    private CompletableFuture<Done> resumeReplicas(BlockVersion renewed) {
+        BlockVersion old = acknowledged;
+        long maxLength = sentLength;
+        return openMembers(process -> process.store()
+                        .resumeReplica(old.blockId(), old.generation(), renewed.generation(), old.length(), maxLength))
+                .thenCompose(succeeded -> {
+                    if (!succeeded) {
+                        return renewPipeline();
+                    }
+                    acknowledged = renewed;
+                    return client.call(new UpdatePipeline(session.clientName(), old, renewed, getNames(pipeline)));
+                });
+    }
+
+    /** Tries once to add a node to a short pipeline, as a client with best-effort replacement does. */
+    private CompletableFuture<Done> addReplacement() {
+        if (pipeline.size() >= session.replication()) {
+            return DONE;
+        }
+        GetAdditionalNodes request = new GetAdditionalNodes(
+                session.path(),
+                session.fileId(),
+                session.clientName(),
+                acknowledged,
+                getNames(pipeline),
+                getFailedNodes(),
+                1);
+        return client.call(request).thenCompose(located -> {
+            if (located.nodes().size() == pipeline.size()) {
+                return DONE;
+            }
+            SimulatedNode target = client.getMachine(located.nodes().getLast());
+            return awaitSuccess(transferReplica(pipeline.get(recoveryCount % pipeline.size()), target))
+                    .thenApply(succeeded -> {
+                        (succeeded ? pipeline : failedNodes).add(target);
+                        return Done.INSTANCE;
+                    });
+        });
+    }
+
+    private CompletableFuture<Done> transferReplica(SimulatedNode source, SimulatedNode target) {
+        BlockVersion block = acknowledged;
+        return client.callStorageNode(source, process -> FileReader.readReplica(process, block))
+                .thenCompose(data -> client.callStorageNode(target, process -> {
+                    try (ReplicaWriter copy = process.store().createCopy(block.blockId(), block.generation(), FORMAT)) {
+                        ByteBuffer buffer = ByteBuffer.wrap(data);
+                        copy.write(0, buffer, FORMAT.computeChecksums(buffer), FORMAT);
+                        copy.sync();
+                    }
+                    return Done.INSTANCE;
+                }));
+    }
+
+    private CompletableFuture<Boolean> openMembers(ClusterClient.StorageOperation<ReplicaWriter> opener) {
+        Map<SimulatedNode, Member> newMembers = new HashMap<>();
+        members = newMembers;
+        return runOnPipeline(node -> process -> {
+            newMembers.put(node, new Member(process, opener.run(process)));
+            return Done.INSTANCE;
+        });
+    }
+
+    private CompletableFuture<Boolean> runOnMembers(MemberOperation operation) {
+        Map<SimulatedNode, Member> currentMembers = members;
+        return runOnPipeline(node -> process -> {
+            Member member = requireNonNull(currentMembers.get(node));
+            if (member.process() != process) {
+                throw new IOException("the pipeline's connection is closed");
+            }
+            operation.run(node, member.writer());
+            return Done.INSTANCE;
+        });
+    }
+
+    /** Returns whether the operation succeeded on every member, and drops the first one on which it did not. */
+    private CompletableFuture<Boolean> runOnPipeline(
+            Function<SimulatedNode, ClusterClient.StorageOperation<Done>> operations) {
+        List<CompletableFuture<Boolean>> results = pipeline.stream()
+                .map(node -> awaitSuccess(client.callStorageNode(node, operations.apply(node))))
+                .toList();
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> {
+                    int failedIndex = results.stream()
+                            .map(CompletableFuture::join)
+                            .toList()
+                            .indexOf(false);
+                    if (failedIndex >= 0) {
+                        failedNodes.add(pipeline.remove(failedIndex));
+                    }
+                    return failedIndex < 0;
+                });
+    }
+
+    private static List<String> getNames(List<SimulatedNode> nodes) {
+        return nodes.stream().map(SimulatedNode::getName).toList();
+    }
+}

@@ -1,0 +1,121 @@
+package org.keelfs.test.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.keelfs.test.simulation.Violations.check;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.proto.CallIdentity;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ReplicaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One client's access to the cluster. Like Hadoop's HA client, it retries a metadata call until it has an answer. */
+final class ClusterClient {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterClient.class);
+
+    /** A blocking operation on a storage node's disk. */
+    interface StorageOperation<T> {
+        T run(SimulatedCluster.StorageProcess process) throws IOException;
+    }
+
+    private final SimulatedCluster cluster;
+    private final ReferenceState reference;
+    private final RandomGenerator random;
+    private final long clientId;
+    private final Duration timeout;
+    private int serverIndex;
+    private int nextCallId;
+
+    ClusterClient(SimulatedCluster cluster, ReferenceState reference, long clientId) {
+        this.cluster = cluster;
+        this.reference = reference;
+        this.random = cluster.simulation.createRandom();
+        this.clientId = clientId;
+        this.timeout = Duration.ofMillis(250L << random.nextInt(4));
+    }
+
+    <R> CompletableFuture<R> call(ClientRequest<R> request) {
+        int callId = nextCallId++;
+        CallIdentity identity = CallIdentity.newBuilder()
+                .setClientIdLow(clientId)
+                .setCallId(callId)
+                .build();
+        return sendAttempt(request, callId, 0).whenComplete((result, failure) -> {
+            LOG.debug(
+                    "Client {}: {} -> {}",
+                    clientId,
+                    request,
+                    failure == null ? result : Futures.unwrapFailure(failure).toString());
+            if (failure == null && alwaysWritesRecord(request, result)) {
+                check(
+                        reference.hasTakenEffect(identity),
+                        "I1: %s was acknowledged before its record committed",
+                        request);
+            }
+        });
+    }
+
+    /** Runs {@code operation} on a worker of the node. An absent replica fails with FILE_NOT_FOUND. */
+    <T> CompletableFuture<T> callStorageNode(SimulatedNode node, StorageOperation<T> operation) {
+        return cluster.remoteCalls.call(node, timeout, reply -> {
+            SimulatedCluster.StorageProcess process = requireNonNull(cluster.findStorageProcess(node));
+            process.runtime().getWorkerPool("transfer", 4).execute(() -> {
+                try {
+                    reply.succeed(operation.run(process));
+                } catch (IOException e) {
+                    LOG.debug("Client {}: {}", clientId, e.toString());
+                    boolean absent = e instanceof ReplicaException refusal
+                            && refusal.getReason() == ReplicaException.Reason.NOT_FOUND;
+                    reply.fail(new ClientException(absent ? ErrorKind.FILE_NOT_FOUND : ErrorKind.IO, e.toString()));
+                }
+            });
+        });
+    }
+
+    SimulatedNode getMachine(NodeLocation location) {
+        return cluster.simulation.getNode(location.name());
+    }
+
+    private <R> CompletableFuture<R> sendAttempt(ClientRequest<R> request, int callId, int retryCount) {
+        SimulatedNode machine = cluster.serverMachines.get(serverIndex);
+        CallContext context = new CallContext(SimulatedCluster.SUPERUSER, 0, clientId, callId, retryCount, "clients");
+        CompletableFuture<R> attempt = cluster.remoteCalls.call(
+                machine,
+                timeout,
+                reply -> requireNonNull(cluster.findServer(machine))
+                        .getClientService()
+                        .submit(context, request, reply));
+        return Futures.catchRefusal(attempt, refusal -> {
+            if (refusal.getKind() == ErrorKind.STANDBY) {
+                serverIndex = (serverIndex + 1) % cluster.serverMachines.size();
+            } else if (refusal.getKind() != ErrorKind.RETRIABLE) {
+                return CompletableFuture.failedFuture(refusal);
+            }
+            return cluster.remoteCalls
+                    .sleep(Duration.ofMillis(random.nextInt(1 + 50 * Math.min(retryCount, 10))))
+                    .thenCompose(_ -> sendAttempt(request, callId, retryCount + 1));
+        });
+    }
+
+    private static boolean alwaysWritesRecord(ClientRequest<?> request, Object result) {
+        return switch (request) {
+            case ClientRequest.Delete _, ClientRequest.SetReplication _ -> result.equals(true);
+            case ClientRequest.Create _,
+                    ClientRequest.Append _,
+                    ClientRequest.AddBlock _,
+                    ClientRequest.Rename2 _,
+                    ClientRequest.UpdateBlockForPipeline _,
+                    ClientRequest.UpdatePipeline _ -> true;
+            default -> false;
+        };
+    }
+}

@@ -1,0 +1,118 @@
+package org.keelfs.test.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.keelfs.test.simulation.Violations.check;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.keelfs.journal.proto.AppendReply;
+import org.keelfs.journal.proto.Batch;
+import org.keelfs.journal.proto.LogReply;
+import org.keelfs.journal.proto.LogRequest;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.sim.SimulatedNode;
+
+/**
+ * Derives the committed log from the journal's messages, independently of any server's opinion: a position is committed
+ * once a majority of nodes have called it durable in its own epoch. There must be only one such log (I1, I11).
+ */
+final class CommittedLog {
+    private record Transaction(long epoch, long transactionId) {}
+
+    private record Entry(long previousEpoch, ByteString record) {}
+
+    private final List<SimulatedNode> journalMachines;
+    private final Consumer<EditRecord> recordConsumer;
+    private final Map<Transaction, Entry> proposedEntries = new HashMap<>();
+    private final Map<Long, long[]> durableIdsByEpoch = new HashMap<>();
+
+    /** The epoch of each committed transaction, by id. */
+    private final List<Long> committedEpochs = new ArrayList<>(List.of(0L));
+
+    CommittedLog(List<SimulatedNode> journalMachines, Consumer<EditRecord> recordConsumer) {
+        this.journalMachines = journalMachines;
+        this.recordConsumer = recordConsumer;
+    }
+
+    long getCommittedId() {
+        return committedEpochs.size() - 1;
+    }
+
+    long getEpoch() {
+        return committedEpochs.getLast();
+    }
+
+    void observeMessage(SimulatedNode source, Object message) {
+        if (message instanceof LogRequest request && request.hasAppend()) {
+            request.getAppend().getBatchesList().forEach(this::addProposal);
+        } else if (message instanceof LogReply reply && reply.hasAppend()) {
+            AppendReply append = reply.getAppend();
+            if (append.getDurable().getEpoch() == append.getEpoch() && append.getPromisedEpoch() <= append.getEpoch()) {
+                addAcknowledgement(source, append.getDurable());
+            }
+        }
+    }
+
+    private void addProposal(Batch batch) {
+        for (int index = 0; index < batch.getRecordsCount(); index++) {
+            Transaction transaction = new Transaction(batch.getEpoch(), batch.getFirstTransactionId() + index);
+            Entry entry = new Entry(index == 0 ? batch.getPreviousEpoch() : batch.getEpoch(), batch.getRecords(index));
+            Entry earlier = proposedEntries.putIfAbsent(transaction, entry);
+            check(earlier == null || earlier.equals(entry), "I11: two writers share %s", transaction);
+        }
+    }
+
+    private void addAcknowledgement(SimulatedNode node, Position position) {
+        long[] durableIds =
+                durableIdsByEpoch.computeIfAbsent(position.getEpoch(), _ -> new long[journalMachines.size()]);
+        int nodeIndex = journalMachines.indexOf(node);
+        if (position.getTransactionId() > durableIds[nodeIndex]) {
+            durableIds[nodeIndex] = position.getTransactionId();
+            long[] sortedIds = durableIds.clone();
+            Arrays.sort(sortedIds);
+            long majorityId = sortedIds[sortedIds.length / 2];
+            if (majorityId > 0) {
+                commitUpTo(new Transaction(position.getEpoch(), majorityId));
+            }
+        }
+    }
+
+    private void commitUpTo(Transaction last) {
+        Deque<Transaction> newTransactions = new ArrayDeque<>();
+        Transaction transaction = last;
+        while (transaction.transactionId() > getCommittedId()) {
+            newTransactions.push(transaction);
+            transaction = new Transaction(getEntry(transaction).previousEpoch(), transaction.transactionId() - 1);
+        }
+        long committedEpoch = committedEpochs.get((int) transaction.transactionId());
+        check(
+                committedEpoch == transaction.epoch(),
+                "P1: %s replaced a record committed in epoch %d",
+                transaction,
+                committedEpoch);
+        for (Transaction committed : newTransactions) {
+            committedEpochs.add(committed.epoch());
+            ByteString record = getEntry(committed).record();
+            if (!record.isEmpty()) {
+                try {
+                    recordConsumer.accept(EditRecord.parseFrom(record));
+                } catch (InvalidProtocolBufferException e) {
+                    throw new AssertionError("the record of " + committed + " is malformed", e);
+                }
+            }
+        }
+    }
+
+    private Entry getEntry(Transaction transaction) {
+        return requireNonNull(proposedEntries.get(transaction), "a node acknowledged a record that nobody sent");
+    }
+}

@@ -1,0 +1,281 @@
+package org.keelfs.test.simulation;
+
+import static org.keelfs.test.simulation.Violations.check;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.RosterVolume;
+import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.sim.SimulatedNode;
+
+/**
+ * Follows the true contents of every storage disk, step by step, and checks that saved bytes leave a disk only on an
+ * order that leaves enough replicas behind (I5, I9, I10), and that copies have a true cause and source (I7, I8).
+ */
+final class DiskChecker {
+    private record Key(SimulatedNode node, long blockId) {}
+
+    /** One node's relation to one block. */
+    private static final class Holding {
+        List<DiskReplica> replicas = List.of();
+        final Set<BlockVersion> finalizedVersions = new HashSet<>();
+
+        /** The bytes that the node has synced, and so must keep. */
+        byte[] syncedData = {};
+
+        /** A node ignores the second file of a block until it restarts, so such a file may outlast the run. */
+        boolean duplicated;
+
+        boolean deleteOrdered;
+        boolean copyOrdered;
+    }
+
+    private final SimulatedCluster cluster;
+    private final ReferenceState reference;
+    private final Map<Key, Holding> holdings = new LinkedHashMap<>();
+    private final Set<Key> changedKeys = new LinkedHashSet<>();
+    private final Set<Key> syncedKeys = new HashSet<>();
+    private final int[] powerLossCounts;
+
+    DiskChecker(SimulatedCluster cluster, ReferenceState reference) {
+        this.cluster = cluster;
+        this.reference = reference;
+        powerLossCounts = new int[cluster.storageMachines.size()];
+        for (SimulatedNode node : cluster.storageMachines) {
+            node.getDisk().setChangeListener(path -> {
+                long blockId = DiskReplica.parseBlockId(path);
+                if (blockId != 0) {
+                    changedKeys.add(new Key(node, blockId));
+                }
+            });
+        }
+    }
+
+    /** Records that {@code node} is acknowledging a sync of its replica in this step. */
+    void noteSync(SimulatedNode node, long blockId) {
+        changedKeys.add(new Key(node, blockId));
+        syncedKeys.add(new Key(node, blockId));
+    }
+
+    /** Records that an injected fault has destroyed the node's replica, or may have. */
+    void noteDamage(SimulatedNode node, BlockFacts facts) {
+        facts.damaged = true;
+        facts.lostUnsyncedBytes = true;
+        facts.neededRepair = true;
+        getHolding(new Key(node, facts.blockId)).syncedData = new byte[0];
+        changedKeys.add(new Key(node, facts.blockId));
+    }
+
+    /** Reads all of a disk again after this step, because it changed without the node's doing. */
+    void rescanDisk(SimulatedNode node) {
+        holdings.keySet().stream().filter(key -> key.node() == node).forEach(changedKeys::add);
+    }
+
+    List<DiskReplica> getReplicas(SimulatedNode node, long blockId) {
+        Holding holding = holdings.get(new Key(node, blockId));
+        return holding == null ? List.of() : holding.replicas;
+    }
+
+    /** Describes each block that lacks its exact number of current replicas, and each replica that is not current. */
+    List<String> findDeviations() {
+        List<String> deviations = new ArrayList<>();
+        for (BlockFacts facts : reference.getLiveBlocks()) {
+            int replication = reference.state.blocks().getReplication(facts.blockId);
+            List<SimulatedNode> holders = findCurrentHolders(facts);
+            long uniqueCount = holders.stream()
+                    .filter(holder -> !getHolding(new Key(holder, facts.blockId)).duplicated)
+                    .count();
+            if (holders.size() < replication || uniqueCount > replication) {
+                deviations.add(
+                        reference.getVersion(facts.blockId) + " with replication " + replication + " is on " + holders);
+            }
+        }
+        holdings.forEach((key, holding) -> {
+            boolean current = reference.state.blocks().exists(key.blockId())
+                    && findCurrentHolders(reference.getFacts(key.blockId())).contains(key.node());
+            if (!current && !holding.duplicated) {
+                holding.replicas.forEach(replica -> deviations.add(key.node() + " keeps " + replica.file()));
+            }
+        });
+        return deviations;
+    }
+
+    /** Returns the nodes whose disks hold the first {@code length} bytes of a block, under any stamp. */
+    List<SimulatedNode> findHolders(BlockFacts facts, long length) {
+        return findNodes(facts, replica -> replica.getIntactLength(facts.getContent()) >= length);
+    }
+
+    /** Returns the nodes whose disks hold a closed block, finalized and intact. */
+    List<SimulatedNode> findCurrentHolders(BlockFacts facts) {
+        BlockVersion version = reference.getVersion(facts.blockId);
+        return findNodes(
+                facts,
+                replica -> replica.finalized()
+                        && replica.version().equals(version)
+                        && replica.getIntactLength(facts.getContent()) >= version.length());
+    }
+
+    void checkWasFinalized(String nodeName, BlockVersion version, String use) {
+        Holding holding = getHolding(new Key(cluster.simulation.getNode(nodeName), version.blockId()));
+        check(
+                holding.finalizedVersions.contains(version),
+                "I7: %s was %s for %s, but has only held %s",
+                nodeName,
+                use,
+                version,
+                holding.finalizedVersions);
+    }
+
+    void observeOrder(SimulatedNode node, Order order) {
+        for (ReplicaVersion replica : order.getDelete().getReplicasList()) {
+            getHolding(new Key(node, replica.getBlockId())).deleteOrdered = true;
+        }
+        if (order.hasCopy()) {
+            ReplicaVersion replica = order.getCopy().getReplica();
+            BlockVersion version =
+                    new BlockVersion(replica.getBlockId(), replica.getGenerationStamp(), replica.getLength());
+            getHolding(new Key(node, version.blockId())).copyOrdered = true;
+            checkWasFinalized(order.getCopy().getSourceName(), version, "the copy source");
+            BlockFacts facts = reference.getFacts(version.blockId());
+            check(
+                    facts.neededRepair,
+                    "I8: a copy of %s to %s was ordered, but the block never lacked a replica",
+                    version,
+                    node);
+        }
+    }
+
+    /** Runs after each committed record. */
+    void observeRecord(EditRecord record) {
+        if (record.getNamespace().hasBeginRecovery()) {
+            int inode = record.getNamespace().getBeginRecovery().getInode();
+            reference.getFacts(reference.state.namespace().getFileBlocks().getLastBlock(inode)).neededRepair = true;
+        }
+        if (record.getNamespace().hasClose()) {
+            checkMinimumReplicas(record.getNamespace().getClose().getInode());
+        }
+        reference.getLiveBlocks().forEach(this::updateRepairNeed);
+    }
+
+    void checkStep() {
+        for (int index = 0; index < powerLossCounts.length; index++) {
+            SimulatedNode node = cluster.storageMachines.get(index);
+            if (powerLossCounts[index] != node.getPowerLossCount()) {
+                powerLossCounts[index] = node.getPowerLossCount();
+                notePowerLoss(node);
+            }
+        }
+        if (!changedKeys.isEmpty()) {
+            changedKeys.forEach(key -> getHolding(key).replicas =
+                    DiskReplica.readReplicas(key.node().getDisk(), key.blockId()));
+            changedKeys.forEach(this::checkChange);
+            changedKeys.clear();
+            syncedKeys.clear();
+        }
+    }
+
+    private void notePowerLoss(SimulatedNode node) {
+        rescanDisk(node);
+        changedKeys.stream()
+                .filter(key -> key.node() == node)
+                .forEach(key -> reference.getFacts(key.blockId()).lostUnsyncedBytes = true);
+    }
+
+    private void checkChange(Key key) {
+        BlockFacts facts = reference.getFacts(key.blockId());
+        Holding holding = getHolding(key);
+        holding.duplicated |= holding.replicas.size() > 1;
+        int intactLength = 0;
+        for (DiskReplica replica : holding.replicas) {
+            intactLength = Math.max(intactLength, replica.getIntactLength(facts.getContent()));
+        }
+        if (reference.state.blocks().exists(key.blockId())) {
+            int mismatchIndex = Arrays.mismatch(holding.syncedData, facts.getContent());
+            long owedLength = Math.min(facts.savedLength, mismatchIndex < 0 ? BlockFacts.BLOCK_SIZE : mismatchIndex);
+            if (intactLength < owedLength) {
+                checkRemoval(key, holding, facts, owedLength);
+                holding.syncedData = new byte[0];
+            }
+            updateRepairNeed(facts);
+        }
+        for (DiskReplica replica : holding.replicas) {
+            if (replica.finalized()) {
+                holding.finalizedVersions.add(replica.version());
+            }
+        }
+        // A crash in the middle of a step can leave a finalized name that is not durable, and was never reported.
+        if (holding.replicas.size() == 1
+                && key.node().isRunning()
+                && (syncedKeys.contains(key) || holding.replicas.getFirst().finalized())) {
+            holding.syncedData = holding.replicas.getFirst().data();
+        } else if (holding.replicas.isEmpty()) {
+            holding.syncedData = new byte[0];
+        }
+    }
+
+    private void checkRemoval(Key key, Holding holding, BlockFacts facts, long length) {
+        check(
+                holding.deleteOrdered || holding.copyOrdered,
+                "I5, I10: %s lost some of %d synced bytes without an order",
+                key,
+                length);
+        int expectedCount = holding.deleteOrdered ? Math.max(1, facts.lowestReplication - (facts.damaged ? 1 : 0)) : 1;
+        List<SimulatedNode> survivors = findHolders(facts, length);
+        check(
+                survivors.size() >= expectedCount,
+                "I9: %s was removed, which left its %d bytes only on %s, not on %d nodes",
+                key,
+                length,
+                survivors,
+                expectedCount);
+    }
+
+    private void checkMinimumReplicas(int inode) {
+        long blockId = reference.state.namespace().getFileBlocks().getLastBlock(inode);
+        if (blockId != 0 && !reference.getFacts(blockId).damaged) {
+            BlockFacts facts = reference.getFacts(blockId);
+            int expectedCount = facts.lowestReplication >= 3 && !facts.neededRepair ? 2 : 1;
+            List<SimulatedNode> holders = findCurrentHolders(facts);
+            check(holders.size() >= expectedCount, "I5: block %d was closed on %s only", blockId, holders);
+        }
+    }
+
+    /** A replica counts until the log declares its node lost, however long the node has been silent (I8). */
+    private void updateRepairNeed(BlockFacts facts) {
+        if (facts.neededRepair || reference.state.blocks().isOpen(facts.blockId)) {
+            return;
+        }
+        Roster roster = reference.state.roster();
+        List<SimulatedNode> holders = new ArrayList<>(findCurrentHolders(facts));
+        holders.removeIf(holder -> {
+            RosterNode node = roster.findNode(holder.getName());
+            return node == null || roster.streamVolumes(node).anyMatch(RosterVolume::isLost);
+        });
+        int replication = reference.state.blocks().getReplication(facts.blockId);
+        facts.neededRepair = holders.size() < replication
+                || holders.stream().map(cluster::getRack).distinct().count()
+                        < Math.min(replication, SimulatedCluster.RACK_COUNT);
+    }
+
+    private List<SimulatedNode> findNodes(BlockFacts facts, Predicate<DiskReplica> condition) {
+        return cluster.storageMachines.stream()
+                .filter(node -> getReplicas(node, facts.blockId).stream().anyMatch(condition))
+                .toList();
+    }
+
+    private Holding getHolding(Key key) {
+        return holdings.computeIfAbsent(key, _ -> new Holding());
+    }
+}

@@ -1,0 +1,34 @@
+package org.keelfs.test.simulation;
+
+/** The kinds of fault and operator action. Each seed enables a random subset, which makes rare combinations likelier. */
+enum Fault {
+    CRASH,
+    CRASH_ACTIVE_SERVER,
+    CRASH_ALL_SERVERS,
+    CRASH_DURING_WRITE,
+    POWER_LOSS,
+    POWER_LOSS_DURING_WRITE,
+    POWER_LOSS_OF_JOURNAL,
+    POWER_LOSS_EVERYWHERE,
+    PAUSE,
+    PAUSE_ACTIVE_SERVER,
+    ISOLATION,
+    ISOLATION_FROM_JOURNAL,
+    ISOLATION_FROM_SERVERS,
+    ONE_WAY_PARTITION,
+    CONNECTION_RESET,
+    SLOW_DISK,
+    CLOCK_JUMP,
+    FULL_DISK,
+    FAILED_VOLUME,
+    CORRUPT_REPLICA,
+    EMPTY_STORAGE_DISK,
+    OLD_STORAGE_DISK,
+    EMPTY_JOURNAL_DISK,
+    OLD_JOURNAL_DISK,
+    CORRUPT_JOURNAL_DISK,
+    EMPTY_SERVER_DISK,
+    CORRUPT_SERVER_DISK,
+    PLANNED_FAILOVER,
+    MANUAL_SAFE_MODE
+}

@@ -1,0 +1,272 @@
+package org.keelfs.test.simulation;
+
+import static org.keelfs.test.simulation.SimulatedCluster.DATA_DIRECTORY;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.journal.node.JournalNode;
+import org.keelfs.sim.SimulatedDisk;
+import org.keelfs.sim.SimulatedNetwork;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.Simulation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Injects random faults within the fault model of docs/guarantees.md. Each ends by itself after a random time. */
+final class FaultInjector {
+    private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
+
+    private final SimulatedCluster cluster;
+    private final Simulation simulation;
+    private final SimulatedNetwork network;
+    private final RandomGenerator random;
+    private final StorageDamage storageDamage;
+    private final OperatorActions operator;
+    private final List<Fault> enabledFaults;
+    private final Map<Fault, Integer> faultCounts = new EnumMap<>(Fault.class);
+    private final Map<SimulatedNode, SimulatedDisk.Snapshot> oldJournalDisks = new HashMap<>();
+    private final Set<SimulatedNode> emptiedJournalMachines = new LinkedHashSet<>();
+
+    private final Set<SimulatedNode> corruptedServerMachines = new HashSet<>();
+
+    /** The nodes that may halt on an I/O error, because their disk has been full, failing or corrupt. */
+    private final Set<SimulatedNode> nodesWithDiskErrors = new HashSet<>();
+
+    FaultInjector(SimulatedCluster cluster, StorageDamage storageDamage, OperatorActions operator) {
+        this.cluster = cluster;
+        this.storageDamage = storageDamage;
+        this.operator = operator;
+        simulation = cluster.simulation;
+        network = simulation.getNetwork();
+        random = simulation.createRandom();
+        enabledFaults = Arrays.stream(Fault.values())
+                .filter(fault -> fault == Fault.CRASH || random.nextInt(3) == 0)
+                .toList();
+        for (SimulatedNode node : cluster.machines) {
+            node.setHaltHandler((reason, cause) -> {
+                if (!nodesWithDiskErrors.contains(node) || !isCausedByDiskError(cause)) {
+                    throw new AssertionError(node + " halted: " + reason, cause);
+                }
+                if (corruptedServerMachines.remove(node)) {
+                    // A server refuses a directory whose identity is damaged, and the operator empties it.
+                    eraseDisk(node);
+                }
+                scheduleEnd(() -> cluster.startNode(node));
+            });
+        }
+    }
+
+    /** Returns how often each kind of fault was injected. */
+    Map<Fault, Integer> getFaultCounts() {
+        return faultCounts;
+    }
+
+    void injectFault() {
+        emptiedJournalMachines.removeIf(this::hasJournalNodeRecovered);
+        Fault fault = choose(enabledFaults);
+        SimulatedNode node = choose(getCandidates(fault));
+        LOG.info("Injecting {} on {}", fault, node);
+        if (applyFault(fault, node)) {
+            faultCounts.merge(fault, 1, Integer::sum);
+        }
+    }
+
+    void removeFaults() {
+        LOG.info("Removing all faults");
+        network.heal();
+        for (SimulatedNode node : cluster.machines) {
+            node.resume();
+            node.getDisk().clearFaults();
+            node.setWorkerDelay(Duration.ZERO, Duration.ofMillis(3));
+            restartAfterTrap(node);
+        }
+        storageDamage.restartNodesWithFailedVolumes();
+    }
+
+    private List<SimulatedNode> getCandidates(Fault fault) {
+        return switch (fault) {
+            case CRASH_ACTIVE_SERVER, PAUSE_ACTIVE_SERVER, ISOLATION_FROM_JOURNAL ->
+                List.of(cluster.guessActiveServer());
+            case EMPTY_SERVER_DISK, CORRUPT_SERVER_DISK, PLANNED_FAILOVER -> cluster.serverMachines;
+            case EMPTY_JOURNAL_DISK, OLD_JOURNAL_DISK, CORRUPT_JOURNAL_DISK -> cluster.journalMachines;
+            case ISOLATION_FROM_SERVERS, FAILED_VOLUME, CORRUPT_REPLICA, EMPTY_STORAGE_DISK, OLD_STORAGE_DISK ->
+                cluster.storageMachines;
+            default -> cluster.machines;
+        };
+    }
+
+    /** Returns false if the fault model does not allow the fault now. */
+    private boolean applyFault(Fault fault, SimulatedNode node) {
+        return switch (fault) {
+            case CRASH, CRASH_ACTIVE_SERVER -> stopNodes(List.of(node), SimulatedNode::crash);
+            case CRASH_ALL_SERVERS -> stopNodes(cluster.serverMachines, SimulatedNode::crash);
+            case POWER_LOSS -> stopNodes(List.of(node), SimulatedNode::losePower);
+            case POWER_LOSS_OF_JOURNAL -> stopNodes(cluster.journalMachines, SimulatedNode::losePower);
+            case POWER_LOSS_EVERYWHERE -> stopNodes(cluster.machines, SimulatedNode::losePower);
+            case CRASH_DURING_WRITE ->
+                applyUntilEnd(() -> node.crashAfterDiskOperations(random.nextInt(12)), () -> restartAfterTrap(node));
+            case POWER_LOSS_DURING_WRITE ->
+                applyUntilEnd(
+                        () -> node.losePowerAfterDiskOperations(random.nextInt(12)), () -> restartAfterTrap(node));
+            case PAUSE, PAUSE_ACTIVE_SERVER -> applyUntilEnd(node::pause, node::resume);
+            case ISOLATION -> cutLinks(node, simulation.getNodes());
+            case ISOLATION_FROM_JOURNAL ->
+                cutLinks(
+                        node,
+                        cluster.journalMachines.stream()
+                                .filter(_ -> random.nextInt(4) > 0)
+                                .toList());
+            case ISOLATION_FROM_SERVERS -> cutLinks(node, cluster.serverMachines);
+            case ONE_WAY_PARTITION -> {
+                SimulatedNode target = choose(simulation.getNodes());
+                yield applyUntilEnd(() -> network.block(node, target), () -> network.unblock(node, target));
+            }
+            case CONNECTION_RESET ->
+                applyUntilEnd(() -> network.resetConnections(node), network::resetRandomConnection);
+            case SLOW_DISK ->
+                applyUntilEnd(
+                        () -> node.setWorkerDelay(Duration.ZERO, Duration.ofMillis(16L << random.nextInt(6))),
+                        () -> node.setWorkerDelay(Duration.ZERO, Duration.ofMillis(3)));
+            case CLOCK_JUMP -> applyUntilEnd(() -> jumpClock(node), () -> jumpClock(node));
+            case FULL_DISK -> applyDiskErrors(node, () -> node.getDisk().setCapacity(DATA_DIRECTORY, 0));
+            case FAILED_VOLUME ->
+                storageDamage.mayDamageNode(node) && applyDiskErrors(node, () -> storageDamage.failVolume(node));
+            case CORRUPT_REPLICA -> storageDamage.corruptReplica(node);
+            case EMPTY_STORAGE_DISK ->
+                storageDamage.mayDamageNode(node) && stopNodes(List.of(node), storageDamage::replaceDisk);
+            case OLD_STORAGE_DISK ->
+                storageDamage.mayRestoreOldDisk(node) && stopNodes(List.of(node), storageDamage::restoreOldDisk);
+            case EMPTY_JOURNAL_DISK ->
+                emptiedJournalMachines.size() < cluster.journalMachines.size() / 2
+                        && emptiedJournalMachines.add(node)
+                        && stopNodes(List.of(node), FaultInjector::eraseDisk);
+            case OLD_JOURNAL_DISK -> {
+                SimulatedDisk.Snapshot oldDisk =
+                        oldJournalDisks.put(node, node.getDisk().createSnapshot());
+                yield oldDisk != null
+                        && tamperWithJournalDisk(node, () -> node.getDisk().restore(oldDisk));
+            }
+            case CORRUPT_JOURNAL_DISK -> tamperWithJournalDisk(node, () -> corruptFile(node));
+            case EMPTY_SERVER_DISK -> stopNodes(List.of(node), FaultInjector::eraseDisk);
+            case CORRUPT_SERVER_DISK -> {
+                nodesWithDiskErrors.add(node);
+                corruptedServerMachines.add(node);
+                yield corruptFile(node);
+            }
+            case PLANNED_FAILOVER -> operator.requestFailover(node);
+            case MANUAL_SAFE_MODE -> applyUntilEnd(operator::enterSafeMode, operator::leaveManualSafeMode);
+        };
+    }
+
+    private boolean stopNodes(List<SimulatedNode> nodes, Consumer<SimulatedNode> stop) {
+        nodes.forEach(node -> applyUntilEnd(() -> stop.accept(node), () -> cluster.startNode(node)));
+        return true;
+    }
+
+    private boolean cutLinks(SimulatedNode node, List<SimulatedNode> peers) {
+        return applyUntilEnd(
+                () -> network.partition(List.of(node), peers),
+                () -> peers.forEach(peer -> {
+                    network.unblock(node, peer);
+                    network.unblock(peer, node);
+                }));
+    }
+
+    private boolean applyDiskErrors(SimulatedNode node, Runnable fault) {
+        nodesWithDiskErrors.add(node);
+        return applyUntilEnd(fault, () -> node.getDisk().clearFaults());
+    }
+
+    private boolean applyUntilEnd(Runnable fault, Runnable end) {
+        fault.run();
+        scheduleEnd(end);
+        return true;
+    }
+
+    /** Most faults are short, and some outlast every timeout. */
+    private void scheduleEnd(Runnable end) {
+        simulation.schedule(Duration.ofMillis(1 + random.nextInt(1 << random.nextInt(5, 14))), end);
+    }
+
+    private void restartAfterTrap(SimulatedNode node) {
+        node.crashAfterDiskOperations(Integer.MAX_VALUE);
+        cluster.startNode(node);
+    }
+
+    private void jumpClock(SimulatedNode node) {
+        node.jumpWallClock(Duration.ofSeconds(random.nextLong(-100_000, 100_000)));
+    }
+
+    /** A journal node cannot see that its disk is old, so the fault model asks that the others be reachable meanwhile. */
+    private boolean tamperWithJournalDisk(SimulatedNode node, Runnable change) {
+        removeFaults();
+        awaitJournalRecovery();
+        node.crash();
+        change.run();
+        if (random.nextBoolean()) {
+            cluster.serverMachines.forEach(SimulatedNode::crash);
+        }
+        cluster.startStoppedNodes();
+        awaitJournalRecovery();
+        return true;
+    }
+
+    private void awaitJournalRecovery() {
+        Violations.check(
+                simulation.tryRunUntil(
+                        () -> cluster.journalMachines.stream().allMatch(this::hasJournalNodeRecovered),
+                        Duration.ofMinutes(1)),
+                "progress: a journal node did not recover");
+    }
+
+    private boolean hasJournalNodeRecovered(SimulatedNode machine) {
+        JournalNode node = cluster.findJournalNode(machine);
+        return node != null
+                && node.getStatus().admitted()
+                && node.getStatus().voting()
+                && node.getStatus().damagedRangeCount() == 0;
+    }
+
+    private boolean corruptFile(SimulatedNode node) {
+        SimulatedDisk disk = node.getDisk();
+        List<Path> files = disk.findFiles(DATA_DIRECTORY).stream()
+                .filter(file -> disk.inspectFile(file).hasRemaining())
+                .toList();
+        if (files.isEmpty()) {
+            return false;
+        }
+        Path file = choose(files);
+        LOG.info("Corrupting {}", file);
+        disk.corrupt(file, random.nextInt(disk.inspectFile(file).remaining()));
+        return true;
+    }
+
+    private static void eraseDisk(SimulatedNode node) {
+        node.losePower();
+        node.getDisk().erase();
+    }
+
+    private static boolean isCausedByDiskError(@Nullable Throwable cause) {
+        return cause != null
+                && (cause instanceof IOException
+                        || cause instanceof ConfigurationException
+                        || isCausedByDiskError(cause.getCause()));
+    }
+
+    private <T> T choose(List<T> options) {
+        return options.get(random.nextInt(options.size()));
+    }
+}

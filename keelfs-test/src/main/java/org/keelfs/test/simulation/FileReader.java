@@ -1,0 +1,172 @@
+package org.keelfs.test.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.keelfs.test.simulation.Futures.DONE;
+import static org.keelfs.test.simulation.Violations.check;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
+import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.api.LocatedBlocks;
+import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaReader;
+import org.keelfs.test.simulation.ReferenceState.FileView;
+import org.keelfs.test.simulation.SimulatedCluster.StorageProcess;
+
+/**
+ * Opens and reads files. An open must show a committed state from between its start and its end (I1, P4), and a read
+ * must return the right bytes. A refusal that ends the future means that no listed replica could be read.
+ */
+final class FileReader {
+    private final ClusterClient client;
+    private final ReferenceState reference;
+    private final DiskChecker disks;
+
+    FileReader(ClusterClient client, ReferenceState reference, DiskChecker disks) {
+        this.client = client;
+        this.reference = reference;
+        this.disks = disks;
+    }
+
+    /** Returns the first {@code block.length()} bytes of a replica, after the checks of the data transfer server. */
+    static byte[] readReplica(StorageProcess process, BlockVersion block) throws IOException {
+        try (ReplicaReader reader = process.store().openReader(block.blockId(), block.generation())) {
+            Replica replica = reader.getReplica();
+            if (!process.node().getReadGate().test(replica) || replica.length() < block.length()) {
+                throw new IOException(replica + " cannot serve " + block);
+            }
+            ByteBuffer data = ByteBuffer.allocate((int) replica.length());
+            reader.readVerified(
+                    0,
+                    data.capacity(),
+                    data,
+                    ByteBuffer.allocate(reader.getChecksumFormat().getChecksumBytes(data.capacity())));
+            return Arrays.copyOf(data.array(), (int) block.length());
+        }
+    }
+
+    CompletableFuture<Done> readFile(String path) {
+        long startSequence = reference.getRecordCount();
+        Map<Long, Long> durableLengths = new HashMap<>();
+        Map<Long, Integer> contentIndexes = new HashMap<>();
+        for (BlockVersion block : reference.getView(path).blocks()) {
+            BlockFacts facts = reference.getFacts(block.blockId());
+            durableLengths.put(block.blockId(), facts.savedLength);
+            contentIndexes.put(block.blockId(), facts.contentVersions.size() - 1);
+        }
+        return client.call(new GetFileInfo(path, true, true)).thenCompose(status -> {
+            List<FileView> views = reference.getViewsSince(path, startSequence);
+            check(
+                    views.stream().anyMatch(view -> matchesView(status.orElse(null), view)),
+                    "I1, P4: %s was %s, but the log had %s",
+                    path,
+                    status,
+                    views);
+            LocatedBlocks locations = status.map(FileStatus::locations).orElse(null);
+            if (locations == null || locations.lastBlock() == null) {
+                return DONE;
+            }
+            CompletableFuture<Done> reads = DONE;
+            for (LocatedBlock block : locations.blocks()) {
+                if (locations.lastBlockComplete() || block.offset() < locations.fileLength()) {
+                    block.nodes().forEach(node -> disks.checkWasFinalized(node.name(), block.block(), "listed"));
+                    reads = reads.thenCompose(_ -> readBlock(block.block(), block.nodes(), contentIndexes));
+                }
+            }
+            LocatedBlock last = locations.lastBlock();
+            return locations.lastBlockComplete()
+                    ? reads
+                    : reads.thenCompose(_ -> fetchVisibleLength(last.block(), last.nodes(), true))
+                            .thenCompose(length -> {
+                                long blockId = last.block().blockId();
+                                long expectedLength = durableLengths.getOrDefault(blockId, 0L);
+                                check(
+                                        length >= expectedLength
+                                                || !reference.state.blocks().exists(blockId)
+                                                || reference.getFacts(blockId).isOutsideFaultModel(),
+                                        "P4: open block %s showed %d bytes after %d were synced",
+                                        last,
+                                        length,
+                                        expectedLength);
+                                return length == 0
+                                        ? DONE
+                                        : readBlock(
+                                                new BlockVersion(
+                                                        blockId, last.block().generation(), length),
+                                                last.nodes(),
+                                                contentIndexes);
+                            });
+        });
+    }
+
+    private static boolean matchesView(@Nullable FileStatus status, FileView view) {
+        if (status == null) {
+            return view.fileId() == 0;
+        }
+        LocatedBlocks locations = requireNonNull(status.locations());
+        List<BlockVersion> blocks =
+                locations.blocks().stream().map(LocatedBlock::block).toList();
+        return status.fileId() == view.fileId()
+                && locations.underConstruction() == view.open()
+                && status.length()
+                        == view.blocks().stream()
+                                .mapToLong(BlockVersion::length)
+                                .sum()
+                && view.blocks().stream().limit(blocks.size()).toList().equals(blocks);
+    }
+
+    /** Asks the nodes in turn. Like Hadoop's client, it takes the block as empty if none of them has it. */
+    private CompletableFuture<Long> fetchVisibleLength(
+            BlockVersion block, List<NodeLocation> nodes, boolean absentSoFar) {
+        if (nodes.isEmpty()) {
+            return absentSoFar
+                    ? CompletableFuture.completedFuture(0L)
+                    : Futures.refuse("no node knows the length of " + block);
+        }
+        CompletableFuture<Long> length = client.callStorageNode(
+                client.getMachine(nodes.getFirst()),
+                process -> process.store()
+                        .getVisibleLength(block.blockId(), block.generation())
+                        .orElseThrow(() -> new IOException("the node restarted")));
+        return Futures.catchRefusal(
+                length,
+                refusal -> fetchVisibleLength(
+                        block,
+                        nodes.subList(1, nodes.size()),
+                        absentSoFar && refusal.getKind() == ErrorKind.FILE_NOT_FOUND));
+    }
+
+    /** The bytes must be those of a writer no older than the one whose index {@code contentIndexes} gives. */
+    private CompletableFuture<Done> readBlock(
+            BlockVersion block, List<NodeLocation> nodes, Map<Long, Integer> contentIndexes) {
+        if (nodes.isEmpty()) {
+            return Futures.refuse("no node can serve " + block);
+        }
+        CompletableFuture<Done> read = client.callStorageNode(
+                        client.getMachine(nodes.getFirst()), process -> readReplica(process, block))
+                .thenApply(data -> {
+                    boolean correct = reference.getFacts(block.blockId()).contentVersions.stream()
+                            .skip(contentIndexes.getOrDefault(block.blockId(), 0))
+                            .anyMatch(content -> Arrays.equals(data, 0, data.length, content, 0, data.length));
+                    check(
+                            correct,
+                            "I6, P4: %s returned wrong bytes for %s",
+                            nodes.getFirst().name(),
+                            block);
+                    return Done.INSTANCE;
+                });
+        return Futures.catchRefusal(read, _ -> readBlock(block, nodes.subList(1, nodes.size()), contentIndexes));
+    }
+}

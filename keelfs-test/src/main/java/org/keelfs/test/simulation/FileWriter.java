@@ -1,0 +1,109 @@
+package org.keelfs.test.simulation;
+
+import static org.keelfs.test.simulation.Futures.DONE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
+import org.keelfs.metadata.api.ClientRequest.AddBlock;
+import org.keelfs.metadata.api.ClientRequest.Complete;
+import org.keelfs.metadata.api.ClientRequest.Fsync;
+import org.keelfs.metadata.api.ClientRequest.RenewLease;
+import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.LocatedBlock;
+
+/** One writer, from its create or append to its close or its death. */
+final class FileWriter {
+    private static final int MAX_SETUP_FAILURE_COUNT = 3;
+
+    private final BlockWriter.Session session;
+    private final ReferenceState reference;
+    private final DiskChecker disks;
+    private final RandomGenerator random;
+    private final List<String> excludedNodes = new ArrayList<>();
+    private @Nullable BlockWriter openBlock;
+    private @Nullable BlockVersion lastBlock;
+
+    FileWriter(BlockWriter.Session session, ReferenceState reference, DiskChecker disks, RandomGenerator random) {
+        this.session = session;
+        this.reference = reference;
+        this.disks = disks;
+        this.random = random;
+    }
+
+    /** Continues the last block that an append returned, if it can be written to. */
+    CompletableFuture<Done> resumeBlock(@Nullable LocatedBlock block) {
+        if (block == null || block.nodes().isEmpty()) {
+            lastBlock = block == null ? null : block.block();
+            return DONE;
+        }
+        openBlock = createBlockWriter(block);
+        return openBlock.renewPipeline();
+    }
+
+    /** Writes and flushes or syncs a random number of bytes. */
+    CompletableFuture<Done> writePacket() {
+        BlockWriter block = openBlock;
+        if (block == null) {
+            return addBlock().thenCompose(_ -> writePacket());
+        }
+        int endOffset = (int) Math.min(BlockFacts.BLOCK_SIZE, block.getBlock().length() + 1 + random.nextInt(900));
+        return block.writePacket(endOffset, random.nextBoolean()).thenCompose(_ -> {
+            if (endOffset == BlockFacts.BLOCK_SIZE) {
+                return finalizeBlock();
+            }
+            return switch (random.nextInt(4)) {
+                case 0 ->
+                    session.client().call(new Fsync(session.path(), session.fileId(), session.clientName(), endOffset));
+                case 1 -> session.client().call(new RenewLease(session.clientName()));
+                default -> DONE;
+            };
+        });
+    }
+
+    CompletableFuture<Boolean> closeFile() {
+        return finalizeBlock()
+                .thenCompose(_ -> session.client()
+                        .call(new Complete(session.path(), session.fileId(), session.clientName(), lastBlock)));
+    }
+
+    private CompletableFuture<Done> finalizeBlock() {
+        BlockWriter block = openBlock;
+        openBlock = null;
+        return block == null
+                ? DONE
+                : block.finalizeReplicas().thenApply(done -> {
+                    lastBlock = block.getBlock();
+                    return done;
+                });
+    }
+
+    private CompletableFuture<Done> addBlock() {
+        if (excludedNodes.size() > MAX_SETUP_FAILURE_COUNT) {
+            return Futures.refuse("too many pipelines have failed");
+        }
+        AddBlock request = new AddBlock(
+                session.path(), session.fileId(), session.clientName(), lastBlock, List.copyOf(excludedNodes));
+        return session.client().call(request).thenCompose(located -> {
+            BlockWriter block = createBlockWriter(located);
+            return block.createReplicas().thenCompose(succeeded -> {
+                if (succeeded) {
+                    openBlock = block;
+                    return DONE;
+                }
+                excludedNodes.addAll(block.getFailedNodes());
+                return session.client()
+                        .call(new AbandonBlock(
+                                session.path(), session.fileId(), session.clientName(), located.block()));
+            });
+        });
+    }
+
+    private BlockWriter createBlockWriter(LocatedBlock block) {
+        return new BlockWriter(session, block, reference.getFacts(block.block().blockId()), disks);
+    }
+}

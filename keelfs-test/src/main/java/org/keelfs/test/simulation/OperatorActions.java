@@ -1,0 +1,58 @@
+package org.keelfs.test.simulation;
+
+import com.google.protobuf.Message;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.CallbackReply;
+import org.keelfs.metadata.admin.Operator;
+import org.keelfs.metadata.admin.proto.FailoverRequest;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.server.MetadataServer;
+import org.keelfs.sim.SimulatedNode;
+
+/** Sends operator calls to the server that seems active, without waiting for their outcome. */
+final class OperatorActions {
+    private static final Operator OPERATOR = new Operator(SimulatedCluster.SUPERUSER, "simulation");
+
+    private final SimulatedCluster cluster;
+    private final ReferenceState reference;
+
+    OperatorActions(SimulatedCluster cluster, ReferenceState reference) {
+        this.cluster = cluster;
+        this.reference = reference;
+    }
+
+    /** Returns whether a server is running to receive the request. */
+    boolean requestFailover(SimulatedNode successor) {
+        return submit(
+                AdminOperation.FAILOVER,
+                FailoverRequest.newBuilder().setSuccessor(successor.getName()).build());
+    }
+
+    void enterSafeMode() {
+        changeSafeMode(SafeModeRequest.Action.ENTER);
+    }
+
+    void leaveManualSafeMode() {
+        if (reference.state.safeMode().getStatus().manualEntry() != null) {
+            leaveSafeMode();
+        }
+    }
+
+    void leaveSafeMode() {
+        changeSafeMode(SafeModeRequest.Action.LEAVE);
+    }
+
+    private void changeSafeMode(SafeModeRequest.Action action) {
+        submit(
+                AdminOperation.SAFE_MODE,
+                SafeModeRequest.newBuilder().setAction(action).build());
+    }
+
+    private <Q extends Message, R extends Message> boolean submit(AdminOperation<Q, R> operation, Q request) {
+        MetadataServer server = cluster.findServer(cluster.guessActiveServer());
+        if (server != null) {
+            server.getAdminService().submit(OPERATOR, operation, request, new CallbackReply<>(_ -> {}, _ -> {}));
+        }
+        return server != null;
+    }
+}

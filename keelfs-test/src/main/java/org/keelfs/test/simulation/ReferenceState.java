@@ -1,0 +1,215 @@
+package org.keelfs.test.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.keelfs.test.simulation.Violations.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.namespace.proto.AppendEdit;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.proto.SetReplicationEdit;
+import org.keelfs.metadata.namespace.proto.TruncateEdit;
+import org.keelfs.metadata.namespace.tree.DirectoryTree;
+import org.keelfs.metadata.proto.CallIdentity;
+import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.server.MetadataState;
+import org.keelfs.metadata.table.HeapTableMemory;
+
+/** The metadata as of the committed log, with the history that replies and orders are checked against. */
+final class ReferenceState {
+    /** What a path named from {@code sequence} on. A missing file has id 0. */
+    record FileView(long sequence, long fileId, boolean open, List<BlockVersion> blocks) {}
+
+    final MetadataState state;
+    private final Map<Long, BlockFacts> factsByBlockId = new LinkedHashMap<>();
+    private final Map<Integer, String> writersByInode = new HashMap<>();
+    private final Set<CallIdentity> effectiveCalls = new HashSet<>();
+    private final Map<String, List<FileView>> viewsByPath = new LinkedHashMap<>();
+    private long recordCount;
+
+    ReferenceState(SimulatedCluster cluster, List<String> paths) {
+        NodeRuntime runtime = cluster.clientMachine.getRuntime();
+        state = MetadataState.createEmpty(
+                cluster.configuration,
+                runtime.getClock(),
+                runtime.getEventLoop("reference"),
+                new HeapTableMemory(SimulatedCluster.TABLE_BYTES));
+        paths.forEach(path -> viewsByPath.put(path, new ArrayList<>(List.of(new FileView(0, 0, false, List.of())))));
+    }
+
+    long getRecordCount() {
+        return recordCount;
+    }
+
+    BlockFacts getFacts(long blockId) {
+        BlockFacts facts = factsByBlockId.get(blockId);
+        check(facts != null, "I1: no committed record has issued block %d", blockId);
+        return requireNonNull(facts);
+    }
+
+    List<BlockFacts> getLiveBlocks() {
+        return factsByBlockId.values().stream()
+                .filter(facts -> state.blocks().exists(facts.blockId))
+                .toList();
+    }
+
+    boolean hasTakenEffect(CallIdentity call) {
+        return effectiveCalls.contains(call);
+    }
+
+    /** Returns everything that {@code path} has named since {@code sequence} records were committed, newest first. */
+    List<FileView> getViewsSince(String path, long sequence) {
+        List<FileView> views = requireNonNull(viewsByPath.get(path));
+        int firstIndex = views.size() - 1;
+        while (views.get(firstIndex).sequence() > sequence) {
+            firstIndex--;
+        }
+        return views.subList(firstIndex, views.size()).reversed();
+    }
+
+    FileView getView(String path) {
+        return getViewsSince(path, recordCount).getFirst();
+    }
+
+    BlockVersion getVersion(long blockId) {
+        return new BlockVersion(
+                blockId, state.blocks().getStamp(blockId), state.blocks().getLength(blockId));
+    }
+
+    void applyRecord(EditRecord record) {
+        NamespaceEdit edit = record.getNamespace();
+        if (record.hasCall() && !edit.hasFenceCall()) {
+            check(effectiveCalls.add(record.getCall()), "I4: a call took effect twice: %s", record);
+        }
+        if (record.hasNamespace() && !edit.hasFenceCall()) {
+            check(state.safeMode().getStatus().manualEntry() == null, "P2: a change in safe mode: %s", record);
+        }
+        endWriter(edit);
+        byte[] truncatedContent =
+                edit.getTruncate().getReservedBlockId() == 0 ? null : findTruncatedContent(edit.getTruncate());
+        if (edit.hasSetReplication()) {
+            noteRaisedTarget(edit.getSetReplication());
+        }
+        state.apply(record);
+        recordCount++;
+        beginWriter(edit);
+        if (truncatedContent != null) {
+            BlockFacts facts = getFacts(edit.getTruncate().getReservedBlockId());
+            facts.contentVersions.set(0, truncatedContent);
+            facts.neededRepair |=
+                    edit.getTruncate().getMembersCount() < state.blocks().getReplication(facts.blockId);
+            facts.endWriter(state.blocks().getLength(facts.blockId));
+        }
+        if (edit.hasSetReplication() || edit.hasTruncate()) {
+            getLiveBlocks()
+                    .forEach(facts -> facts.lowestReplication =
+                            Math.min(facts.lowestReplication, state.blocks().getReplication(facts.blockId)));
+        }
+        if (record.hasNamespace()) {
+            viewsByPath.forEach(this::updateViews);
+        }
+    }
+
+    /** Runs before an edit is applied. */
+    private void endWriter(NamespaceEdit edit) {
+        switch (edit.getChangeCase()) {
+            case ADD_BLOCK ->
+                closeOpenBlock(edit.getAddBlock().getInode(), edit.getAddBlock().getPreviousLength());
+            case CLOSE ->
+                closeOpenBlock(edit.getClose().getInode(), edit.getClose().getLastLength());
+            case ABANDON_BLOCK -> closeOpenBlock(edit.getAbandonBlock().getInode(), 0);
+            case FINISH_RECOVERY ->
+                closeOpenBlock(
+                        edit.getFinishRecovery().getInode(),
+                        edit.getFinishRecovery().getLastLength());
+            default -> {}
+        }
+    }
+
+    /** A server that sees a target rise may copy without waiting for unreported excess replicas. */
+    private void noteRaisedTarget(SetReplicationEdit edit) {
+        if (edit.getReplication() > state.namespace().getInodes().getReplication(edit.getInode())) {
+            getBlocks(edit.getInode()).forEach(block -> getFacts(block.blockId()).neededRepair = true);
+        }
+    }
+
+    private void closeOpenBlock(int inode, long length) {
+        long blockId = state.namespace().getFileBlocks().getLastBlock(inode);
+        if (blockId != BlockTable.NO_BLOCK && state.blocks().isOpen(blockId)) {
+            getFacts(blockId).endWriter(length);
+        }
+    }
+
+    /** Runs after an edit is applied. */
+    private void beginWriter(NamespaceEdit edit) {
+        long newId = state.namespace().getLastOutcome().id();
+        switch (edit.getChangeCase()) {
+            case CREATE ->
+                writersByInode.put(
+                        state.namespace().getInodes().findInode(newId),
+                        edit.getCreate().getClientName());
+            case ADD_BLOCK ->
+                addBlock(
+                        newId,
+                        requireNonNull(writersByInode.get(edit.getAddBlock().getInode())));
+            case RESERVE_BLOCK -> addBlock(newId, "");
+            case APPEND -> {
+                AppendEdit append = edit.getAppend();
+                writersByInode.put(append.getInode(), append.getClientName());
+                if (append.getMembersCount() > 0) {
+                    getFacts(state.namespace().getFileBlocks().getLastBlock(append.getInode()))
+                            .beginWriter(append.getClientName());
+                }
+            }
+            default -> {}
+        }
+    }
+
+    private void addBlock(long blockId, String writer) {
+        BlockFacts facts = new BlockFacts(blockId, state.blocks().getReplication(blockId));
+        facts.beginWriter(writer);
+        check(factsByBlockId.put(blockId, facts) == null, "I6: block id %d was issued twice", blockId);
+    }
+
+    private byte[] findTruncatedContent(TruncateEdit edit) {
+        long endOffset = 0;
+        for (BlockVersion block : getBlocks(edit.getInode())) {
+            endOffset += block.length();
+            if (endOffset > edit.getNewLength()) {
+                return getFacts(block.blockId()).getContent();
+            }
+        }
+        throw new AssertionError("the file does not reach the length in " + edit);
+    }
+
+    private void updateViews(String path, List<FileView> views) {
+        byte[] name = path.getBytes(UTF_8);
+        int inode = state.namespace().getTree().findChild(DirectoryTree.ROOT, name, 1, name.length);
+        long fileId = inode == 0 ? 0 : state.namespace().getInodes().getFileId(inode);
+        boolean open = state.namespace().isOpenForWriting(inode);
+        List<BlockVersion> blocks = inode == 0 ? List.of() : getBlocks(inode);
+        FileView last = views.getLast();
+        if (last.fileId() != fileId || last.open() != open || !last.blocks().equals(blocks)) {
+            views.add(new FileView(recordCount, fileId, open, blocks));
+        }
+    }
+
+    private List<BlockVersion> getBlocks(int inode) {
+        List<BlockVersion> blocks = new ArrayList<>();
+        for (long blockId = state.namespace().getFileBlocks().getFirstBlock(inode);
+                blockId != BlockTable.NO_BLOCK;
+                blockId = state.blocks().getNext(blockId)) {
+            blocks.add(getVersion(blockId));
+        }
+        return blocks;
+    }
+}

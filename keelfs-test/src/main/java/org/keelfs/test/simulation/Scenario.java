@@ -1,0 +1,206 @@
+package org.keelfs.test.simulation;
+
+import static org.keelfs.test.simulation.Violations.check;
+
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.journal.client.JournalStatus;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.checkpoint.DurableState;
+import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.server.MetadataServer;
+import org.keelfs.metadata.server.ServerInstance;
+import org.keelfs.metadata.table.RowTable;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.Simulation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One seed: load and faults under constant safety checks, then the checks of progress once the faults have stopped. */
+public final class Scenario {
+    private static final Logger LOG = LoggerFactory.getLogger(Scenario.class);
+    private static final int FAULT_COUNT = 16;
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** What a run did. Two runs of one seed give equal results. */
+    public record Result(long traceHash, Map<String, Long> counts) {}
+
+    private final Simulation simulation;
+    private final SimulatedCluster cluster;
+    private final ReferenceState reference;
+    private final CommittedLog log;
+    private final DiskChecker disks;
+    private final Workload workload;
+    private final OperatorActions operator;
+    private final FaultInjector faults;
+    private final Map<String, Long> counts = new TreeMap<>();
+
+    public Scenario(long seed) {
+        simulation = new Simulation(seed);
+        cluster = SimulatedCluster.createRandom(simulation);
+        reference = new ReferenceState(cluster, Workload.PATHS);
+        disks = new DiskChecker(cluster, reference);
+        log = new CommittedLog(cluster.journalMachines, this::applyRecord);
+        workload = new Workload(cluster, reference, disks);
+        operator = new OperatorActions(cluster, reference);
+        faults = new FaultInjector(cluster, new StorageDamage(cluster, reference, disks, workload), operator);
+        simulation.getNetwork().setMessageObserver(this::observeMessage);
+        simulation.addInvariant(disks::checkStep);
+    }
+
+    public Simulation getSimulation() {
+        return simulation;
+    }
+
+    /** Runs the scenario, and throws {@link AssertionError} at the first violation. */
+    public Result run() {
+        RandomGenerator random = simulation.createRandom();
+        simulation.getNetwork().setDelay(Duration.ofNanos(50_000), Duration.ofMillis(1L << random.nextInt(6)));
+        cluster.startStoppedNodes();
+        awaitProgress(
+                "the nodes to register",
+                () -> reference.state.roster().getNodeCount() == cluster.storageMachines.size());
+        workload.start();
+        for (int faultIndex = 0; faultIndex < FAULT_COUNT; faultIndex++) {
+            simulation.runFor(Duration.ofMillis(1 + random.nextInt(1 << random.nextInt(7, 12))));
+            compareServerStates();
+            faults.injectFault();
+        }
+        workload.stop();
+        simulation.runFor(Duration.ofMillis(1));
+        faults.removeFaults();
+        checkProgress();
+        faults.getFaultCounts().forEach((fault, count) -> counts.put("fault " + fault, (long) count));
+        counts.put("steps", simulation.getStepCount());
+        counts.put("virtual milliseconds", simulation.nowNanos() / 1_000_000);
+        counts.put("epochs", log.getEpoch());
+        return new Result(simulation.getTraceHash(), counts);
+    }
+
+    private void checkProgress() {
+        ClusterClient client = workload.createClient();
+        awaitProgress("the clients to finish", workload::isIdle);
+        for (String path : Workload.PATHS) {
+            if (reference.getView(path).blocks().stream()
+                    .anyMatch(block -> reference.getFacts(block.blockId()).isOutsideFaultModel())) {
+                awaitSuccess("a delete", () -> client.call(new ClientRequest.Delete(path, false)));
+            }
+        }
+        awaitProgress("every lease to end", () -> reference.state.namespace().getOpenFileCount() == 0);
+        awaitSuccess("a write", () -> workload.createFile(client, Workload.PATHS.getFirst(), true));
+        awaitProgress(
+                "repair and deletion to finish", () -> disks.findDeviations().isEmpty());
+        for (String path : Workload.PATHS) {
+            awaitSuccess("a read of " + path, () -> new FileReader(client, reference, disks).readFile(path));
+        }
+        awaitProgress(
+                "every server to have the committed state",
+                () -> compareServerStates() == cluster.serverMachines.size());
+    }
+
+    private void awaitSuccess(String goal, Supplier<CompletableFuture<?>> operation) {
+        Deque<CompletableFuture<Boolean>> attempts = new ArrayDeque<>(List.of(Futures.awaitSuccess(operation.get())));
+        awaitProgress(goal, () -> {
+            CompletableFuture<Boolean> attempt = attempts.getLast();
+            if (attempt.isDone() && !attempt.join()) {
+                attempts.add(Futures.awaitSuccess(operation.get()));
+            }
+            return attempt.getNow(false);
+        });
+    }
+
+    /** Waits for {@code condition}, with an operator who does what the runbooks say and no more. */
+    private void awaitProgress(String goal, BooleanSupplier condition) {
+        long deadlineNanos = simulation.nowNanos() + PROGRESS_TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (simulation.nowNanos() > deadlineNanos) {
+                throw new AssertionError(
+                        "progress: waited " + PROGRESS_TIMEOUT + " for " + goal + "; " + disks.findDeviations());
+            }
+            operator.leaveManualSafeMode();
+            if (reference.getLiveBlocks().stream().anyMatch(BlockFacts::isOutsideFaultModel)) {
+                operator.leaveSafeMode();
+            }
+            simulation.runFor(POLL_INTERVAL);
+        }
+    }
+
+    /** Compares each server that has applied exactly the committed log with the reference (I3), and counts them. */
+    private int compareServerStates() {
+        int comparedCount = 0;
+        for (SimulatedNode machine : cluster.serverMachines) {
+            MetadataServer server = cluster.findServer(machine);
+            if (server != null && isAtCommittedPosition(server.getInstance())) {
+                List<DurableState> components = server.getInstance().getState().getDurableComponents();
+                for (int index = 0; index < components.size(); index++) {
+                    compareComponent(
+                            machine,
+                            components.get(index),
+                            reference.state.getDurableComponents().get(index));
+                }
+                comparedCount++;
+            }
+        }
+        return comparedCount;
+    }
+
+    /** A deposed server can have applied as many records as are committed, but different ones. */
+    private boolean isAtCommittedPosition(ServerInstance instance) {
+        JournalStatus status = instance.getJournal().getStatus();
+        return instance.getCheckpointScheduler() != null
+                && status.appliedTransactionId() == log.getCommittedId()
+                && status.committedTransactionId() == log.getCommittedId()
+                && status.epoch() == log.getEpoch();
+    }
+
+    private static void compareComponent(SimulatedNode machine, DurableState actual, DurableState expected) {
+        check(
+                actual.saveSection().equals(expected.saveSection()),
+                "I3: section %s differs on %s",
+                actual.getName(),
+                machine);
+        for (int index = 0; index < actual.getTables().size(); index++) {
+            RowTable table = actual.getTables().get(index);
+            MemorySegment expectedBytes = expected.getTables().get(index).getReadOnlySegment();
+            check(
+                    table.getReadOnlySegment().mismatch(expectedBytes) < 0,
+                    "I3: table %s differs on %s",
+                    table.getName(),
+                    machine);
+        }
+    }
+
+    private void applyRecord(EditRecord record) {
+        LOG.debug("Committed {}", record);
+        reference.applyRecord(record);
+        disks.observeRecord(record);
+        counts.merge(
+                "edit "
+                        + (record.hasNamespace()
+                                ? record.getNamespace().getChangeCase()
+                                : record.getRoster().getChangeCase()),
+                1L,
+                Long::sum);
+    }
+
+    private void observeMessage(SimulatedNode source, SimulatedNode target, Object message) {
+        LOG.trace("From {}: {} {}", source, message.getClass().getSimpleName(), message);
+        log.observeMessage(source, message);
+        if (message instanceof Order order) {
+            LOG.debug("From {}: {}", source, order);
+            disks.observeOrder(target, order);
+            counts.merge("order " + order.getKindCase(), 1L, Long::sum);
+        }
+    }
+}

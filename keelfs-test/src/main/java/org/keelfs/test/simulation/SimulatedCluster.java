@@ -1,0 +1,222 @@
+package org.keelfs.test.simulation;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.token.BlockTokens;
+import org.keelfs.journal.JournalSettings;
+import org.keelfs.journal.node.JournalNode;
+import org.keelfs.metadata.checkpoint.CheckpointSettings;
+import org.keelfs.metadata.membership.MembershipSettings;
+import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.safemode.SafeModeSettings;
+import org.keelfs.metadata.server.MetadataServer;
+import org.keelfs.metadata.server.ServerContext;
+import org.keelfs.metadata.table.HeapTableMemory;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.Simulation;
+import org.keelfs.storage.node.StorageNode;
+import org.keelfs.storage.node.StorageNodeSettings;
+import org.keelfs.storage.report.NodeIdentity;
+import org.keelfs.storage.volume.DiskReplicaStore;
+import org.keelfs.storage.volume.VolumeFormatter;
+import org.keelfs.storage.volume.VolumeSettings;
+
+/** The machines of one simulation and the production code that runs on them. */
+final class SimulatedCluster {
+    static final String SUPERUSER = "root";
+    static final Path DATA_DIRECTORY = Path.of("/data");
+    static final List<Path> VOLUMES = List.of(DATA_DIRECTORY.resolve("0"), DATA_DIRECTORY.resolve("1"));
+    static final int RACK_COUNT = 3;
+    static final int TABLE_BYTES = 64 << 10;
+
+    /** One run of a storage node's program. */
+    record StorageProcess(NodeRuntime runtime, DiskReplicaStore store, StorageNode node) {}
+
+    final Simulation simulation;
+    final SimulatedNode clientMachine;
+    final RemoteCalls remoteCalls;
+    final List<SimulatedNode> journalMachines;
+    final List<SimulatedNode> serverMachines;
+    final List<SimulatedNode> storageMachines;
+
+    /** Every machine but the clients'. */
+    final List<SimulatedNode> machines;
+
+    final Configuration configuration;
+    private final Map<SimulatedNode, JournalNode> journalNodes = new HashMap<>();
+    private final Map<SimulatedNode, MetadataServer> servers = new HashMap<>();
+    private final Map<SimulatedNode, StorageProcess> storageProcesses = new HashMap<>();
+
+    /** Formats the disks, and starts nothing but the clients' process. {@code settings} override the defaults. */
+    SimulatedCluster(
+            Simulation simulation,
+            int journalNodeCount,
+            int serverCount,
+            int storageNodeCount,
+            Configuration settings) {
+        this.simulation = simulation;
+        journalMachines = createMachines("journal-", journalNodeCount);
+        serverMachines = createMachines("metadata-", serverCount);
+        storageMachines = createMachines("storage-", storageNodeCount);
+        machines = simulation.getNodes();
+        clientMachine = simulation.getNode("clients");
+        remoteCalls = new RemoteCalls(clientMachine.start());
+        configuration = settings.with(ClusterSettings.CLUSTER_ID, "simulation")
+                .with(ClusterSettings.JOURNAL_NODES, formatAddresses(journalMachines))
+                .with(ClusterSettings.METADATA_SERVERS, formatAddresses(serverMachines))
+                .with(NamespaceSettings.SUPERUSER, SUPERUSER);
+        try {
+            for (SimulatedNode machine : journalMachines) {
+                JournalNode.format(machine.start(), configuration, journalMachines.indexOf(machine), DATA_DIRECTORY);
+                machine.crash();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        storageMachines.forEach(this::formatVolumes);
+    }
+
+    /** Returns a cluster whose sizes and settings vary with the seed. */
+    static SimulatedCluster createRandom(Simulation simulation) {
+        RandomGenerator random = simulation.createRandom();
+        return new SimulatedCluster(
+                simulation,
+                random.nextInt(5) == 0 ? 5 : 3,
+                random.nextInt(5) == 0 ? 3 : 2,
+                random.nextInt(4, 7),
+                drawSettings(random));
+    }
+
+    /** Formats the empty volumes of a stopped storage node, as an operator does after replacing a disk. */
+    void formatVolumes(SimulatedNode machine) {
+        try {
+            VolumeFormatter.format(machine.start(), configuration, VOLUMES);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        machine.crash();
+    }
+
+    /** Starts the machine's program, unless it is running. As in production, a failure to start is a halt. */
+    void startNode(SimulatedNode machine) {
+        if (machine.isRunning()) {
+            return;
+        }
+        NodeRuntime runtime = machine.start();
+        journalNodes.remove(machine);
+        servers.remove(machine);
+        storageProcesses.remove(machine);
+        runtime.getEventLoop("apply").execute(() -> {
+            try {
+                startProgram(machine, runtime);
+            } catch (IOException e) {
+                throw runtime.halt("cannot start: " + e, e);
+            }
+        });
+    }
+
+    void startStoppedNodes() {
+        machines.forEach(this::startNode);
+    }
+
+    @Nullable
+    JournalNode findJournalNode(SimulatedNode machine) {
+        return machine.isRunning() ? journalNodes.get(machine) : null;
+    }
+
+    @Nullable
+    MetadataServer findServer(SimulatedNode machine) {
+        return machine.isRunning() ? servers.get(machine) : null;
+    }
+
+    @Nullable
+    StorageProcess findStorageProcess(SimulatedNode machine) {
+        return machine.isRunning() ? storageProcesses.get(machine) : null;
+    }
+
+    /** Returns a machine whose server considers itself active, or else the first. */
+    SimulatedNode guessActiveServer() {
+        for (SimulatedNode machine : serverMachines) {
+            MetadataServer server = findServer(machine);
+            if (server != null && !machine.isPaused() && server.getInstance().isActive()) {
+                return machine;
+            }
+        }
+        return serverMachines.getFirst();
+    }
+
+    String getRack(SimulatedNode storageMachine) {
+        return "/rack-" + storageMachines.indexOf(storageMachine) % RACK_COUNT;
+    }
+
+    private void startProgram(SimulatedNode machine, NodeRuntime runtime) throws IOException {
+        if (journalMachines.contains(machine)) {
+            journalNodes.put(
+                    machine,
+                    JournalNode.start(runtime, configuration, journalMachines.indexOf(machine), DATA_DIRECTORY));
+        } else if (serverMachines.contains(machine)) {
+            BlockTokens tokens =
+                    new BlockTokens(new ClusterSecret("simulated cluster secret"), runtime.getClock(), configuration);
+            ServerContext context =
+                    new ServerContext(runtime, configuration, serverMachines.indexOf(machine), DATA_DIRECTORY, tokens);
+            servers.put(
+                    machine,
+                    MetadataServer.start(
+                            context,
+                            () -> new HeapTableMemory(TABLE_BYTES),
+                            remoteCalls.listen(machine),
+                            Duration.ZERO));
+        } else {
+            DiskReplicaStore store = DiskReplicaStore.open(runtime, configuration, VOLUMES);
+            NodeIdentity identity = new NodeIdentity(machine.getName(), getRack(machine), machine.getAddress());
+            StorageNode node = StorageNode.start(
+                    runtime, configuration, identity, store, () -> 0, runtime.getEventLoop("control"));
+            storageProcesses.put(machine, new StorageProcess(runtime, store, node));
+            remoteCalls.listen(machine);
+        }
+    }
+
+    /** Shortens every timeout of minutes to seconds, so that faults outlast them. Safety must not notice (I2). */
+    private static Configuration drawSettings(RandomGenerator random) {
+        int absenceMillis = 1000 << random.nextInt(3);
+        return Configuration.of(Map.of())
+                .with(JournalSettings.SEGMENT_SIZE, "2KiB")
+                .with(CheckpointSettings.INTERVAL_RECORDS, 20 << random.nextInt(4))
+                .with(SafeModeSettings.GRACE_PERIOD, 100 * random.nextInt(3) + "ms")
+                .with(MembershipSettings.SILENCE_TIMEOUT, "700ms")
+                .with(MembershipSettings.ABSENCE_TIMEOUT, absenceMillis + "ms")
+                .with(MembershipSettings.CORRELATED_ABSENCE_TIMEOUT, 2 * absenceMillis + "ms")
+                .with(NamespaceSettings.RETRY_CACHE_CAPACITY, random.nextInt(5) == 0 ? 4 : 500)
+                .with(NamespaceSettings.COMPLETE_TIMEOUT, "2s")
+                .with(NamespaceSettings.LEASE_SOFT_LIMIT, "500ms")
+                .with(NamespaceSettings.LEASE_HARD_LIMIT, "2s")
+                .with(StorageNodeSettings.HEARTBEAT_INTERVAL, "300ms")
+                .with(StorageNodeSettings.DIGEST_INTERVAL, "3s")
+                .with(StorageNodeSettings.SCRUB_INTERVAL, "8s")
+                .with(VolumeSettings.RESERVED_BYTES, "0")
+                .with(VolumeSettings.TRASH_RETENTION, "2s");
+    }
+
+    private List<SimulatedNode> createMachines(String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> simulation.getNode(prefix + index))
+                .toList();
+    }
+
+    private static String formatAddresses(List<SimulatedNode> machines) {
+        return machines.stream().map(machine -> machine.getAddress().toString()).collect(Collectors.joining(","));
+    }
+}

@@ -1,0 +1,115 @@
+package org.keelfs.test.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.sim.SimulatedDisk;
+import org.keelfs.sim.SimulatedNode;
+
+/**
+ * The faults that destroy replicas. To stay within what P1 promises, a block loses at most one replica this way, and only
+ * if its replication has always been 3 or more and another replica exists.
+ */
+final class StorageDamage {
+    private final SimulatedCluster cluster;
+    private final ReferenceState reference;
+    private final DiskChecker disks;
+    private final Workload workload;
+    private final RandomGenerator random;
+    private final Map<SimulatedNode, SimulatedDisk.Snapshot> oldDisks = new HashMap<>();
+
+    StorageDamage(SimulatedCluster cluster, ReferenceState reference, DiskChecker disks, Workload workload) {
+        this.cluster = cluster;
+        this.reference = reference;
+        this.disks = disks;
+        this.workload = workload;
+        random = cluster.simulation.createRandom();
+    }
+
+    boolean mayDamageNode(SimulatedNode node) {
+        return findBlocksOn(node).stream().allMatch(facts -> mayDamageReplica(node, facts));
+    }
+
+    /** Takes the copy of the disk that a later fault restores, if there is none yet. */
+    boolean mayRestoreOldDisk(SimulatedNode node) {
+        return oldDisks.putIfAbsent(node, node.getDisk().createSnapshot()) != null && mayDamageNode(node);
+    }
+
+    void restoreOldDisk(SimulatedNode node) {
+        powerOffAndDamage(node);
+        node.getDisk().restore(requireNonNull(oldDisks.remove(node)));
+        disks.rescanDisk(node);
+    }
+
+    void replaceDisk(SimulatedNode node) {
+        powerOffAndDamage(node);
+        oldDisks.remove(node);
+        node.getDisk().clearFaults();
+        node.getDisk().erase();
+        cluster.formatVolumes(node);
+        disks.rescanDisk(node);
+    }
+
+    void failVolume(SimulatedNode node) {
+        findBlocksOn(node).forEach(facts -> disks.noteDamage(node, facts));
+        node.getDisk().failOperations(SimulatedCluster.VOLUMES.getFirst());
+    }
+
+    /** A failed or missing volume stays out of service until its node restarts. */
+    void restartNodesWithFailedVolumes() {
+        for (SimulatedNode node : cluster.storageMachines) {
+            SimulatedCluster.StorageProcess process = cluster.findStorageProcess(node);
+            if (process != null
+                    && process.store().getVolumes().stream()
+                            .anyMatch(volume -> !volume.problem().isEmpty())) {
+                node.crash();
+                cluster.startNode(node);
+            }
+        }
+    }
+
+    boolean corruptReplica(SimulatedNode node) {
+        for (BlockFacts facts : findBlocksOn(node)) {
+            for (DiskReplica replica : disks.getReplicas(node, facts.blockId)) {
+                if (replica.data().length > 0 && mayDamageReplica(node, facts) && random.nextBoolean()) {
+                    disks.noteDamage(node, facts);
+                    node.getDisk()
+                            .corrupt(
+                                    replica.file(), DiskReplica.DATA_POSITION + random.nextLong(replica.data().length));
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private void powerOffAndDamage(SimulatedNode node) {
+        findBlocksOn(node).forEach(facts -> disks.noteDamage(node, facts));
+        node.losePower();
+    }
+
+    private boolean mayDamageReplica(SimulatedNode node, BlockFacts facts) {
+        if (facts.damaged || facts.lowestReplication < 3 || workload.isChangingReplication()) {
+            return false;
+        }
+        BlockTable blocks = reference.state.blocks();
+        Stream<SimulatedNode> holders = blocks.isOpen(facts.blockId)
+                ? Arrays.stream(blocks.getMembers(facts.blockId))
+                        .mapToObj(index -> cluster.simulation.getNode(
+                                reference.state.roster().getNode(index).name()))
+                : disks.findCurrentHolders(facts).stream();
+        return holders.anyMatch(holder -> holder != node);
+    }
+
+    private List<BlockFacts> findBlocksOn(SimulatedNode node) {
+        return reference.getLiveBlocks().stream()
+                .filter(facts -> !disks.getReplicas(node, facts.blockId).isEmpty())
+                .toList();
+    }
+}

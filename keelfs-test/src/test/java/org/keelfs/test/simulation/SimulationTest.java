@@ -1,0 +1,54 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
+
+class SimulationTest {
+    private static final int SEED_COUNT = 300;
+
+    private final Logger rootLogger = (Logger) LoggerFactory.getLogger(org.slf4j.Logger.ROOT_LOGGER_NAME);
+    private final Level originalLevel = rootLogger.getLevel();
+
+    @BeforeEach
+    void disableLogging() {
+        rootLogger.setLevel(Level.OFF);
+    }
+
+    @AfterEach
+    void restoreLogging() {
+        rootLogger.setLevel(originalLevel);
+    }
+
+    /** Replay a failure with {@code bin/keelfs-simulate --replay SEED}. */
+    @Test
+    void keepsInvariantsAndMakesProgressUnderEveryKindOfFault() {
+        Set<String> eventNames = LongStream.range(0, SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> new Scenario(seed).run())
+                .flatMap(result -> result.counts().keySet().stream())
+                .collect(Collectors.toSet());
+
+        assertThat(eventNames)
+                .containsAll(Arrays.stream(Fault.values())
+                        .map(fault -> "fault " + fault)
+                        .toList())
+                .contains("edit LOST", "edit FINISH_RECOVERY", "order COPY", "order CONFIRM", "order DELETE");
+    }
+
+    @Test
+    void replaysEachSeedExactly() {
+        for (long seed = 0; seed < 20; seed++) {
+            assertThat(new Scenario(seed).run()).isEqualTo(new Scenario(seed).run());
+        }
+    }
+}
