@@ -44,7 +44,7 @@ final class CommittedLog {
     }
 
     long getCommittedId() {
-        return committedEpochs.size() - 1;
+        return committedEpochs.size() - 1L;
     }
 
     long getEpoch() {
