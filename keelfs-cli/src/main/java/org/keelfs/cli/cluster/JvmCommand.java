@@ -2,6 +2,7 @@ package org.keelfs.cli.cluster;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,9 @@ final class JvmCommand {
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(readOptions("common"));
         command.addAll(readOptions(kind.getCommandName()));
+        if (kind == NodeKind.METADATA_SERVER && Files.exists(AotCache.getFile())) {
+            command.add("-XX:AOTCache=" + AotCache.getFile());
+        }
         String environmentOptions = System.getenv().getOrDefault("KEELFS_" + kind.name() + "_OPTS", "");
         Arrays.stream(environmentOptions.split("\\s+"))
                 .filter(option -> !option.isEmpty())
