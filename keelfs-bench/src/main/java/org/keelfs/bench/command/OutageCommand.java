@@ -9,6 +9,7 @@ import org.keelfs.bench.deployment.LoadOptions;
 import org.keelfs.bench.deployment.Results;
 import org.keelfs.bench.load.Load;
 import org.keelfs.bench.load.LoadSummary;
+import org.keelfs.bench.process.CpuUsage;
 
 /** Measures outages with unmodified Hadoop clients: a control interval, then the faults, then the verification. */
 abstract class OutageCommand extends BenchCommand {
@@ -24,7 +25,9 @@ abstract class OutageCommand extends BenchCommand {
             loadOptions.warmUp(load, results);
             load.waitForBacklog();
             LoadOptions.takeSummary(load, "end of warm-up", results);
+            CpuUsage cpuUsage = new CpuUsage();
             LoadOptions.sleep(loadOptions.getInterval());
+            results.put("controlCores", cpuUsage.getCoresByKind());
             LoadSummary control = LoadOptions.takeSummary(load, "control", results);
             results.addViolations(deployment.getEpoch() - epoch, "an election without a fault");
             results.put(

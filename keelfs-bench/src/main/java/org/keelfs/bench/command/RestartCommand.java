@@ -13,6 +13,7 @@ import org.keelfs.bench.deployment.Results;
 import org.keelfs.bench.load.Load;
 import org.keelfs.bench.load.LoadSummary;
 import org.keelfs.bench.load.Mix;
+import org.keelfs.bench.process.CpuUsage;
 import org.keelfs.cli.support.Polling;
 import picocli.CommandLine.Command;
 
@@ -30,7 +31,9 @@ public final class RestartCommand extends OutageCommand {
     void injectFaults(Deployment deployment, Load load, Results results) throws IOException {
         long epoch = deployment.getEpoch();
         deployment.getFleet().takeHeartbeatLatencies();
+        CpuUsage cpuUsage = new CpuUsage();
         Map<String, Double> timeline = deployment.restartCold();
+        results.put("restartCores", cpuUsage.getCoresByKind());
         Histogram heartbeats = deployment.getFleet().takeHeartbeatLatencies();
         LoadSummary outage = awaitRecovery(load, "restart", results);
         results.addViolations(Math.max(0, deployment.getEpoch() - epoch - 1), "an unplanned election");

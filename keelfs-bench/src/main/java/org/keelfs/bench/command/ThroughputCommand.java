@@ -8,10 +8,12 @@ import java.util.List;
 import org.keelfs.bench.deployment.BenchCommand;
 import org.keelfs.bench.deployment.Deployment;
 import org.keelfs.bench.deployment.LoadOptions;
+import org.keelfs.bench.deployment.Progress;
 import org.keelfs.bench.deployment.Results;
 import org.keelfs.bench.keelfs.KeelfsDeployment;
 import org.keelfs.bench.load.Load;
 import org.keelfs.bench.load.LoadSummary;
+import org.keelfs.bench.process.CpuUsage;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -113,7 +115,9 @@ public final class ThroughputCommand extends BenchCommand {
         LoadSummary settling = load.takeSummary();
         results.addViolations(settling.getViolationCount(), String.join("; ", settling.problems()));
         long startNanos = System.nanoTime();
+        CpuUsage cpuUsage = new CpuUsage();
         action.run();
+        Progress.print("busy cores: " + cpuUsage.getCoresByKind());
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         LoadSummary summary = LoadOptions.takeSummary(load, Math.round(callsPerSecond) + " calls/s offered", results);
         return new Step(

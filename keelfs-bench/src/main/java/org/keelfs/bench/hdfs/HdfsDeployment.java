@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -77,11 +78,7 @@ public final class HdfsDeployment implements Deployment {
                         Map.of(
                                 HdfsStorageHost.SERVICE_PORTS_KEY,
                                 settings.getServicePort(0) + "," + settings.getServicePort(1))),
-                List.of(
-                        "-cp",
-                        System.getProperty("java.class.path")
-                                + File.pathSeparator
-                                + HdfsDaemons.locateHdfs().getClassPath()),
+                getClassPathOptions(),
                 runDirectory);
         fleet.startNodes(_ -> true);
         waitForReports(0, startNanos);
@@ -93,10 +90,7 @@ public final class HdfsDeployment implements Deployment {
     public static Path prepareDataset(BenchOptions options) throws IOException {
         return options.prepareDataset(directory -> {
             List<String> jvmOptions = new ArrayList<>(HdfsDaemons.getNameNodeJvmOptions(options.getDatasetSpec()));
-            jvmOptions.add("-cp");
-            jvmOptions.add(HdfsDaemons.locateHdfs().getClassPath()
-                    + File.pathSeparator
-                    + System.getProperty("java.class.path"));
+            jvmOptions.addAll(getClassPathOptions());
             try (ChildJvm<ImageWriter> writer = new ChildJvm<>(
                     ImageWriter.class,
                     "org.keelfs.bench.hdfs.FsImageWriter",
@@ -202,6 +196,22 @@ public final class HdfsDeployment implements Deployment {
         fleet.close();
         daemons.close();
         ports.close();
+    }
+
+    /** Returns the options that add HDFS's server jars to a child JVM. */
+    private static List<String> getClassPathOptions() throws IOException {
+        try (Stream<Path> jars = Files.list(HdfsDaemons.locateHdfs().libraryDirectory())) {
+            // Netty refuses to start if two versions of its native library are present.
+            return List.of(
+                    "-cp",
+                    jars.map(Path::toString)
+                            .filter(jar -> !jar.contains(File.separator + "netty-"))
+                            .sorted()
+                            .collect(Collectors.joining(
+                                    File.pathSeparator,
+                                    System.getProperty("java.class.path") + File.pathSeparator,
+                                    "")));
+        }
     }
 
     private void promote(int nameNodeIndex) throws IOException {

@@ -6,6 +6,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
+import org.slf4j.LoggerFactory;
 
 /** The main class of a {@link ChildJvm}. It exits when its parent does. */
 public final class ChildMain {
@@ -26,6 +27,7 @@ public final class ChildMain {
                 try {
                     channel.send(new ChildJvm.Result(method.invoke(target, call.arguments()), null));
                 } catch (InvocationTargetException e) {
+                    LoggerFactory.getLogger(ChildMain.class).error("{} failed", call.methodName(), e.getCause());
                     channel.send(new ChildJvm.Result(null, e.getCause()));
                 }
             }
