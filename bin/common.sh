@@ -53,7 +53,7 @@ build_if_stale() {
     echo "keelfs: building $1; the first build also downloads its dependencies" >&2
     # The jars go to a new directory, so that running processes keep the files that they have open.
     rm -rf "$target/dependency" && mkdir -p "$target/dependency" && touch "$target/dependency/.built"
-    run_maven --quiet --threads 1C --projects "$1" --also-make -Dmaven.test.skip -Dchecks.skip \
+    run_maven --quiet --threads 1C --projects "$1" --also-make -Dmaven.test.skip -Dchecks.skip -Dassembly.skipAssembly \
       package dependency:copy-dependencies -DincludeScope=runtime >"$target/build.log" 2>&1 </dev/null || {
       tail -n 40 "$target/build.log" >&2
       exit_with_error "the build failed; its output is in $target/build.log"

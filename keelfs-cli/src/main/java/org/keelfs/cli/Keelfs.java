@@ -58,7 +58,7 @@ public final class Keelfs {
     }
 
     /** The subcommands, in the order of the help text. */
-    private static final List<Class<?>> SUBCOMMANDS = List.of(
+    static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ClusterCommand.class,
             FormatCommand.class,

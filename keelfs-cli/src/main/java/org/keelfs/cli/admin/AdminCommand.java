@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
             AuditCommand.class,
             FailoverCommand.class,
             CheckpointCommand.class,
+            WaitHealthyCommand.class,
             NodesCommand.class,
             FsckCommand.class,
             MaintenanceCommand.class,

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.keelfs.cli.client.AdminClient;
 import org.keelfs.cli.client.AdminException;
 import org.keelfs.cli.support.ExitCode;
@@ -44,44 +45,22 @@ final class SafeModeCommand {
             name = "wait",
             description = "Returns when a server is active and out of safe mode. Progress goes to standard error.")
     static final class Wait extends AdminSubcommand {
-        private static final long PROGRESS_INTERVAL_NANOS =
-                Duration.ofSeconds(1).toNanos();
-
-        @Option(
-                names = "--timeout",
-                paramLabel = "DURATION",
-                description = "Give up after this long, such as 10m. Default: never.")
-        private Duration timeout = Polling.NO_TIMEOUT;
-
-        private String lastProgress = "";
-        private long nextProgressNanos = System.nanoTime();
+        @Mixin
+        private WaitOptions waitOptions;
 
         @Override
         int run(AdminClient client) throws IOException {
-            Polling.waitUntil(timeout, Duration.ofMillis(100), "safe mode to end", () -> checkStatus(client));
-            return ExitCode.SUCCESS;
-        }
-
-        private boolean checkStatus(AdminClient client) {
-            try {
+            waitOptions.waitUntilClear("safe mode to end", () -> {
                 ServerStatus status = client.getStatus(false);
-                if (status.getRole() == ServerStatus.Role.ACTIVE && !status.getSafeMode()) {
-                    output.print(status, SafeModeCommand::formatState);
-                    return true;
+                if (status.getSafeMode()) {
+                    return Optional.of(StatusText.formatProgress(status));
                 }
-                printProgress(status.getSafeMode() ? StatusText.formatProgress(status) : "No server is active");
-            } catch (AdminException e) {
-                printProgress(String.valueOf(e.getMessage()));
-            }
-            return false;
-        }
-
-        private void printProgress(String progress) {
-            if (!progress.equals(lastProgress) && System.nanoTime() - nextProgressNanos >= 0) {
-                spec.commandLine().getErr().println(progress);
-                lastProgress = progress;
-                nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL_NANOS;
-            }
+                return status.getRole() == ServerStatus.Role.ACTIVE
+                        ? Optional.empty()
+                        : Optional.of("No server is active");
+            });
+            return printResult(
+                    ActionResult.newBuilder().setSummary("Safe mode is OFF").build());
         }
     }
 
@@ -120,6 +99,14 @@ final class SafeModeCommand {
 
         @Override
         int run(AdminClient client) throws IOException {
+            if (client.getActiveStatus().getRollbackEvidence().isEmpty()) {
+                throw new IOException("no rollback has been detected, so there is nothing to override");
+            }
+            Polling.waitUntil(
+                    Duration.ofMinutes(1),
+                    Duration.ofMillis(50),
+                    "the count of newer replicas",
+                    () -> client.getActiveStatus().hasFutureReplicas());
             String reason = confirmation.confirm(describeOverride(client.getActiveStatus()));
             return printResult(sendAction(client, SafeModeRequest.Action.OVERRIDE_ROLLBACK, reason));
         }
@@ -154,12 +141,14 @@ final class SafeModeCommand {
 
     private static String describeOverride(ServerStatus status) {
         return """
-                Storage nodes have seen changes that this metadata lacks: %s replicas (%s) are newer than it.
-                - Files written after transaction %s stay absent from the namespace, permanently.
-                - Their replicas are neither counted nor deleted.
+                The metadata was rolled back: %s.
+                - %s replicas (%s) are newer than it, and %s storage nodes have not reported yet.
+                - The changes that this metadata lacks are given up, permanently.
+                - The newer replicas are neither counted nor deleted.
                 - If a newer copy of the journal exists, do not proceed: start the cluster from that copy.""".formatted(
+                        status.getRollbackEvidence(),
                         Text.formatCount(status.getFutureReplicas()),
                         Text.formatBytes(status.getFutureBytes()),
-                        Text.formatCount(status.getAppliedTransactionId()));
+                        status.getAwaitedNodesCount());
     }
 }

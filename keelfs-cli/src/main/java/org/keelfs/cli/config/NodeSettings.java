@@ -3,9 +3,11 @@ package org.keelfs.cli.config;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.net.NodeAddress;
 
 /** The settings that give each node its directories, and each storage node its address. */
 public final class NodeSettings {
@@ -35,6 +37,17 @@ public final class NodeSettings {
     static final List<ConfigKey<?>> KEYS = List.of(RACK_FILE, DIRECTORY, VOLUMES);
 
     private NodeSettings() {}
+
+    public static NodeAddress getAddress(Configuration configuration, String nodeName) {
+        NodeKind kind = NodeKind.ofName(nodeName);
+        return switch (kind) {
+            case JOURNAL_NODE ->
+                configuration.get(ClusterSettings.JOURNAL_NODES).get(kind.parseIndex(nodeName, configuration));
+            case METADATA_SERVER ->
+                configuration.get(ClusterSettings.METADATA_SERVERS).get(kind.parseIndex(nodeName, configuration));
+            case STORAGE_NODE -> RackFile.getEntry(configuration, nodeName).address();
+        };
+    }
 
     public static Path getDirectory(Configuration configuration, String nodeName) {
         return resolvePath(configuration, configuration.get(DIRECTORY).replace(NODE_PLACEHOLDER, nodeName));

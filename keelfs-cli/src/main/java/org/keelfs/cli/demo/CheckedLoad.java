@@ -16,7 +16,7 @@ import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.support.Polling;
 
 /** Writers and readers, each with its own Hadoop client. The first failed operation or wrong byte stops them all. */
-final class CheckedLoad implements AutoCloseable {
+public final class CheckedLoad implements AutoCloseable {
     record Latencies(Duration maxWrite, Duration maxRead) {}
 
     private static final int WRITER_COUNT = 4;
@@ -32,11 +32,11 @@ final class CheckedLoad implements AutoCloseable {
     private final AtomicLong maxReadNanos = new AtomicLong();
     private volatile boolean stopping;
 
-    CheckedLoad(LocalCluster cluster) {
+    public CheckedLoad(LocalCluster cluster) {
         this.cluster = cluster;
     }
 
-    void start() throws IOException {
+    public void start() throws IOException {
         try (FileSystem fileSystem = cluster.createFileSystem()) {
             fileSystem.mkdirs(DemoFile.DIRECTORY);
             writeFile(fileSystem);
@@ -51,7 +51,7 @@ final class CheckedLoad implements AutoCloseable {
     }
 
     /** Returns when every client has finished {@code count} more operations, or after a violation. */
-    void waitForOperations(int count, Duration timeout) throws IOException {
+    public void waitForOperations(int count, Duration timeout) throws IOException {
         clients.forEach(client -> client.operationCount.set(0));
         Polling.waitUntil(
                 timeout,
@@ -67,7 +67,7 @@ final class CheckedLoad implements AutoCloseable {
     }
 
     /** Returns when the operations in progress have finished. */
-    void stop() throws IOException {
+    public void stop() throws IOException {
         stopping = true;
         Polling.waitUntil(
                 Duration.ofMinutes(1),
@@ -77,7 +77,7 @@ final class CheckedLoad implements AutoCloseable {
     }
 
     /** Checks that the directory lists exactly the acknowledged files, and that each has the right contents. */
-    void verifyAllFiles() {
+    public void verifyAllFiles() {
         try (FileSystem fileSystem = cluster.createFileSystem()) {
             Set<String> listedNames = Arrays.stream(fileSystem.listStatus(DemoFile.DIRECTORY))
                     .map(status -> status.getPath().getName())
@@ -103,7 +103,7 @@ final class CheckedLoad implements AutoCloseable {
         return acknowledgedFiles.stream().mapToLong(DemoFile::getLength).sum();
     }
 
-    List<String> getViolations() {
+    public List<String> getViolations() {
         return List.copyOf(violations);
     }
 

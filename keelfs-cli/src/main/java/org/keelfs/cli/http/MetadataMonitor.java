@@ -106,7 +106,10 @@ public final class MetadataMonitor implements NodeMonitor {
                 .addGauge("coverage_ratio", "The share of blocks with a reported replica.", status.getCoverage())
                 .addGauge("blocks", "Complete blocks.", status.getBlockCount())
                 .addGauge("unreported_blocks", "Blocks with no current replica reported.", status.getUnreportedBlocks())
-                .addGauge("future_replicas", "Replicas that are newer than the metadata.", status.getFutureReplicas())
+                .addGauge(
+                        "rollback_detected",
+                        "Whether the metadata is older than what storage nodes have seen.",
+                        !status.getRollbackEvidence().isEmpty())
                 .addGauge(
                         "awaited_nodes",
                         "Storage nodes that are neither reported nor declared lost.",

@@ -5,9 +5,7 @@ import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.http.JournalMonitor;
 import org.keelfs.cli.http.NodeMonitor;
-import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
-import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.journal.node.JournalNode;
 import picocli.CommandLine.Command;
@@ -16,10 +14,8 @@ import picocli.CommandLine.Command;
 @Command(name = "journal-node", description = "Runs a journal node in the foreground.")
 public final class JournalNodeCommand extends NodeCommand {
     @Override
-    NodeAddress getAddress(Configuration configuration, String name) {
-        return configuration
-                .get(ClusterSettings.JOURNAL_NODES)
-                .get(NodeKind.JOURNAL_NODE.parseIndex(name, configuration));
+    NodeKind getKind() {
+        return NodeKind.JOURNAL_NODE;
     }
 
     @Override

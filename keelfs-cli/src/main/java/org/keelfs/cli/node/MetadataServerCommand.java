@@ -14,7 +14,6 @@ import org.keelfs.cli.http.NodeMonitor;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
-import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.Port;
 import org.keelfs.core.netty.NettyTransport;
 import org.keelfs.core.netty.ProcessRuntime;
@@ -37,10 +36,8 @@ public final class MetadataServerCommand extends NodeCommand {
     private static final Duration ACTION_TIMEOUT = Duration.ofMinutes(10);
 
     @Override
-    NodeAddress getAddress(Configuration configuration, String name) {
-        return configuration
-                .get(ClusterSettings.METADATA_SERVERS)
-                .get(NodeKind.METADATA_SERVER.parseIndex(name, configuration));
+    NodeKind getKind() {
+        return NodeKind.METADATA_SERVER;
     }
 
     @Override
@@ -67,7 +64,7 @@ public final class MetadataServerCommand extends NodeCommand {
         RpcServer rpcServer = new RpcServer(
                 NettyTransport.createGroup(
                         "rpc", RpcSettings.getThreadCount(configuration, runtime.getProcessorCount())),
-                getAddress(configuration, name).resolve(Port.MAIN),
+                context.getAddress().resolve(Port.MAIN),
                 configuration,
                 protocols);
         frontEnd.complete(rpcServer);

@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.http.MonitoringServer;
 import org.keelfs.cli.http.NodeMonitor;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.Port;
 import org.keelfs.core.netty.ProcessRuntime;
@@ -27,8 +30,7 @@ abstract class NodeCommand implements Callable<Integer> {
     @Mixin
     private NodeOptions node;
 
-    /** Returns the address of the node called {@code name}. */
-    abstract NodeAddress getAddress(Configuration configuration, String name);
+    abstract NodeKind getKind();
 
     /** Starts the node on the runtime's threads. */
     abstract NodeMonitor startNode(ProcessRuntime runtime, Configuration configuration, String name) throws IOException;
@@ -36,7 +38,12 @@ abstract class NodeCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws IOException, InterruptedException {
         Configuration configuration = node.loadConfiguration();
-        NodeAddress address = getAddress(configuration, node.getName());
+        if (NodeKind.ofName(node.getName()) != getKind()) {
+            throw new ConfigurationException(
+                    "invalid --name '" + node.getName() + "' for " + getKind().getCommandName()
+                            + "; expected a name such as " + getKind().getNodeName(0));
+        }
+        NodeAddress address = NodeSettings.getAddress(configuration, node.getName());
         InetSocketAddress httpAddress = address.resolve(Port.HTTP);
         // An address that may not be served is refused before the node touches its disks or joins the cluster.
         TrustedNetworks.forListener(httpAddress, configuration);

@@ -1,13 +1,13 @@
 package org.keelfs.cli.node;
 
 import java.io.IOException;
+import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.config.RackFile;
 import org.keelfs.cli.http.NodeMonitor;
 import org.keelfs.cli.http.StorageMonitor;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
-import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.hdfs.datanode.DataServices;
@@ -21,8 +21,8 @@ import picocli.CommandLine.Command;
 @Command(name = "storage-node", description = "Runs a storage node in the foreground.")
 public final class StorageNodeCommand extends NodeCommand {
     @Override
-    NodeAddress getAddress(Configuration configuration, String name) {
-        return RackFile.getEntry(configuration, name).address();
+    NodeKind getKind() {
+        return NodeKind.STORAGE_NODE;
     }
 
     @Override

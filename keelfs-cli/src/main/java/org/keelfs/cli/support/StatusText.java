@@ -79,6 +79,12 @@ public final class StatusText {
             rows.add(List.of("Awaited nodes", Text.abbreviateNames(status.getAwaitedNodesList())));
             rows.add(List.of("Awaited racks", formatRacks(status)));
         }
+        if (status.hasFutureReplicas()) {
+            rows.add(List.of(
+                    "Newer than metadata",
+                    Text.formatCount(status.getFutureReplicas()) + " replicas, "
+                            + Text.formatBytes(status.getFutureBytes())));
+        }
         return rows;
     }
 

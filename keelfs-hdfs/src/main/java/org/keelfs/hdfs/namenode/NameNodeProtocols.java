@@ -16,7 +16,7 @@ import org.keelfs.metadata.api.ClientService;
 
 /** Assembles the Hadoop protocols of a metadata server. */
 public final class NameNodeProtocols {
-    private static final int BYTES_PER_CHECKSUM = 512;
+
     private static final int WRITE_PACKET_BYTES = 64 << 10;
     private static final int FILE_BUFFER_BYTES = 4 << 10;
 
@@ -54,7 +54,7 @@ public final class NameNodeProtocols {
                         .setServerDefaults(FsServerDefaultsProto.newBuilder()
                                 .setBlockSize(configuration.get(NameNodeSettings.BLOCK_SIZE))
                                 .setReplication(configuration.get(NameNodeSettings.REPLICATION))
-                                .setBytesPerChecksum(BYTES_PER_CHECKSUM)
+                                .setBytesPerChecksum(NameNodeSettings.BYTES_PER_CHECKSUM)
                                 .setChecksumType(ChecksumTypeProto.CHECKSUM_CRC32C)
                                 .setWritePacketSize(WRITE_PACKET_BYTES)
                                 .setFileBufferSize(FILE_BUFFER_BYTES)

@@ -5,11 +5,9 @@ import org.keelfs.core.config.ConfigKey;
 
 /** The defaults that KeelFS gives its clients. */
 public final class NameNodeSettings {
-    public static final ConfigKey<Long> BLOCK_SIZE = ConfigKey.ofBytes(
-            "client.block-size",
-            "128MiB",
-            512,
-            "The block size of new files, unless the client chooses one. A multiple of 512 bytes.");
+    static final int BYTES_PER_CHECKSUM = 512;
+
+    public static final ConfigKey<Long> BLOCK_SIZE = createBlockSizeKey();
 
     public static final ConfigKey<Integer> REPLICATION = ConfigKey.ofInt(
             "client.replication", 3, 1, 512, "The replication of new files, unless the client chooses one.");
@@ -17,4 +15,24 @@ public final class NameNodeSettings {
     public static final List<ConfigKey<?>> KEYS = List.of(BLOCK_SIZE, REPLICATION);
 
     private NameNodeSettings() {}
+
+    private static ConfigKey<Long> createBlockSizeKey() {
+        ConfigKey<Long> size = ConfigKey.ofBytes(
+                "client.block-size",
+                "128MiB",
+                BYTES_PER_CHECKSUM,
+                "The block size of new files, unless the client chooses one.");
+        return new ConfigKey<>(
+                size.name(),
+                size.defaultText(),
+                size.description(),
+                "a multiple of 512 bytes, in B, KiB, MiB or GiB",
+                text -> {
+                    long bytes = size.parser().apply(text);
+                    if (bytes % BYTES_PER_CHECKSUM != 0) {
+                        throw new IllegalArgumentException(bytes + " is not a whole number of checksum chunks");
+                    }
+                    return bytes;
+                });
+    }
 }

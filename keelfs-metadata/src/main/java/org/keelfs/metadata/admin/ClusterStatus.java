@@ -33,11 +33,18 @@ public final class ClusterStatus {
     private final Roster roster;
     private final Liveness liveness;
     private final VolumeAccounting accounting;
+    private final FutureReplicaCounter futureReplicas;
     private CoverageSample olderSample;
     private CoverageSample newerSample;
 
     public ClusterStatus(
-            Clock clock, SafeMode safeMode, Roster roster, Liveness liveness, VolumeAccounting accounting) {
+            Clock clock,
+            SafeMode safeMode,
+            Roster roster,
+            Liveness liveness,
+            VolumeAccounting accounting,
+            FutureReplicaCounter futureReplicas) {
+        this.futureReplicas = futureReplicas;
         this.clock = clock;
         this.safeMode = safeMode;
         this.roster = roster;
@@ -57,6 +64,9 @@ public final class ClusterStatus {
                 .setUnreportedBlocks(state.expectedBlockCount() - state.coveredBlockCount())
                 .addAllExitConditions(describeConditions(state));
         estimateRemainingMillis(state).ifPresent(status::setEstimatedSafeModeMillis);
+        if (state.rollbackEvidence() != null && !loading) {
+            futureReplicas.fill(status.setRollbackEvidence(state.rollbackEvidence()));
+        }
         fillNodes(status, includeNodes);
     }
 

@@ -14,6 +14,7 @@ import org.keelfs.journal.client.JournalClient;
 import org.keelfs.journal.client.JournalListener;
 import org.keelfs.journal.client.Readiness;
 import org.keelfs.metadata.admin.ClusterStatus;
+import org.keelfs.metadata.admin.FutureReplicaCounter;
 import org.keelfs.metadata.checkpoint.CheckpointScheduler;
 import org.keelfs.metadata.checkpoint.CheckpointStore;
 import org.keelfs.metadata.editlog.EditRecords;
@@ -76,7 +77,8 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
                 state.safeMode(),
                 state.roster(),
                 standingServices.getLiveness(),
-                standingServices.getAccounting());
+                standingServices.getAccounting(),
+                new FutureReplicaCounter(context.runtime(), context.getApplyLoop(), standingServices.getScanner()));
         journal = JournalClient.start(
                 context.runtime(),
                 context.getApplyLoop(),

@@ -1,0 +1,72 @@
+package org.keelfs.cli.admin;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.keelfs.cli.client.AdminClient;
+import org.keelfs.cli.client.AdminException;
+import org.keelfs.cli.support.StatusText;
+import org.keelfs.cli.support.Text;
+import org.keelfs.metadata.admin.proto.ActionResult;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code keelfs admin wait-healthy}. */
+@Command(
+        name = "wait-healthy",
+        description =
+                "Returns when another node may be stopped: every journal node votes, every metadata server is out of safe mode,"
+                        + " every storage node has reported, and no block is under-replicated. Progress goes to standard error.")
+final class WaitHealthyCommand extends AdminSubcommand {
+    @Mixin
+    private WaitOptions waitOptions;
+
+    @Override
+    int run(AdminClient client) throws IOException {
+        waitOptions.waitUntilClear("the cluster to be healthy", () -> findObstacle(client));
+        return printResult(
+                ActionResult.newBuilder().setSummary("The cluster is healthy").build());
+    }
+
+    private static Optional<String> findObstacle(AdminClient client) throws AdminException {
+        List<String> obstacles = new ArrayList<>();
+        boolean activeFound = false;
+        for (int index = 0; index < client.getServerCount(); index++) {
+            ServerStatus status = client.getServerStatus(index, true);
+            if (status.getSafeMode()) {
+                obstacles.add(StatusText.formatProgress(status));
+            }
+            List<String> pendingNames = status.getNodesList().stream()
+                    .filter(WaitHealthyCommand::isPending)
+                    .map(StorageNodeStatus::getName)
+                    .toList();
+            if (!pendingNames.isEmpty()) {
+                obstacles.add(status.getServer() + " awaits " + Text.abbreviateNames(pendingNames));
+            }
+            if (status.getRole() == ServerStatus.Role.ACTIVE) {
+                activeFound = true;
+                status.getJournalNodesList().stream()
+                        .filter(node -> !node.getState().equals("VOTING"))
+                        .forEach(node ->
+                                obstacles.add(node.getName() + " is " + StatusText.formatName(node.getState())));
+                if (status.getUnderReplicatedBlocks() > 0) {
+                    obstacles.add(Text.formatCount(status.getUnderReplicatedBlocks()) + " blocks are under-replicated");
+                }
+            }
+        }
+        if (!activeFound) {
+            obstacles.add("no server is active");
+        }
+        return obstacles.isEmpty() ? Optional.empty() : Optional.of(String.join("; ", obstacles));
+    }
+
+    private static boolean isPending(StorageNodeStatus node) {
+        return switch (node.getState()) {
+            case LOST, DECOMMISSIONED -> false;
+            default -> node.getAwaited() || !node.getLive();
+        };
+    }
+}

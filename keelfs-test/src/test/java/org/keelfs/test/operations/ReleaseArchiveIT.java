@@ -1,0 +1,63 @@
+package org.keelfs.test.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelfs.reference.ChildProcess;
+
+/** Uses the archive as a new user would: outside the checkout, through a symbolic link, and without privileges. */
+class ReleaseArchiveIT {
+    private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void runsDemoFromUnpackedArchive() throws Exception {
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+        Path installation = Files.createDirectory(directory.resolve("keelfs installation"));
+        runProcess(List.of(
+                "tar", "-xzf", findArchive().toString(), "--strip-components=1", "-C", installation.toString()));
+        Path link = Files.createSymbolicLink(directory.resolve("keelfs"), installation.resolve("bin/keelfs"));
+        List<String> command = new ArrayList<>(List.of(
+                "env",
+                "-i",
+                "PATH=/usr/bin:/bin",
+                "JAVA_HOME=" + System.getProperty("java.home"),
+                link.toString(),
+                "demo"));
+        if (System.getProperty("user.name").equals("root")) {
+            command.addAll(0, List.of("setpriv", "--reuid=nobody", "--regid=65534", "--clear-groups"));
+        }
+
+        assertThat(runProcess(command)).contains("cold restart", "Orders: 0 copies, 0 deletes", "PASSED");
+        try (Stream<Path> libraries = Files.list(installation.resolve("lib"))) {
+            assertThat(libraries.map(library -> library.getFileName().toString()))
+                    .noneMatch(name -> name.matches(".*(keelfs-(sim|test|bench)|junit|hadoop-hdfs-[0-9]).*"));
+        }
+    }
+
+    private static Path findArchive() throws IOException {
+        try (DirectoryStream<Path> archives =
+                Files.newDirectoryStream(Path.of("../keelfs-cli/target"), "keelfs-*.tar.gz")) {
+            return archives.iterator().next().toAbsolutePath();
+        }
+    }
+
+    private String runProcess(List<String> command) throws Exception {
+        try (ChildProcess process = ChildProcess.start(command, directory.resolve("output.log"))) {
+            process.awaitSuccess(TIMEOUT);
+            return process.readLog();
+        }
+    }
+}
