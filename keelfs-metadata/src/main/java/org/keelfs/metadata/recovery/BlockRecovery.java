@@ -37,10 +37,7 @@ public final class BlockRecovery implements AutoCloseable {
         attempt.start();
     }
 
-    /** Returns whether an attempt is running. A repeated request must not replace it, or a slow one would never end. */
-    public boolean isRecovering(long blockId) {
-        return attemptsByBlockId.containsKey(blockId);
-    }
+    
 
     /** Abandons the block's attempt, if there is one. */
     public void cancelRecovery(long blockId) {

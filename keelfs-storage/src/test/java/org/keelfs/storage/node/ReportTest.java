@@ -1,0 +1,179 @@
+package org.keelfs.storage.node;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import java.util.function.Consumer;
+import java.time.Duration;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.report.proto.Heartbeat;
+import org.keelfs.core.report.proto.HeartbeatReply;
+import java.io.IOException;
+import java.util.List;
+import org.keelfs.core.report.proto.LogPosition;
+import java.util.Map;
+import com.google.protobuf.MessageLite;
+import org.keelfs.core.report.proto.NodeReportMessage;
+import org.keelfs.core.runtime.NodeRuntime;
+import java.util.Queue;
+import org.keelfs.core.report.proto.ReplicaChanges;
+import org.keelfs.core.report.ReplicaDigest;
+import org.keelfs.core.report.proto.ReplicaStatus;
+import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.report.proto.ReportWelcome;
+import org.keelfs.core.report.proto.ServerReportMessage;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.Simulation;
+import org.keelfs.core.report.proto.SnapshotBegin;
+import org.keelfs.core.report.proto.SnapshotVerdict;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.keelfs.core.report.proto.NodeReportMessage.MessageCase;
+
+/** The node's side of heartbeats and reports, against a server that a test drives message by message. */
+class ReportTest {
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedNode server = simulation.getNode("server");
+    private final List<Heartbeat> heartbeats = new ArrayList<>();
+    private final Queue<NodeReportMessage> messages = new ArrayDeque<>();
+    private HeartbeatReply heartbeatReply = HeartbeatReply.getDefaultInstance();
+    private Connection<ServerReportMessage> reportConnection;
+    private SimulatedStorageNode storage;
+
+    @BeforeEach
+    void startNodeWithTwoReplicas() throws IOException {
+        storage = new SimulatedStorageNode(simulation, "storage-0", Map.of());
+        storage.writeReplica(1, 10, 100);
+        storage.writeReplica(2, 11, 100);
+        storage.restartAfterPowerLoss();
+        NodeRuntime runtime = server.start();
+        List<EventLoop> loops = List.of(runtime.getEventLoop("test"));
+        runtime.getNetwork().listen(server.getAddress(), ReportProtocols.HEARTBEAT, loops, connection -> createHandler(heartbeat -> {
+            heartbeats.add(heartbeat);
+            connection.send(heartbeatReply);
+        }));
+        runtime.getNetwork().listen(server.getAddress(), ReportProtocols.REPORT, loops, connection -> {
+            reportConnection = connection;
+            return createHandler(messages::add);
+        });
+    }
+
+    @Test
+    void reachesANewServerWithinTheRedialDelay() {
+        assertThat(simulation.tryRunUntil(() -> !heartbeats.isEmpty() && !messages.isEmpty(), Duration.ofMillis(150))).isTrue();
+    }
+
+    @Test
+    void servesOnlyWhatAnActiveServerHasAccepted() throws IOException {
+        String volumeId = receiveSnapshot();
+        assertThat(storage.isReadable(1)).isFalse();
+
+        sendVerdict(SnapshotVerdict.newBuilder().setVolumeId(volumeId).addRejectedBlockIds(2).addRejectedStamps(11));
+        assertThat(storage.isReadable(1)).isTrue();
+        assertThat(storage.isReadable(2)).isFalse();
+
+        storage.store.deleteReplica(2, 11);
+        storage.writeReplica(2, 11, 200);
+        assertThat(storage.isReadable(2)).isTrue();
+    }
+
+    @Test
+    void sendsChangesWhileASnapshotWaitsForCredit() throws IOException {
+        sendWelcome(ReportWelcome.newBuilder().setChunkWindow(0));
+        receiveMessage(MessageCase.SNAPSHOT_BEGIN);
+
+        storage.writeReplica(3, 12, 100);
+
+        assertThat(receiveMessage(MessageCase.CHANGES).getChanges().getChanges(0).getBlockId()).isEqualTo(3);
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(messages).noneMatch(NodeReportMessage::hasSnapshotChunk);
+    }
+
+    @Test
+    void resumesAfterTheLastAppliedChangeWithoutASnapshot() throws IOException {
+        String volumeId = receiveSnapshot();
+        sendVerdict(SnapshotVerdict.newBuilder().setVolumeId(volumeId));
+        storage.store.deleteReplica(1, 10);
+        storage.store.deleteReplica(2, 11);
+        long firstSequence = receiveMessage(MessageCase.CHANGES).getChanges().getFirstSequence();
+        simulation.runFor(Duration.ofSeconds(5));
+        messages.clear();
+
+        simulation.getNetwork().resetConnections(server);
+        sendWelcome(ReportWelcome.newBuilder().setResumable(true).setAppliedSequence(firstSequence).addCompleteVolumeIds(volumeId));
+
+        ReplicaChanges changes = receiveMessage(MessageCase.CHANGES).getChanges();
+        assertThat(changes.getFirstSequence()).isEqualTo(firstSequence + 1);
+        assertThat(changes.getChanges(0).getBlockId()).isEqualTo(2);
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(messages).isEmpty();
+    }
+
+    @Test
+    void sendsADigestThatIncludesItsChanges() throws IOException {
+        receiveSnapshot();
+        storage.store.deleteReplica(1, 10);
+        receiveMessage(MessageCase.CHANGES);
+        simulation.runFor(Duration.ofMinutes(10));
+
+        ReplicaDigest expected = new ReplicaDigest();
+        expected.add(2, 11, 100, ReplicaStatus.REPLICA_STATUS_FINALIZED);
+        assertThat(expected.matches(receiveMessage(MessageCase.DIGEST_CHECK).getDigestCheck())).isTrue();
+    }
+
+    @Test
+    void reportsTheHighestPositionAfterPowerLoss() throws IOException {
+        LogPosition position = LogPosition.newBuilder().setEpoch(4).setCommittedTransactionId(900).build();
+        for (LogPosition replied : List.of(position.toBuilder().setCommittedTransactionId(5).build(), position, LogPosition.getDefaultInstance())) {
+            heartbeatReply = HeartbeatReply.newBuilder().setActive(true).setNamespaceId(7).setPosition(replied).build();
+            simulation.runFor(Duration.ofSeconds(5));
+        }
+        storage.restartAfterPowerLoss();
+        heartbeats.clear();
+        simulation.runUntil(() -> !heartbeats.isEmpty());
+
+        assertThat(heartbeats.getFirst().getNamespaceId()).isEqualTo(7);
+        assertThat(heartbeats.getFirst().getHighestPosition()).isEqualTo(position);
+    }
+
+    /** Returns the volume's id. */
+    private String receiveSnapshot() {
+        sendWelcome(ReportWelcome.newBuilder().setChunkWindow(2));
+        SnapshotBegin begin = receiveMessage(MessageCase.SNAPSHOT_BEGIN).getSnapshotBegin();
+        assertThat(begin.getVerdictRequested()).isTrue();
+        assertThat(receiveMessage(MessageCase.SNAPSHOT_CHUNK).getSnapshotChunk().getReplicaCount()).isEqualTo(2);
+        receiveMessage(MessageCase.SNAPSHOT_END);
+        return begin.getVolumeId();
+    }
+
+    private void sendWelcome(ReportWelcome.Builder welcome) {
+        receiveMessage(MessageCase.HELLO);
+        reportConnection.send(ServerReportMessage.newBuilder().setWelcome(welcome).build());
+        receiveMessage(MessageCase.STREAM_START);
+    }
+
+    private void sendVerdict(SnapshotVerdict.Builder verdict) {
+        reportConnection.send(ServerReportMessage.newBuilder().setSnapshotVerdict(verdict.setLast(true)).build());
+        simulation.runFor(Duration.ofMillis(100));
+    }
+
+    private NodeReportMessage receiveMessage(MessageCase expectedCase) {
+        simulation.runUntil(() -> !messages.isEmpty());
+        assertThat(messages.element().getMessageCase()).isEqualTo(expectedCase);
+        return messages.remove();
+    }
+
+    private static <M extends MessageLite> ConnectionHandler<M> createHandler(Consumer<M> consumer) {
+        return new ConnectionHandler<>() {
+            @Override
+            public void onMessage(M message) {
+                consumer.accept(message);
+            }
+
+            @Override
+            public void onClosed(String reason) {}
+        };
+    }
+}

@@ -1,0 +1,37 @@
+package org.keelfs.storage.node;
+
+import java.time.Duration;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.keelfs.storage.replica.ReplicaState;
+import org.keelfs.sim.Simulation;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+class ScrubberTest {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void findsDamageAnywhereInItsFirstPassAndDeletesNothing(long seed) throws IOException {
+        Simulation simulation = new Simulation(seed);
+        SimulatedStorageNode storage = new SimulatedStorageNode(
+                simulation, "storage-0", Map.of(StorageNodeSettings.SCRUB_BANDWIDTH.name(), "100kB"));
+        for (int blockId = 1; blockId <= 4; blockId++) {
+            storage.writeReplica(blockId, 10, 1_200_000);
+        }
+        storage.corruptReplica(1);
+        storage.corruptReplica(4);
+
+        simulation.runFor(Duration.ofMinutes(10).plusSeconds(5));
+        assertThat(getStates(storage)).as("the rate limit allows one step in 10 s").doesNotContain(ReplicaState.CORRUPT);
+
+        simulation.runFor(Duration.ofMinutes(2));
+        assertThat(getStates(storage))
+                .containsExactly(ReplicaState.CORRUPT, ReplicaState.FINALIZED, ReplicaState.FINALIZED, ReplicaState.CORRUPT);
+    }
+
+    private static List<ReplicaState> getStates(SimulatedStorageNode storage) {
+        return IntStream.rangeClosed(1, 4).mapToObj(blockId -> storage.store.findReplica(blockId).state()).toList();
+    }
+}

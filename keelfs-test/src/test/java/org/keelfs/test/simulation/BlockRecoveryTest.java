@@ -1,0 +1,201 @@
+package org.keelfs.test.simulation;
+
+import java.util.concurrent.CompletableFuture;
+import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
+
+/** Lease recovery and truncation, from the client's call down to the replicas. */
+class BlockRecoveryTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 4, Map.of());
+    private final OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
+    private final long blockId = file.block().blockId();
+
+    @Test
+    void takesTheLongestReplicaAndClosesWithTheMinimumCount() throws IOException {
+        writeReplicas(2100, 1400, 700);
+
+        startRecovery();
+        for (int attempt = 0; attempt < 1000 && !isClosed(); attempt++) { cluster.simulation.runFor(Duration.ofMillis(1)); }
+
+        assertThat(cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1)).blocks().getFirst().nodes()).hasSizeGreaterThanOrEqualTo(2);
+        cluster.runSeconds(10);
+        cluster.assertReplicas(blockId, 3, 2100);
+    }
+
+    /** HDFS-10240. */
+    @Test
+    void fencesTheWriterAtTheNodesAndAtTheServer() throws IOException {
+        List<ReplicaWriter> writers = writeReplicas(1400, 1400, 1400);
+        cluster.getStorageNode(2).pause();
+
+        startRecovery();
+        cluster.simulation.runFor(Duration.ofMillis(200));
+
+        assertThatThrownBy(() -> writers.getFirst().finalizeReplica()).isInstanceOf(ReplicaException.class);
+        assertThatThrownBy(() -> cluster.simulation.awaitResult(cluster.submitComplete(file, 1400)))
+                .hasMessageContaining("does not hold the lease");
+        cluster.getStorageNode(2).resume();
+        cluster.runSeconds(5);
+        assertClosedWithLength(1400);
+        cluster.assertReplicas(blockId, 3, 1400);
+    }
+
+    /** HDFS-15725. */
+    @Test
+    void closesAFileWhoseWriterDiedBetweenCompleteAndFinalize() throws IOException {
+        writeReplicas(1400, 1400, 1400);
+        CompletableFuture<Boolean> complete = cluster.submitComplete(file, 1400);
+        cluster.runSeconds(1);
+        assertThat(complete).isNotDone();
+
+        startRecovery();
+        cluster.runSeconds(2);
+
+        assertClosedWithLength(1400);
+        assertThat(cluster.call(new ClientRequest.Append("/file", "other", false)).lastBlock().nodes()).hasSize(3);
+    }
+
+    /** HDFS-11576. */
+    @Test
+    void letsASlowAttemptFinishWhileRecoveryIsRequestedAgain() throws IOException {
+        writeReplicas(1400, 1400, 1400);
+        file.members().forEach(node -> node.setWorkerDelay(Duration.ofSeconds(6), Duration.ofSeconds(7)));
+
+        for (int second = 0; second < 30; second++) {
+            startRecovery();
+            cluster.runSeconds(1);
+        }
+
+        assertClosedWithLength(1400);
+        assertThat(cluster.getOrders(Order.KindCase.FENCE)).hasSize(3);
+    }
+
+    /** HDFS-11576. */
+    @Test
+    void repeatsAnAttemptThatWasLost() throws IOException {
+        writeReplicas(1400, 1400, 1400);
+        startRecovery();
+        cluster.simulation.runUntil(() -> cluster.getOrders(Order.KindCase.FENCE).size() == 3);
+
+        file.members().forEach(SimulatedNode::crash);
+        cluster.runSeconds(3);
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(10);
+
+        assertClosedWithLength(1400);
+    }
+
+    @Test
+    void successorFinishesTheRecovery() throws IOException {
+        writeReplicas(1400, 1400, 1400);
+        startRecovery();
+        cluster.simulation.runUntil(() -> !cluster.getOrders(Order.KindCase.FINALIZE).isEmpty());
+
+        cluster.failOver();
+        cluster.runSeconds(10);
+
+        assertClosedWithLength(1400);
+        cluster.assertReplicas(blockId, 3, 1400);
+    }
+
+    @Test
+    void doesWithoutDeadMembersIfOneHasNotRestarted() throws IOException {
+        writeReplicas(1400, 1400, 1400);
+        cluster.getStorageNode(0).losePower();
+        cluster.getStorageNode(1).crash();
+
+        startRecovery();
+        cluster.runSeconds(3);
+
+        assertClosedWithLength(1400);
+    }
+
+    @Test
+    void waitsForAnUnreachableMemberWhenTheOthersHaveRestarted() throws IOException {
+        writeReplicas(700, 700, 1400);
+        cluster.getStorageNode(0).crash();
+        cluster.getStorageNode(1).crash();
+        cluster.nodes.startStoppedNodes();
+        cluster.getStorageNode(2).pause();
+
+        startRecovery();
+        cluster.runSeconds(60);
+        assertThat(isClosed()).isFalse();
+
+        cluster.getStorageNode(2).resume();
+        cluster.runSeconds(10);
+        assertClosedWithLength(1400);
+    }
+
+    @Test
+    void staysOpenWhenEveryMemberIsLost() throws IOException {
+        for (ReplicaWriter writer : writeReplicas(1400, 1400, 1400)) {
+            writer.sync();
+        }
+        cluster.killAndDeclareLost(file.members().toArray(SimulatedNode[]::new));
+
+        startRecovery();
+        cluster.runSeconds(30);
+        assertThat(isClosed()).isFalse();
+
+        cluster.nodes.startNode(cluster.getStorageNode(1));
+        cluster.runSeconds(10);
+        assertClosedWithLength(1400);
+    }
+
+    @Test
+    void ignoresALongerReplicaThatIsCorrupt() throws IOException {
+        writeReplicas(2100, 1400, 1400).getFirst().sync();
+        cluster.corruptReplica(cluster.getStorageNode(0), blockId);
+
+        startRecovery();
+        cluster.runSeconds(10);
+
+        assertClosedWithLength(1400);
+        cluster.assertReplicas(blockId, 3, 1400);
+    }
+
+    @Test
+    void dropsABlockThatNoMemberHas() {
+        startRecovery();
+        cluster.runSeconds(2);
+
+        assertClosedWithLength(0);
+    }
+
+    @Test
+    void truncatesByCopyingThePrefixToANewBlock() throws IOException {
+        cluster.finishFile(file, file.members(), 2100);
+        cluster.runSeconds(1);
+
+        assertThat(cluster.call(new ClientRequest.Truncate("/file", 1001, "other"))).isTrue();
+        cluster.runSeconds(5);
+
+        assertClosedWithLength(1001);
+        assertThat(cluster.findHolders(blockId)).isEmpty();
+        long newBlockId = cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1)).blocks().getFirst().block().blockId();
+        assertThat(cluster.findHolders(newBlockId)).containsExactlyInAnyOrderElementsOf(file.members());
+        cluster.assertOrderCounts(0, 3);
+    }
+
+    /** Writes open replicas on storage nodes 0, 1 and 2. */
+    private List<ReplicaWriter> writeReplicas(int... lengths) throws IOException {
+        List<ReplicaWriter> writers = new ArrayList<>();
+        for (int index = 0; index < lengths.length; index++) {
+            writers.add(cluster.writeReplica(cluster.getStorageNode(index), file.block(), lengths[index]));
+        }
+        return writers;
+    }
+
+    private void startRecovery() {
+        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
+    }
+
+    private boolean isClosed() {
+        return cluster.call(new ClientRequest.IsFileClosed("/file"));
+    }
+
+    private void assertClosedWithLength(long length) {
+        assertThat(isClosed()).isTrue();
+        assertThat(cluster.call(new ClientRequest.GetFileInfo("/file", false, false)).orElseThrow().length()).isEqualTo(length);
+    }
+}

@@ -1,0 +1,170 @@
+package org.keelfs.test.simulation;
+
+import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
+
+import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
+
+/** When copies are ordered, and when they are not (P3). */
+class RepairGateTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 9, Map.of(MembershipSettings.ABSENCE_TIMEOUT.name(), "1m"));
+
+    @Test
+    void countsASilentNodeUntilItIsDeclaredLost() throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.getStorageNode(0).crash();
+
+        cluster.runSeconds(55);
+        cluster.assertOrderCounts(0, 0);
+        assertThat(cluster.explainBlock(blockId)).contains("count until those are declared lost");
+        assertThat(cluster.getStatus().getRepair().getHeldBlocks()).isEqualTo(1);
+
+        cluster.runSeconds(15);
+        cluster.assertOrderCounts(1, 0);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+        assertThat(cluster.countRacks(blockId)).isEqualTo(3);
+    }
+
+    /** HDFS-3921. */
+    @Test
+    void ordersNothingForAnUnreportedRackAcrossPromotionAndManualLeave() throws IOException {
+        long sharedBlockId = cluster.writeFile("/shared", 3, 0, 1, 2);
+        cluster.writeFile("/hidden", 1, 3);
+        restartServersWithoutFirstRack();
+
+        cluster.failOver();
+        cluster.runSeconds(20);
+        assertThat(cluster.getStatus().getSafeMode()).isTrue();
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.runSeconds(20);
+        cluster.failOver();
+        cluster.runSeconds(90);
+
+        FsckReport report = cluster.callAdmin(RepairOperations.FSCK, FsckRequest.newBuilder().setMaxListedBlockCount(5).build());
+        assertThat(report.getWaitingBlocks()).isEqualTo(1);
+        assertThat(report.getLostBlocks()).isZero();
+        assertThat(report.getUnreadableBlocks(0).getPath()).isEqualTo("/hidden");
+        assertThat(cluster.explainBlock(sharedBlockId)).contains("Waiting for", "storage-0");
+        for (int index : new int[] {6, 3, 0}) {
+            cluster.nodes.startNode(cluster.getStorageNode(index));
+            cluster.runSeconds(5);
+        }
+        cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void repairsOnlyAWitnessedLossWhileARackIsUnreported() throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.writeFile("/other", 3, 3, 4, 5);
+        restartServersWithoutFirstRack();
+        cluster.runSeconds(10);
+
+        cluster.killAndDeclareLost(cluster.getStorageNode(1));
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(1, 0);
+        cluster.assertReplicas(blockId, 2, BLOCK_LENGTH);
+    }
+
+    @Test
+    void successorRepairsALossThatItWitnessedAsStandby() throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        restartServersWithoutFirstRack();
+        cluster.runSeconds(10);
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+        cluster.killAndDeclareLost(cluster.getStorageNode(1));
+        cluster.runSeconds(5);
+        cluster.assertOrderCounts(0, 0);
+
+        cluster.failOver();
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(1, 0);
+        cluster.assertReplicas(blockId, 2, BLOCK_LENGTH);
+    }
+
+    @Test
+    void copiesOnlyTheProvenDeficitAfterARestart() throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.getStorageNode(0).crash();
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+        cluster.killAndDeclareLost(cluster.getStorageNode(1));
+        cluster.restartServers();
+        cluster.runSeconds(5);
+
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(1, 0);
+        cluster.assertReplicas(blockId, 2, BLOCK_LENGTH);
+    }
+
+    @Test
+    void copiesOnlyTheRaiseOfATargetWhileARackIsUnreported() throws IOException {
+        cluster.writeFile("/file", 3, 0, 1, 2);
+        restartServersWithoutFirstRack();
+        cluster.runSeconds(10);
+
+        cluster.call(new ClientRequest.SetReplication("/file", 4));
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(1, 0);
+    }
+
+    @Test
+    void doesNotRepeatOldRepairsWhenItReplaysTheLog() throws IOException {
+        OpenFile file = cluster.createFile("/short", 3, 1, 2);
+        long blockId = cluster.finishFile(file, file.members(), BLOCK_LENGTH);
+        cluster.runSeconds(5);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+
+        restartServersWithoutFirstRack();
+        cluster.runSeconds(30);
+
+        cluster.assertOrderCounts(1, 0);
+    }
+
+    @Test
+    void awaitsTheReceiptOfAMemberThatIsCutOff() throws IOException {
+        OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
+        cluster.simulation.getNetwork().isolate(cluster.getStorageNode(0));
+        long blockId = cluster.finishFile(file, file.members(), BLOCK_LENGTH);
+        cluster.runSeconds(15);
+        cluster.failOver();
+        cluster.runSeconds(15);
+        assertThat(cluster.explainBlock(blockId)).contains("Waiting for the receipt of storage-0");
+
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(15);
+        cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void repairsOnceAMemberSaysThatItHasNoReplica() throws IOException {
+        OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
+        long blockId = cluster.finishFile(file, file.members().subList(0, 2), BLOCK_LENGTH);
+
+        cluster.runSeconds(5);
+
+        cluster.assertOrderCounts(1, 0);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    @Test
+    void waitsForANodeInMaintenanceUntilItsWindowEnds() throws IOException {
+        cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(0));
+        assertThat(cluster.createFile("/new", 3, 0, 1, 2).members()).doesNotContain(cluster.getStorageNode(0));
+        cluster.getStorageNode(0).crash();
+
+        cluster.runSeconds(110);
+        cluster.assertOrderCounts(0, 0);
+        cluster.runSeconds(25);
+        cluster.assertOrderCounts(1, 0);
+    }
+
+    private void restartServersWithoutFirstRack() {
+        IntStream.of(0, 3, 6).mapToObj(cluster::getStorageNode).forEach(SimulatedNode::crash);
+        cluster.restartServers();
+    }
+}

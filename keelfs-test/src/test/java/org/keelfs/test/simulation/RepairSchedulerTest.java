@@ -1,0 +1,152 @@
+package org.keelfs.test.simulation;
+
+import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
+
+import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
+
+/** Where replicas go, in which order, and by when (P5). Times are virtual. */
+class RepairSchedulerTest {
+    private static final int BYTES_PER_SECOND = 100_000;
+    private static final int LARGE_LENGTH = 1_000_000;
+    private static final Map<String, String> SETTINGS = Map.of(OrderSettings.REPAIR_BANDWIDTH.name(), Integer.toString(BYTES_PER_SECOND));
+
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 9, SETTINGS);
+
+    @Test
+    void placesReplicasOnDistinctRacksWhileRacksLast() throws IOException {
+        Set<SimulatedNode> usedNodes = new HashSet<>();
+        for (int index = 0; index < 40; index++) {
+            int replication = 1 + index % 5;
+            long blockId = cluster.writeFile("/file-" + index, replication);
+            assertThat(cluster.findHolders(blockId)).hasSize(replication);
+            assertThat(cluster.countRacks(blockId)).isEqualTo(Math.min(3, replication));
+            usedNodes.addAll(cluster.findHolders(blockId));
+        }
+        cluster.runSeconds(10);
+
+        assertThat(usedNodes).hasSize(9);
+        cluster.assertOrderCounts(0, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void repairsALostNodeWithinTheStatedTimeWithOneCopyPerReplica(long seed) throws IOException {
+        ScriptedCluster seeded = new ScriptedCluster(seed, 9, SETTINGS);
+        int length = 100_000;
+        List<Long> blockIds = new ArrayList<>();
+        for (int index = 0; index < 120; index++) {
+            OpenFile file = seeded.createFile("/file-" + index, 3, 0, 1, 2, 4, 5, 7, 8);
+            blockIds.add(seeded.finishFile(file, file.members(), length));
+        }
+
+        seeded.killAndDeclareLost(seeded.getStorageNode(0));
+        // Only the two other nodes of the rack can take part as targets.
+        seeded.simulation.runFor(RepairManager.computeRepairTime(120L * length, 2 * BYTES_PER_SECOND));
+
+        seeded.assertOrderCounts(120, 0);
+        for (long blockId : blockIds) {
+            seeded.assertReplicas(blockId, 3, length);
+            assertThat(seeded.countRacks(blockId)).isEqualTo(3);
+        }
+        assertThat(seeded.getStatus().getUnderReplicatedBlocks()).isZero();
+    }
+
+    @Test
+    void copiesTheBlocksWithTheFewestReplicasFirst() throws IOException {
+        List<Long> endangeredBlockIds = new ArrayList<>();
+        for (int index = 0; index < 10; index++) {
+            cluster.writeFile("/two-left-" + index, 3, 0, 4, 2);
+            endangeredBlockIds.add(cluster.writeFile("/one-left-" + index, 3, 0, 1, 2));
+        }
+        cluster.killAndDeclareLost(cluster.getStorageNode(0), cluster.getStorageNode(1));
+        cluster.runSeconds(10);
+
+        assertThat(cluster.getOrders(Order.KindCase.COPY).subList(0, 4))
+                .filteredOn(order -> order.getCopy().getSourceName().equals("storage-2"))
+                .isNotEmpty()
+                .allMatch(order -> endangeredBlockIds.contains(order.getCopy().getReplica().getBlockId()));
+        cluster.assertOrderCounts(30, 0);
+    }
+
+    @Test
+    void cancelsACopyWhenTheLostNodeReturns() throws IOException {
+        long blockId = startSlowCopy();
+
+        cluster.nodes.startNode(cluster.getStorageNode(0));
+        cluster.runSeconds(20);
+
+        assertThat(cluster.getOrders(Order.KindCase.CANCEL_COPY)).hasSize(1);
+        cluster.assertOrderCounts(1, 0);
+        cluster.assertReplicas(blockId, 3, LARGE_LENGTH);
+    }
+
+    @Test
+    void repeatsACopyWhoseSourceDies() throws IOException {
+        long blockId = startSlowCopy();
+
+        cluster.simulation.getNode(cluster.getOrders(Order.KindCase.COPY).getFirst().getCopy().getSourceName()).losePower();
+        cluster.runSeconds(30);
+
+        cluster.assertOrderCounts(2, 0);
+        cluster.assertReplicas(blockId, 2, LARGE_LENGTH);
+    }
+
+    @Test
+    void successorFinishesTheRepair() throws IOException {
+        long blockId = startSlowCopy();
+
+        cluster.failOver();
+        cluster.runSeconds(20);
+
+        cluster.assertReplicas(blockId, 3, LARGE_LENGTH);
+    }
+
+    @Test
+    void movesAReplicaOutOfASharedRack() throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 3, 1);
+
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(1, 1);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+        assertThat(cluster.countRacks(blockId)).isEqualTo(3);
+    }
+
+    @Test
+    void decommissionsANodeOnlyWhenNoBlockDependsOnIt() throws IOException {
+        SimulatedNode node = cluster.getStorageNode(0);
+        long singleBlockId = cluster.writeFile("/single", 1, 0);
+        OpenFile openFile = cluster.createFile("/open", 3, 0, 1, 2);
+
+        cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, node);
+        cluster.runSeconds(20);
+        assertThat(getState(node)).isEqualTo(StorageNodeStatus.State.DRAINING);
+
+        long lateBlockId = cluster.finishFile(openFile, openFile.members(), BLOCK_LENGTH);
+        cluster.runSeconds(10);
+        assertThat(getState(node)).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
+
+        node.crash();
+        cluster.runSeconds(30);
+        cluster.assertOrderCounts(2, 0);
+        cluster.assertReplicas(singleBlockId, 1, BLOCK_LENGTH);
+        cluster.assertReplicas(lateBlockId, 3, BLOCK_LENGTH);
+    }
+
+    private long startSlowCopy() throws IOException {
+        OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
+        long blockId = cluster.finishFile(file, file.members(), LARGE_LENGTH);
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(2);
+        assertThat(cluster.explainBlock(blockId)).contains("being copied");
+        return blockId;
+    }
+
+    private StorageNodeStatus.State getState(SimulatedNode node) {
+        return cluster.getStatus().getNodesList().stream()
+                .filter(status -> status.getName().equals(node.getName()))
+                .findAny()
+                .orElseThrow()
+                .getState();
+    }
+}
