@@ -37,8 +37,6 @@ public final class BlockRecovery implements AutoCloseable {
         attempt.start();
     }
 
-    
-
     /** Abandons the block's attempt, if there is one. */
     public void cancelRecovery(long blockId) {
         RecoveryAttempt attempt = attemptsByBlockId.remove(blockId);

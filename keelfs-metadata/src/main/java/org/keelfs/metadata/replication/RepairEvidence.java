@@ -154,7 +154,7 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
     private int[] setAwaitedNodes(long blockId, int[] candidates, long sinceNanos) {
         IntList currentNodes = IntList.of(cluster.locations().getCurrentNodes(blockId));
         IntArrayList awaitedNodes = new IntArrayList(0);
-        if (cluster.isClosed(blockId) && currentNodes.size() < blocks.getReplication(blockId)) {
+        if (cluster.isClosed(blockId)) {
             for (int nodeIndex : candidates) {
                 if (!currentNodes.contains(nodeIndex) && !cluster.roster().isLost(nodeIndex)) {
                     awaitedNodes.add(nodeIndex);

@@ -1,22 +1,23 @@
 package org.keelfs.storage.node;
 
-import org.junit.jupiter.api.BeforeEach;
-import org.keelfs.core.order.proto.CancelCopyOrder;
-import org.keelfs.core.order.proto.CopyOrder;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.keelfs.core.order.OrderProtocol;
-import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.OrderSettings;
+import org.keelfs.core.order.proto.CancelCopyOrder;
+import org.keelfs.core.order.proto.CopyOrder;
+import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
-import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.sim.Simulation;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.CompletableFuture;
+import org.keelfs.storage.replica.ReplicaState;
 
 class CopyTest {
     private static final int LENGTH = 2_000_001;
@@ -53,13 +54,15 @@ class CopyTest {
 
         simulation.awaitResult(CompletableFuture.allOf(startCopy(replica), startCopy(secondReplica)));
 
-        assertThat(Duration.ofNanos(simulation.nowNanos() - startNanos)).isBetween(Duration.ofMillis(3700), Duration.ofMillis(4300));
+        assertThat(Duration.ofNanos(simulation.nowNanos() - startNanos))
+                .isBetween(Duration.ofMillis(3700), Duration.ofMillis(4300));
         assertThat(target.store.getVolumes().getFirst().replicaCount()).isEqualTo(2);
     }
 
     @Test
     void neverCopiesAnotherVersion() {
-        for (ReplicaVersion other : List.of(OrderProtocol.createVersion(1, 9, LENGTH), OrderProtocol.createVersion(1, 10, 512))) {
+        for (ReplicaVersion other :
+                List.of(OrderProtocol.createVersion(1, 9, LENGTH), OrderProtocol.createVersion(1, 10, 512))) {
             assertThat(simulation.awaitResult(startCopy(other)).getOutcome()).isEqualTo(Outcome.OUTCOME_SOURCE_FAILED);
         }
         assertThat(target.store.findReplica(1)).isNull();
@@ -88,7 +91,8 @@ class CopyTest {
     void stopsOnACancellation() {
         CompletableFuture<OrderResult> copy = startCopy(replica);
         simulation.runFor(Duration.ofMillis(500));
-        client.runOrder(client.createOrder(1).setCancelCopy(CancelCopyOrder.newBuilder().setBlockId(1)));
+        client.runOrder(
+                client.createOrder(1).setCancelCopy(CancelCopyOrder.newBuilder().setBlockId(1)));
 
         assertThat(simulation.awaitResult(copy).getOutcome()).isEqualTo(Outcome.OUTCOME_CANCELLED);
         assertThat(target.store.findReplica(1)).isNull();
@@ -107,6 +111,8 @@ class CopyTest {
 
     private CompletableFuture<OrderResult> startCopy(ReplicaVersion version) {
         return client.sendOrder(client.createOrder(1)
-                .setCopy(CopyOrder.newBuilder().setReplica(version).setSourceAddress(source.machine.getAddress().toString())));
+                .setCopy(CopyOrder.newBuilder()
+                        .setReplica(version)
+                        .setSourceAddress(source.machine.getAddress().toString())));
     }
 }

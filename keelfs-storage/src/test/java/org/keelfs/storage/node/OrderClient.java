@@ -1,17 +1,17 @@
 package org.keelfs.storage.node;
 
-import org.keelfs.core.net.Connection;
-import org.keelfs.core.net.ConnectionHandler;
 import java.util.HashMap;
 import java.util.Map;
-import org.keelfs.core.runtime.NodeRuntime;
-import org.keelfs.core.order.proto.Order;
+import java.util.concurrent.CompletableFuture;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
-import java.util.concurrent.CompletableFuture;
 
 /** One order connection, on which a test chooses each order's epoch and sequence number. */
 final class OrderClient implements ConnectionHandler<OrderResult> {
@@ -29,11 +29,16 @@ final class OrderClient implements ConnectionHandler<OrderResult> {
         nodeName = target.machine.getName();
         SimulatedNode machine = simulation.getNode("order-client");
         NodeRuntime runtime = machine.isRunning() ? machine.getRuntime() : machine.start();
-        connection = runtime.getNetwork().connect(target.machine.getAddress(), OrderProtocol.PROTOCOL, runtime.getEventLoop("test"), this);
+        connection = runtime.getNetwork()
+                .connect(target.machine.getAddress(), OrderProtocol.PROTOCOL, runtime.getEventLoop("test"), this);
     }
 
     Order.Builder createOrder(long epoch) {
-        return Order.newBuilder().setNodeName(nodeName).setNamespaceId(NAMESPACE_ID).setEpoch(epoch).setSequenceNumber(++lastSequenceNumber);
+        return Order.newBuilder()
+                .setNodeName(nodeName)
+                .setNamespaceId(NAMESPACE_ID)
+                .setEpoch(epoch)
+                .setSequenceNumber(++lastSequenceNumber);
     }
 
     CompletableFuture<OrderResult> sendOrder(Order.Builder order) {

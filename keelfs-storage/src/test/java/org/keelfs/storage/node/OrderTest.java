@@ -1,23 +1,24 @@
 package org.keelfs.storage.node;
 
-import org.junit.jupiter.api.BeforeEach;
-import org.keelfs.core.order.proto.ConfirmOrder;
-import org.keelfs.core.order.proto.DeleteOrder;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.keelfs.core.order.proto.Order;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.ConfirmOrder;
+import org.keelfs.core.order.proto.DeleteOrder;
+import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
-import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.order.proto.RestoreOrder;
 import org.keelfs.sim.Simulation;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.CompletableFuture;
+import org.keelfs.storage.replica.ReplicaState;
 
 class OrderTest {
     private final Simulation simulation = new Simulation(1);
@@ -32,13 +33,17 @@ class OrderTest {
         client = new OrderClient(simulation, storage);
         ReplicaVersion replica = storage.writeReplica(1, 10, 2000);
         deletion = DeleteOrder.newBuilder().addReplicas(replica).build();
-        confirmation = ConfirmOrder.newBuilder().setReplica(replica).setVerifyChecksums(true).build();
+        confirmation = ConfirmOrder.newBuilder()
+                .setReplica(replica)
+                .setVerifyChecksums(true)
+                .build();
     }
 
     /** HDFS-1972. */
     @Test
     void refusesAnOlderEpochEvenAfterPowerLoss() throws IOException {
-        assertThat(client.runOrder(client.createOrder(2).setConfirm(confirmation))).isEqualTo(Outcome.OUTCOME_DONE);
+        assertThat(client.runOrder(client.createOrder(2).setConfirm(confirmation)))
+                .isEqualTo(Outcome.OUTCOME_DONE);
         storage.restartAfterPowerLoss();
 
         OrderClient deposed = new OrderClient(simulation, storage);
@@ -49,7 +54,8 @@ class OrderTest {
     @Test
     void refusesADelayedOrderAfterALaterConfirmation() {
         Order.Builder delayedOrder = client.createOrder(1).setDelete(deletion);
-        assertThat(client.runOrder(client.createOrder(1).setConfirm(confirmation))).isEqualTo(Outcome.OUTCOME_DONE);
+        assertThat(client.runOrder(client.createOrder(1).setConfirm(confirmation)))
+                .isEqualTo(Outcome.OUTCOME_DONE);
 
         assertThat(new OrderClient(simulation, storage).runOrder(delayedOrder)).isEqualTo(Outcome.OUTCOME_REFUSED);
         assertThat(storage.store.findReplica(1)).isNotNull();
@@ -59,7 +65,8 @@ class OrderTest {
     void acceptsALowerEpochOnlyFromALaterIncarnation() {
         client.runOrder(client.createOrder(9).setConfirm(confirmation));
 
-        assertThat(client.runOrder(client.createOrder(1).setIncarnation(1).setConfirm(confirmation))).isEqualTo(Outcome.OUTCOME_DONE);
+        assertThat(client.runOrder(client.createOrder(1).setIncarnation(1).setConfirm(confirmation)))
+                .isEqualTo(Outcome.OUTCOME_DONE);
         assertThat(client.runOrder(client.createOrder(10).setDelete(deletion))).isEqualTo(Outcome.OUTCOME_REFUSED);
     }
 
@@ -67,16 +74,21 @@ class OrderTest {
     void refusesAnOrderForAnotherNodeOrNamespace() {
         client.runOrder(client.createOrder(1).setConfirm(confirmation));
 
-        assertThat(client.runOrder(client.createOrder(1).setNodeName("storage-1").setDelete(deletion))).isEqualTo(Outcome.OUTCOME_REFUSED);
-        assertThat(client.runOrder(client.createOrder(5).setNamespaceId(8).setDelete(deletion))).isEqualTo(Outcome.OUTCOME_REFUSED);
+        assertThat(client.runOrder(
+                        client.createOrder(1).setNodeName("storage-1").setDelete(deletion)))
+                .isEqualTo(Outcome.OUTCOME_REFUSED);
+        assertThat(client.runOrder(client.createOrder(5).setNamespaceId(8).setDelete(deletion)))
+                .isEqualTo(Outcome.OUTCOME_REFUSED);
         assertThat(storage.store.findReplica(1)).isNotNull();
     }
 
     @Test
     void doesNotConfirmAReplicaWhoseDeletionIsRunning() {
         storage.machine.setWorkerDelay(Duration.ofMillis(1), Duration.ofMillis(500));
-        CompletableFuture<OrderResult> deleted = client.sendOrder(client.createOrder(1).setDelete(deletion));
-        OrderResult confirmed = simulation.awaitResult(client.sendOrder(client.createOrder(2).setConfirm(confirmation)));
+        CompletableFuture<OrderResult> deleted =
+                client.sendOrder(client.createOrder(1).setDelete(deletion));
+        OrderResult confirmed =
+                simulation.awaitResult(client.sendOrder(client.createOrder(2).setConfirm(confirmation)));
 
         assertThat(confirmed.getOutcome()).isEqualTo(Outcome.OUTCOME_FAILED);
         assertThat(confirmed.getDetail()).contains("being deleted");
@@ -86,7 +98,8 @@ class OrderTest {
     @Test
     void executesNothingWhileItCannotSaveTheEpoch() {
         storage.machine.getDisk().failOperations(SimulatedStorageNode.VOLUME);
-        OrderResult result = simulation.awaitResult(client.sendOrder(client.createOrder(3).setConfirm(confirmation)));
+        OrderResult result =
+                simulation.awaitResult(client.sendOrder(client.createOrder(3).setConfirm(confirmation)));
 
         assertThat(result.getOutcome()).isEqualTo(Outcome.OUTCOME_FAILED);
         assertThat(result.getDetail()).contains("cannot save epoch 3");
@@ -94,8 +107,10 @@ class OrderTest {
 
     @Test
     void deletesOnlyTheNamedStampAndLength() {
-        for (ReplicaVersion other : List.of(OrderProtocol.createVersion(1, 9, 0), OrderProtocol.createVersion(1, 10, 1000))) {
-            assertThat(client.runOrder(client.createOrder(1).setDelete(DeleteOrder.newBuilder().addReplicas(other))))
+        for (ReplicaVersion other :
+                List.of(OrderProtocol.createVersion(1, 9, 0), OrderProtocol.createVersion(1, 10, 1000))) {
+            assertThat(client.runOrder(client.createOrder(1)
+                            .setDelete(DeleteOrder.newBuilder().addReplicas(other))))
                     .isEqualTo(Outcome.OUTCOME_MISMATCH);
         }
         assertThat(storage.store.findReplica(1)).isNotNull();
@@ -105,9 +120,11 @@ class OrderTest {
     @Test
     void restoresADeletedReplicaFromTheTrash() throws IOException {
         assertThat(client.runOrder(client.createOrder(1).setDelete(deletion))).isEqualTo(Outcome.OUTCOME_DONE);
-        assertThat(client.runOrder(client.createOrder(1).setConfirm(confirmation))).isEqualTo(Outcome.OUTCOME_NOT_FOUND);
+        assertThat(client.runOrder(client.createOrder(1).setConfirm(confirmation)))
+                .isEqualTo(Outcome.OUTCOME_NOT_FOUND);
 
-        assertThat(client.runOrder(client.createOrder(1).setRestore(RestoreOrder.getDefaultInstance()))).isEqualTo(Outcome.OUTCOME_DONE);
+        assertThat(client.runOrder(client.createOrder(1).setRestore(RestoreOrder.getDefaultInstance())))
+                .isEqualTo(Outcome.OUTCOME_DONE);
         assertThat(storage.readReplica(1)).isEqualTo(SimulatedStorageNode.createContents(1, 2000));
     }
 
@@ -115,7 +132,8 @@ class OrderTest {
     void verificationMarksADamagedReplicaCorrupt() throws IOException {
         storage.corruptReplica(1);
 
-        assertThat(client.runOrder(client.createOrder(1).setConfirm(confirmation))).isEqualTo(Outcome.OUTCOME_MISMATCH);
+        assertThat(client.runOrder(client.createOrder(1).setConfirm(confirmation)))
+                .isEqualTo(Outcome.OUTCOME_MISMATCH);
         assertThat(storage.store.findReplica(1).state()).isEqualTo(ReplicaState.CORRUPT);
     }
 }

@@ -1,36 +1,37 @@
 package org.keelfs.storage.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
-import java.util.function.Consumer;
-import java.time.Duration;
-import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.report.ReplicaDigest;
+import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.HeartbeatReply;
-import java.io.IOException;
-import java.util.List;
 import org.keelfs.core.report.proto.LogPosition;
-import java.util.Map;
-import com.google.protobuf.MessageLite;
 import org.keelfs.core.report.proto.NodeReportMessage;
-import org.keelfs.core.runtime.NodeRuntime;
-import java.util.Queue;
+import org.keelfs.core.report.proto.NodeReportMessage.MessageCase;
 import org.keelfs.core.report.proto.ReplicaChanges;
-import org.keelfs.core.report.ReplicaDigest;
 import org.keelfs.core.report.proto.ReplicaStatus;
-import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.ReportWelcome;
 import org.keelfs.core.report.proto.ServerReportMessage;
-import org.keelfs.sim.SimulatedNode;
-import org.keelfs.sim.Simulation;
 import org.keelfs.core.report.proto.SnapshotBegin;
 import org.keelfs.core.report.proto.SnapshotVerdict;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.keelfs.core.report.proto.NodeReportMessage.MessageCase;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.Simulation;
 
 /** The node's side of heartbeats and reports, against a server that a test drives message by message. */
 class ReportTest {
@@ -50,10 +51,15 @@ class ReportTest {
         storage.restartAfterPowerLoss();
         NodeRuntime runtime = server.start();
         List<EventLoop> loops = List.of(runtime.getEventLoop("test"));
-        runtime.getNetwork().listen(server.getAddress(), ReportProtocols.HEARTBEAT, loops, connection -> createHandler(heartbeat -> {
-            heartbeats.add(heartbeat);
-            connection.send(heartbeatReply);
-        }));
+        runtime.getNetwork()
+                .listen(
+                        server.getAddress(),
+                        ReportProtocols.HEARTBEAT,
+                        loops,
+                        connection -> createHandler(heartbeat -> {
+                            heartbeats.add(heartbeat);
+                            connection.send(heartbeatReply);
+                        }));
         runtime.getNetwork().listen(server.getAddress(), ReportProtocols.REPORT, loops, connection -> {
             reportConnection = connection;
             return createHandler(messages::add);
@@ -62,7 +68,8 @@ class ReportTest {
 
     @Test
     void reachesANewServerWithinTheRedialDelay() {
-        assertThat(simulation.tryRunUntil(() -> !heartbeats.isEmpty() && !messages.isEmpty(), Duration.ofMillis(150))).isTrue();
+        assertThat(simulation.tryRunUntil(() -> !heartbeats.isEmpty() && !messages.isEmpty(), Duration.ofMillis(150)))
+                .isTrue();
     }
 
     @Test
@@ -70,7 +77,10 @@ class ReportTest {
         String volumeId = receiveSnapshot();
         assertThat(storage.isReadable(1)).isFalse();
 
-        sendVerdict(SnapshotVerdict.newBuilder().setVolumeId(volumeId).addRejectedBlockIds(2).addRejectedStamps(11));
+        sendVerdict(SnapshotVerdict.newBuilder()
+                .setVolumeId(volumeId)
+                .addRejectedBlockIds(2)
+                .addRejectedStamps(11));
         assertThat(storage.isReadable(1)).isTrue();
         assertThat(storage.isReadable(2)).isFalse();
 
@@ -86,7 +96,11 @@ class ReportTest {
 
         storage.writeReplica(3, 12, 100);
 
-        assertThat(receiveMessage(MessageCase.CHANGES).getChanges().getChanges(0).getBlockId()).isEqualTo(3);
+        assertThat(receiveMessage(MessageCase.CHANGES)
+                        .getChanges()
+                        .getChanges(0)
+                        .getBlockId())
+                .isEqualTo(3);
         simulation.runFor(Duration.ofSeconds(1));
         assertThat(messages).noneMatch(NodeReportMessage::hasSnapshotChunk);
     }
@@ -102,7 +116,10 @@ class ReportTest {
         messages.clear();
 
         simulation.getNetwork().resetConnections(server);
-        sendWelcome(ReportWelcome.newBuilder().setResumable(true).setAppliedSequence(firstSequence).addCompleteVolumeIds(volumeId));
+        sendWelcome(ReportWelcome.newBuilder()
+                .setResumable(true)
+                .setAppliedSequence(firstSequence)
+                .addCompleteVolumeIds(volumeId));
 
         ReplicaChanges changes = receiveMessage(MessageCase.CHANGES).getChanges();
         assertThat(changes.getFirstSequence()).isEqualTo(firstSequence + 1);
@@ -120,14 +137,25 @@ class ReportTest {
 
         ReplicaDigest expected = new ReplicaDigest();
         expected.add(2, 11, 100, ReplicaStatus.REPLICA_STATUS_FINALIZED);
-        assertThat(expected.matches(receiveMessage(MessageCase.DIGEST_CHECK).getDigestCheck())).isTrue();
+        assertThat(expected.matches(receiveMessage(MessageCase.DIGEST_CHECK).getDigestCheck()))
+                .isTrue();
     }
 
     @Test
     void reportsTheHighestPositionAfterPowerLoss() throws IOException {
-        LogPosition position = LogPosition.newBuilder().setEpoch(4).setCommittedTransactionId(900).build();
-        for (LogPosition replied : List.of(position.toBuilder().setCommittedTransactionId(5).build(), position, LogPosition.getDefaultInstance())) {
-            heartbeatReply = HeartbeatReply.newBuilder().setActive(true).setNamespaceId(7).setPosition(replied).build();
+        LogPosition position = LogPosition.newBuilder()
+                .setEpoch(4)
+                .setCommittedTransactionId(900)
+                .build();
+        for (LogPosition replied : List.of(
+                position.toBuilder().setCommittedTransactionId(5).build(),
+                position,
+                LogPosition.getDefaultInstance())) {
+            heartbeatReply = HeartbeatReply.newBuilder()
+                    .setActive(true)
+                    .setNamespaceId(7)
+                    .setPosition(replied)
+                    .build();
             simulation.runFor(Duration.ofSeconds(5));
         }
         storage.restartAfterPowerLoss();
@@ -143,19 +171,23 @@ class ReportTest {
         sendWelcome(ReportWelcome.newBuilder().setChunkWindow(2));
         SnapshotBegin begin = receiveMessage(MessageCase.SNAPSHOT_BEGIN).getSnapshotBegin();
         assertThat(begin.getVerdictRequested()).isTrue();
-        assertThat(receiveMessage(MessageCase.SNAPSHOT_CHUNK).getSnapshotChunk().getReplicaCount()).isEqualTo(2);
+        assertThat(receiveMessage(MessageCase.SNAPSHOT_CHUNK).getSnapshotChunk().getReplicaCount())
+                .isEqualTo(2);
         receiveMessage(MessageCase.SNAPSHOT_END);
         return begin.getVolumeId();
     }
 
     private void sendWelcome(ReportWelcome.Builder welcome) {
         receiveMessage(MessageCase.HELLO);
-        reportConnection.send(ServerReportMessage.newBuilder().setWelcome(welcome).build());
+        reportConnection.send(
+                ServerReportMessage.newBuilder().setWelcome(welcome).build());
         receiveMessage(MessageCase.STREAM_START);
     }
 
     private void sendVerdict(SnapshotVerdict.Builder verdict) {
-        reportConnection.send(ServerReportMessage.newBuilder().setSnapshotVerdict(verdict.setLast(true)).build());
+        reportConnection.send(ServerReportMessage.newBuilder()
+                .setSnapshotVerdict(verdict.setLast(true))
+                .build());
         simulation.runFor(Duration.ofMillis(100));
     }
 

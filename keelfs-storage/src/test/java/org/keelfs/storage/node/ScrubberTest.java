@@ -1,15 +1,17 @@
 package org.keelfs.storage.node;
 
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.keelfs.storage.replica.ReplicaState;
-import org.keelfs.sim.Simulation;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.keelfs.sim.Simulation;
+import org.keelfs.storage.replica.ReplicaState;
+
 class ScrubberTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
@@ -24,14 +26,19 @@ class ScrubberTest {
         storage.corruptReplica(4);
 
         simulation.runFor(Duration.ofMinutes(10).plusSeconds(5));
-        assertThat(getStates(storage)).as("the rate limit allows one step in 10 s").doesNotContain(ReplicaState.CORRUPT);
+        assertThat(getStates(storage))
+                .as("the rate limit allows one step in 10 s")
+                .doesNotContain(ReplicaState.CORRUPT);
 
         simulation.runFor(Duration.ofMinutes(2));
         assertThat(getStates(storage))
-                .containsExactly(ReplicaState.CORRUPT, ReplicaState.FINALIZED, ReplicaState.FINALIZED, ReplicaState.CORRUPT);
+                .containsExactly(
+                        ReplicaState.CORRUPT, ReplicaState.FINALIZED, ReplicaState.FINALIZED, ReplicaState.CORRUPT);
     }
 
     private static List<ReplicaState> getStates(SimulatedStorageNode storage) {
-        return IntStream.rangeClosed(1, 4).mapToObj(blockId -> storage.store.findReplica(blockId).state()).toList();
+        return IntStream.rangeClosed(1, 4)
+                .mapToObj(blockId -> storage.store.findReplica(blockId).state())
+                .toList();
     }
 }

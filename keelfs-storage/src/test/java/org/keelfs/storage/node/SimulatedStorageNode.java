@@ -1,26 +1,27 @@
 package org.keelfs.storage.node;
 
-import java.nio.ByteBuffer;
-import org.keelfs.storage.replica.ChecksumFormat;
-import org.keelfs.core.config.ClusterSettings;
-import org.keelfs.core.config.Configuration;
-import org.keelfs.storage.volume.DiskReplicaStore;
-import java.time.Duration;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.keelfs.storage.report.NodeIdentity;
-import org.keelfs.core.runtime.NodeRuntime;
+import java.util.SplittableRandom;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
 import org.keelfs.core.order.OrderProtocol;
-import java.nio.file.Path;
-import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.core.order.proto.ReplicaVersion;
-import org.keelfs.storage.replica.ReplicaWriter;
+import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
-import java.util.SplittableRandom;
+import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.ReplicaReader;
+import org.keelfs.storage.replica.ReplicaWriter;
+import org.keelfs.storage.report.NodeIdentity;
+import org.keelfs.storage.volume.DiskReplicaStore;
 import org.keelfs.storage.volume.VolumeFormatter;
+
 /** A storage node with one simulated disk, and a test's direct access to its replicas. */
 final class SimulatedStorageNode {
     static final Path VOLUME = Path.of("/volume");
@@ -37,7 +38,9 @@ final class SimulatedStorageNode {
         machine = simulation.getNode(name);
         configuration = Configuration.of(settings)
                 .with(ClusterSettings.CLUSTER_ID, "test")
-                .with(ClusterSettings.METADATA_SERVERS, simulation.getNode("server").getAddress());
+                .with(
+                        ClusterSettings.METADATA_SERVERS,
+                        simulation.getNode("server").getAddress());
         VolumeFormatter.format(machine.start(), configuration, List.of(VOLUME));
         restartAfterPowerLoss();
     }

@@ -1,6 +1,20 @@
 package org.keelfs.test.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ReplicaException;
+import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
 /** Lease recovery and truncation, from the client's call down to the replicas. */
@@ -14,9 +28,15 @@ class BlockRecoveryTest {
         writeReplicas(2100, 1400, 700);
 
         startRecovery();
-        for (int attempt = 0; attempt < 1000 && !isClosed(); attempt++) { cluster.simulation.runFor(Duration.ofMillis(1)); }
+        for (int attempt = 0; attempt < 1000 && !isClosed(); attempt++) {
+            cluster.simulation.runFor(Duration.ofMillis(1));
+        }
 
-        assertThat(cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1)).blocks().getFirst().nodes()).hasSizeGreaterThanOrEqualTo(2);
+        assertThat(cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1))
+                        .blocks()
+                        .getFirst()
+                        .nodes())
+                .hasSizeGreaterThanOrEqualTo(2);
         cluster.runSeconds(10);
         cluster.assertReplicas(blockId, 3, 2100);
     }
@@ -51,7 +71,10 @@ class BlockRecoveryTest {
         cluster.runSeconds(2);
 
         assertClosedWithLength(1400);
-        assertThat(cluster.call(new ClientRequest.Append("/file", "other", false)).lastBlock().nodes()).hasSize(3);
+        assertThat(cluster.call(new ClientRequest.Append("/file", "other", false))
+                        .lastBlock()
+                        .nodes())
+                .hasSize(3);
     }
 
     /** HDFS-11576. */
@@ -74,7 +97,8 @@ class BlockRecoveryTest {
     void repeatsAnAttemptThatWasLost() throws IOException {
         writeReplicas(1400, 1400, 1400);
         startRecovery();
-        cluster.simulation.runUntil(() -> cluster.getOrders(Order.KindCase.FENCE).size() == 3);
+        cluster.simulation.runUntil(
+                () -> cluster.getOrders(Order.KindCase.FENCE).size() == 3);
 
         file.members().forEach(SimulatedNode::crash);
         cluster.runSeconds(3);
@@ -88,7 +112,8 @@ class BlockRecoveryTest {
     void successorFinishesTheRecovery() throws IOException {
         writeReplicas(1400, 1400, 1400);
         startRecovery();
-        cluster.simulation.runUntil(() -> !cluster.getOrders(Order.KindCase.FINALIZE).isEmpty());
+        cluster.simulation.runUntil(
+                () -> !cluster.getOrders(Order.KindCase.FINALIZE).isEmpty());
 
         cluster.failOver();
         cluster.runSeconds(10);
@@ -167,12 +192,17 @@ class BlockRecoveryTest {
         cluster.finishFile(file, file.members(), 2100);
         cluster.runSeconds(1);
 
-        assertThat(cluster.call(new ClientRequest.Truncate("/file", 1001, "other"))).isTrue();
+        assertThat(cluster.call(new ClientRequest.Truncate("/file", 1001, "other")))
+                .isTrue();
         cluster.runSeconds(5);
 
         assertClosedWithLength(1001);
         assertThat(cluster.findHolders(blockId)).isEmpty();
-        long newBlockId = cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1)).blocks().getFirst().block().blockId();
+        long newBlockId = cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1))
+                .blocks()
+                .getFirst()
+                .block()
+                .blockId();
         assertThat(cluster.findHolders(newBlockId)).containsExactlyInAnyOrderElementsOf(file.members());
         cluster.assertOrderCounts(0, 3);
     }
@@ -196,6 +226,9 @@ class BlockRecoveryTest {
 
     private void assertClosedWithLength(long length) {
         assertThat(isClosed()).isTrue();
-        assertThat(cluster.call(new ClientRequest.GetFileInfo("/file", false, false)).orElseThrow().length()).isEqualTo(length);
+        assertThat(cluster.call(new ClientRequest.GetFileInfo("/file", false, false))
+                        .orElseThrow()
+                        .length())
+                .isEqualTo(length);
     }
 }

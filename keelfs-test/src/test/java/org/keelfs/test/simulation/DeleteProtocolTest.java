@@ -1,7 +1,17 @@
 package org.keelfs.test.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.sim.SimulatedNode;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
 /** Which replicas are deleted, and when (I9). */
@@ -17,8 +27,10 @@ class DeleteProtocolTest {
         cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
         assertThat(cluster.countRacks(blockId)).isEqualTo(3);
         cluster.assertOrderCounts(0, 2);
-        assertThat(cluster.orders.subList(0, 3)).allMatch(received -> received.order().hasConfirm());
-        assertThat(cluster.getOrders(Order.KindCase.CONFIRM)).anyMatch(order -> order.getConfirm().getVerifyChecksums());
+        assertThat(cluster.orders.subList(0, 3))
+                .allMatch(received -> received.order().hasConfirm());
+        assertThat(cluster.getOrders(Order.KindCase.CONFIRM))
+                .anyMatch(order -> order.getConfirm().getVerifyChecksums());
     }
 
     /** HDFS-2975. */
@@ -57,12 +69,15 @@ class DeleteProtocolTest {
         cluster.runSeconds(2);
         cluster.orders.clear();
         SimulatedNode oldActive = cluster.awaitActiveServer();
-        cluster.simulation.addInvariant(() -> assertThat(cluster.findHolders(blockId)).isNotEmpty());
+        cluster.simulation.addInvariant(
+                () -> assertThat(cluster.findHolders(blockId)).isNotEmpty());
 
         cluster.call(new ClientRequest.SetReplication("/file", 1));
         cluster.simulation.runUntil(() -> !cluster.orders.isEmpty());
         SimulatedNode oldSurvivor = cluster.orders.getFirst().node();
-        holders.stream().filter(node -> node != oldSurvivor).forEach(node -> cluster.simulation.getNetwork().block(oldActive, node));
+        holders.stream()
+                .filter(node -> node != oldSurvivor)
+                .forEach(node -> cluster.simulation.getNetwork().block(oldActive, node));
         cluster.simulation.runFor(Duration.ofMillis(100));
         // The successor sees the old survivor as the fullest node, and so chooses another.
         oldSurvivor.getDisk().setCapacity(SimulatedCluster.DATA_DIRECTORY, 1 << 20);
@@ -75,7 +90,9 @@ class DeleteProtocolTest {
         oldActive.resume();
         cluster.runSeconds(10);
 
-        List<Long> epochs = cluster.getOrders(Order.KindCase.DELETE).stream().map(Order::getEpoch).toList();
+        List<Long> epochs = cluster.getOrders(Order.KindCase.DELETE).stream()
+                .map(Order::getEpoch)
+                .toList();
         assertThat(epochs.getLast()).isLessThan(epochs.getFirst());
         cluster.assertReplicas(blockId, 1, BLOCK_LENGTH);
     }
@@ -132,7 +149,11 @@ class DeleteProtocolTest {
         cluster.nodes.startNode(staleNode);
         cluster.runSeconds(30);
         cluster.assertOrderCounts(1, 0);
-        assertThat(cluster.nodes.findStorageProcess(staleNode).node().getReadGate().test(cluster.getStore(staleNode).findReplica(blockId)))
+        assertThat(cluster.nodes
+                        .findStorageProcess(staleNode)
+                        .node()
+                        .getReadGate()
+                        .test(cluster.getStore(staleNode).findReplica(blockId)))
                 .isFalse();
 
         currentNodes.forEach(cluster.nodes::startNode);
@@ -178,7 +199,8 @@ class DeleteProtocolTest {
     void neverDeletesAReplicaThatNoRecordExplains() throws IOException {
         ScriptedCluster cluster = startCluster(1);
         cluster.writeFile("/file", 3);
-        cluster.writeReplica(cluster.getStorageNode(0), new BlockVersion(500, 1, 0), BLOCK_LENGTH).finalizeReplica();
+        cluster.writeReplica(cluster.getStorageNode(0), new BlockVersion(500, 1, 0), BLOCK_LENGTH)
+                .finalizeReplica();
 
         cluster.runSeconds(70);
 

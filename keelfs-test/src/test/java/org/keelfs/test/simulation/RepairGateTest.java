@@ -1,12 +1,26 @@
 package org.keelfs.test.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
+import java.io.IOException;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.FsckReport;
+import org.keelfs.metadata.admin.proto.FsckRequest;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.membership.MembershipSettings;
+import org.keelfs.sim.SimulatedNode;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
 /** When copies are ordered, and when they are not (P3). */
 class RepairGateTest {
-    private final ScriptedCluster cluster = new ScriptedCluster(1, 9, Map.of(MembershipSettings.ABSENCE_TIMEOUT.name(), "1m"));
+    private final ScriptedCluster cluster =
+            new ScriptedCluster(1, 9, Map.of(MembershipSettings.ABSENCE_TIMEOUT.name(), "1m"));
 
     @Test
     void countsASilentNodeUntilItIsDeclaredLost() throws IOException {
@@ -39,7 +53,9 @@ class RepairGateTest {
         cluster.failOver();
         cluster.runSeconds(90);
 
-        FsckReport report = cluster.callAdmin(RepairOperations.FSCK, FsckRequest.newBuilder().setMaxListedBlockCount(5).build());
+        FsckReport report = cluster.callAdmin(
+                RepairOperations.FSCK,
+                FsckRequest.newBuilder().setMaxListedBlockCount(5).build());
         assertThat(report.getWaitingBlocks()).isEqualTo(1);
         assertThat(report.getLostBlocks()).isZero();
         assertThat(report.getUnreadableBlocks(0).getPath()).isEqualTo("/hidden");
@@ -137,6 +153,21 @@ class RepairGateTest {
         cluster.simulation.getNetwork().heal();
         cluster.runSeconds(15);
         cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void doesNotMendRacksWhileAMemberInAnotherRackIsAwaited() throws IOException {
+        OpenFile file = cluster.createFile("/file", 4, 0, 3, 1, 2);
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+        cluster.simulation.getNetwork().isolate(cluster.getStorageNode(2));
+        long blockId = cluster.finishFile(file, file.members(), BLOCK_LENGTH);
+        cluster.runSeconds(5);
+
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(15);
+
+        cluster.assertOrderCounts(0, 1);
+        assertThat(cluster.countRacks(blockId)).isEqualTo(3);
     }
 
     @Test

@@ -1,14 +1,31 @@
 package org.keelfs.test.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.order.OrderSettings;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
+import org.keelfs.metadata.replication.RepairManager;
+import org.keelfs.sim.SimulatedNode;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
 /** Where replicas go, in which order, and by when (P5). Times are virtual. */
 class RepairSchedulerTest {
     private static final int BYTES_PER_SECOND = 100_000;
     private static final int LARGE_LENGTH = 1_000_000;
-    private static final Map<String, String> SETTINGS = Map.of(OrderSettings.REPAIR_BANDWIDTH.name(), Integer.toString(BYTES_PER_SECOND));
+    private static final Map<String, String> SETTINGS =
+            Map.of(OrderSettings.REPAIR_BANDWIDTH.name(), Integer.toString(BYTES_PER_SECOND));
 
     private final ScriptedCluster cluster = new ScriptedCluster(1, 9, SETTINGS);
 
@@ -64,7 +81,8 @@ class RepairSchedulerTest {
         assertThat(cluster.getOrders(Order.KindCase.COPY).subList(0, 4))
                 .filteredOn(order -> order.getCopy().getSourceName().equals("storage-2"))
                 .isNotEmpty()
-                .allMatch(order -> endangeredBlockIds.contains(order.getCopy().getReplica().getBlockId()));
+                .allMatch(order ->
+                        endangeredBlockIds.contains(order.getCopy().getReplica().getBlockId()));
         cluster.assertOrderCounts(30, 0);
     }
 
@@ -84,7 +102,12 @@ class RepairSchedulerTest {
     void repeatsACopyWhoseSourceDies() throws IOException {
         long blockId = startSlowCopy();
 
-        cluster.simulation.getNode(cluster.getOrders(Order.KindCase.COPY).getFirst().getCopy().getSourceName()).losePower();
+        cluster.simulation
+                .getNode(cluster.getOrders(Order.KindCase.COPY)
+                        .getFirst()
+                        .getCopy()
+                        .getSourceName())
+                .losePower();
         cluster.runSeconds(30);
 
         cluster.assertOrderCounts(2, 0);

@@ -1,8 +1,46 @@
 package org.keelfs.test.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.Message;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.CallbackReply;
+import org.keelfs.metadata.admin.Operator;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.BlockReportRequest;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.NodeSelection;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.admin.proto.StatusRequest;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.server.MetadataServer;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.Simulation;
+import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaReader;
+import org.keelfs.storage.replica.ReplicaState;
+import org.keelfs.storage.replica.ReplicaStore;
+import org.keelfs.storage.replica.ReplicaWriter;
 
 /**
  * A simulated cluster with the product's default timeouts, which a test drives step by step. The test plays the client's
@@ -26,7 +64,11 @@ final class ScriptedCluster {
     ScriptedCluster(long seed, int storageNodeCount, Map<String, String> settings) {
         simulation = new Simulation(seed);
         nodes = new SimulatedCluster(
-                simulation, 3, 2, storageNodeCount, Configuration.of(settings).with(NamespaceSettings.RETRY_CACHE_CAPACITY, 500));
+                simulation,
+                3,
+                2,
+                storageNodeCount,
+                Configuration.of(settings).with(NamespaceSettings.RETRY_CACHE_CAPACITY, 500));
         simulation.getNetwork().setMessageObserver((_, target, message) -> {
             if (message instanceof Order order) {
                 orders.add(new ReceivedOrder(target, order));
@@ -95,21 +137,35 @@ final class ScriptedCluster {
         CompletableFuture<R> result = new CompletableFuture<>();
         nodes.findServer(awaitActiveServer())
                 .getAdminService()
-                .submit(new Operator("operator", "test"), operation, request, new CallbackReply<>(result::complete, result::completeExceptionally));
+                .submit(
+                        new Operator("operator", "test"),
+                        operation,
+                        request,
+                        new CallbackReply<>(result::complete, result::completeExceptionally));
         return simulation.awaitResult(result);
     }
 
     ServerStatus getStatus() {
-        return callAdmin(AdminOperation.STATUS, StatusRequest.newBuilder().setIncludeNodes(true).build());
+        return callAdmin(
+                AdminOperation.STATUS,
+                StatusRequest.newBuilder().setIncludeNodes(true).build());
     }
 
     void changeSafeMode(SafeModeRequest.Action action) {
-        callAdmin(AdminOperation.SAFE_MODE, SafeModeRequest.newBuilder().setAction(action).build());
+        callAdmin(
+                AdminOperation.SAFE_MODE,
+                SafeModeRequest.newBuilder().setAction(action).build());
     }
 
     String explainBlock(long blockId) {
-        return String.join(" ", callAdmin(RepairOperations.EXPLAIN_BLOCK, BlockReportRequest.newBuilder().setBlockId(blockId).build())
-                .getExplanationList());
+        return String.join(
+                " ",
+                callAdmin(
+                                RepairOperations.EXPLAIN_BLOCK,
+                                BlockReportRequest.newBuilder()
+                                        .setBlockId(blockId)
+                                        .build())
+                        .getExplanationList());
     }
 
     void applyNodeAction(NodeActionRequest.Action action, SimulatedNode node) {
@@ -125,25 +181,35 @@ final class ScriptedCluster {
     void killAndDeclareLost(SimulatedNode... machines) {
         Arrays.stream(machines).forEach(SimulatedNode::crash);
         runSeconds(1);
-        NodeActionRequest.Builder request = NodeActionRequest.newBuilder().setAction(NodeActionRequest.Action.DECLARE_LOST);
+        NodeActionRequest.Builder request =
+                NodeActionRequest.newBuilder().setAction(NodeActionRequest.Action.DECLARE_LOST);
         Arrays.stream(machines).forEach(machine -> request.getNodesBuilder().addNodeNames(machine.getName()));
         callAdmin(RepairOperations.NODE_ACTION, request.build());
     }
 
     /** Creates a file and allocates its block, on the given storage nodes or, if there are none, on any. */
     OpenFile createFile(String path, int replication, int... nodeIndexes) {
-        long fileId = call(new ClientRequest.Create(path, 0644, WRITER, true, false, true, replication, 1 << 20)).fileId();
+        long fileId = call(new ClientRequest.Create(path, 0644, WRITER, true, false, true, replication, 1 << 20))
+                .fileId();
         List<String> excludedNodes = IntStream.range(0, nodes.storageMachines.size())
-                .filter(index -> nodeIndexes.length > 0 && !IntList.of(nodeIndexes).contains(index))
+                .filter(index ->
+                        nodeIndexes.length > 0 && !IntList.of(nodeIndexes).contains(index))
                 .mapToObj(index -> getStorageNode(index).getName())
                 .toList();
         LocatedBlock block = call(new ClientRequest.AddBlock(path, fileId, WRITER, null, excludedNodes));
-        return new OpenFile(path, fileId, block.block(), block.nodes().stream().map(node -> simulation.getNode(node.name())).toList());
+        return new OpenFile(
+                path,
+                fileId,
+                block.block(),
+                block.nodes().stream()
+                        .map(node -> simulation.getNode(node.name()))
+                        .toList());
     }
 
     /** Creates an open replica with {@code length} bytes, which are not synced. */
     ReplicaWriter writeReplica(SimulatedNode node, BlockVersion block, int length) throws IOException {
-        ReplicaWriter writer = getStore(node).createReplica(block.blockId(), block.generation(), ChecksumFormat.DEFAULT);
+        ReplicaWriter writer =
+                getStore(node).createReplica(block.blockId(), block.generation(), ChecksumFormat.DEFAULT);
         writeBytes(writer, block.blockId(), length);
         return writer;
     }
@@ -155,7 +221,8 @@ final class ScriptedCluster {
     }
 
     CompletableFuture<Boolean> submitComplete(OpenFile file, int length) {
-        BlockVersion block = new BlockVersion(file.block().blockId(), file.block().generation(), length);
+        BlockVersion block =
+                new BlockVersion(file.block().blockId(), file.block().generation(), length);
         return submitCall(new ClientRequest.Complete(file.path(), file.fileId(), WRITER, block));
     }
 
@@ -179,7 +246,8 @@ final class ScriptedCluster {
     /** Returns the running storage nodes that have a replica of the block, in any state. */
     List<SimulatedNode> findHolders(long blockId) {
         return nodes.storageMachines.stream()
-                .filter(node -> nodes.findStorageProcess(node) != null && getStore(node).findReplica(blockId) != null)
+                .filter(node ->
+                        nodes.findStorageProcess(node) != null && getStore(node).findReplica(blockId) != null)
                 .toList();
     }
 
@@ -196,7 +264,8 @@ final class ScriptedCluster {
                 assertThat(replica.state()).isEqualTo(ReplicaState.FINALIZED);
                 assertThat(replica.length()).isEqualTo(length);
                 ByteBuffer data = ByteBuffer.allocate(length);
-                reader.readVerified(0, length, data, ByteBuffer.allocate(ChecksumFormat.DEFAULT.getChecksumBytes(length)));
+                reader.readVerified(
+                        0, length, data, ByteBuffer.allocate(ChecksumFormat.DEFAULT.getChecksumBytes(length)));
                 assertThat(data.array()).isEqualTo(createContents(blockId, length));
             }
         }
@@ -212,11 +281,16 @@ final class ScriptedCluster {
     }
 
     List<Order> getOrders(Order.KindCase kind) {
-        return orders.stream().map(ReceivedOrder::order).filter(order -> order.getKindCase() == kind).toList();
+        return orders.stream()
+                .map(ReceivedOrder::order)
+                .filter(order -> order.getKindCase() == kind)
+                .toList();
     }
 
     void assertOrderCounts(int copyCount, int deleteCount) {
         assertThat(getOrders(Order.KindCase.COPY)).hasSize(copyCount);
-        assertThat(getOrders(Order.KindCase.DELETE)).flatMap(order -> order.getDelete().getReplicasList()).hasSize(deleteCount);
+        assertThat(getOrders(Order.KindCase.DELETE))
+                .flatMap(order -> order.getDelete().getReplicasList())
+                .hasSize(deleteCount);
     }
 }
