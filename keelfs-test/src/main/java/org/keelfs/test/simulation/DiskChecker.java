@@ -18,6 +18,7 @@ import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.sim.SimulatedNode;
 
 /**
@@ -122,8 +123,7 @@ final class DiskChecker {
         BlockVersion version = reference.getVersion(facts.blockId);
         return findNodes(
                 facts,
-                replica -> replica.finalized()
-                        && replica.version().equals(version)
+                replica -> version.equals(replica.finalizedVersion())
                         && replica.getIntactLength(facts.getContent()) >= version.length());
     }
 
@@ -211,14 +211,14 @@ final class DiskChecker {
             updateRepairNeed(facts);
         }
         for (DiskReplica replica : holding.replicas) {
-            if (replica.finalized()) {
-                holding.finalizedVersions.add(replica.version());
+            if (replica.finalizedVersion() != null) {
+                holding.finalizedVersions.add(replica.finalizedVersion());
             }
         }
-        // A crash in the middle of a step can leave a finalized name that is not durable, and was never reported.
+        // A crash in the middle of a step can leave a finalized header that is not durable, and was never reported.
         if (holding.replicas.size() == 1
                 && key.node().isRunning()
-                && (syncedKeys.contains(key) || holding.replicas.getFirst().finalized())) {
+                && (syncedKeys.contains(key) || holding.replicas.getFirst().finalizedVersion() != null)) {
             holding.syncedData = holding.replicas.getFirst().data();
         } else if (holding.replicas.isEmpty()) {
             holding.syncedData = new byte[0];
@@ -261,7 +261,9 @@ final class DiskChecker {
         List<SimulatedNode> holders = new ArrayList<>(findCurrentHolders(facts));
         holders.removeIf(holder -> {
             RosterNode node = roster.findNode(holder.getName());
-            return node == null || roster.streamVolumes(node).anyMatch(RosterVolume::isLost);
+            return node == null
+                    || node.serviceState() != ServiceState.IN_SERVICE
+                    || roster.streamVolumes(node).anyMatch(RosterVolume::isLost);
         });
         int replication = reference.state.blocks().getReplication(facts.blockId);
         facts.neededRepair = holders.size() < replication

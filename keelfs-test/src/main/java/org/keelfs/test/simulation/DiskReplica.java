@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.sim.SimulatedDisk;
@@ -14,12 +16,14 @@ import org.keelfs.sim.SimulatedDisk;
 /**
  * A replica as it really is on a disk, read without the storage node's code from the documented volume format.
  *
- * @param version the stamp and length in the file's name, which are exact if the replica is finalized
+ * @param finalizedVersion the version in the newest valid header, if that is finalized
  */
-record DiskReplica(Path file, BlockVersion version, boolean finalized, byte[] data) {
+record DiskReplica(Path file, @Nullable BlockVersion finalizedVersion, byte[] data) {
     /** A header page and a checksum page precede the data of a small block. */
     static final int DATA_POSITION = 8192;
 
+    private static final int HEADER_SLOT_BYTES = 512;
+    private static final int HEADER_BODY_BYTES = 42;
     private static final int DIRECTORY_COUNT = 16;
     private static final Pattern NAME =
             Pattern.compile("([0-9]+)_([0-9]+)_([0-9]+)\\.(new|open|finalized|corrupt|copy)");
@@ -40,12 +44,8 @@ record DiskReplica(Path file, BlockVersion version, boolean finalized, byte[] da
                 if (name.matches()
                         && Long.parseLong(name.group(1)) == blockId
                         && !name.group(4).equals("copy")) {
-                    ByteBuffer contents = disk.inspectFile(file);
-                    byte[] data = new byte[Math.max(0, contents.remaining() - DATA_POSITION)];
-                    contents.get(contents.limit() - data.length, data);
-                    BlockVersion version =
-                            new BlockVersion(blockId, Long.parseLong(name.group(2)), Long.parseLong(name.group(3)));
-                    replicas.add(new DiskReplica(file, version, name.group(4).equals("finalized"), data));
+                    replicas.add(parseReplica(
+                            file, disk.inspectFile(file), name.group(4).equals("corrupt")));
                 }
             }
         }
@@ -56,5 +56,27 @@ record DiskReplica(Path file, BlockVersion version, boolean finalized, byte[] da
     int getIntactLength(byte[] content) {
         int mismatchIndex = Arrays.mismatch(data, content);
         return mismatchIndex < 0 ? data.length : mismatchIndex;
+    }
+
+    /** The header decides, because a power loss can undo the rename that follows finalization. */
+    private static DiskReplica parseReplica(Path file, ByteBuffer contents, boolean markedCorrupt) {
+        byte[] data = new byte[Math.max(0, contents.limit() - DATA_POSITION)];
+        contents.get(contents.limit() - data.length, data);
+        ByteBuffer newest = null;
+        for (int position = 0;
+                position <= HEADER_SLOT_BYTES && position + HEADER_SLOT_BYTES <= contents.limit();
+                position += HEADER_SLOT_BYTES) {
+            ByteBuffer header = contents.slice(position, HEADER_SLOT_BYTES);
+            CRC32C checksum = new CRC32C();
+            checksum.update(header.slice(0, HEADER_BODY_BYTES));
+            if ((int) checksum.getValue() == header.getInt(HEADER_BODY_BYTES)
+                    && (newest == null || header.getLong(6) > newest.getLong(6))) {
+                newest = header;
+            }
+        }
+        return newest == null || newest.get(1) == 0 || markedCorrupt
+                ? new DiskReplica(file, null, data)
+                : new DiskReplica(
+                        file, new BlockVersion(newest.getLong(14), newest.getLong(22), newest.getLong(30)), data);
     }
 }

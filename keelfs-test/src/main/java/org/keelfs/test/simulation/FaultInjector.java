@@ -98,12 +98,17 @@ final class FaultInjector {
 
     private List<SimulatedNode> getCandidates(Fault fault) {
         return switch (fault) {
-            case CRASH_ACTIVE_SERVER, PAUSE_ACTIVE_SERVER, ISOLATION_FROM_JOURNAL ->
+            case CRASH_ACTIVE_SERVER, PAUSE_ACTIVE_SERVER, ISOLATION_FROM_JOURNAL, DELAYED_ORDERS ->
                 List.of(cluster.guessActiveServer());
             case EMPTY_SERVER_DISK, CORRUPT_SERVER_DISK, PLANNED_FAILOVER -> cluster.serverMachines;
             case EMPTY_JOURNAL_DISK, OLD_JOURNAL_DISK, CORRUPT_JOURNAL_DISK -> cluster.journalMachines;
-            case ISOLATION_FROM_SERVERS, FAILED_VOLUME, CORRUPT_REPLICA, EMPTY_STORAGE_DISK, OLD_STORAGE_DISK ->
-                cluster.storageMachines;
+            case ISOLATION_FROM_SERVERS,
+                    FAILED_VOLUME,
+                    CORRUPT_REPLICA,
+                    EMPTY_STORAGE_DISK,
+                    OLD_STORAGE_DISK,
+                    DECOMMISSION,
+                    DECLARED_LOSS -> cluster.storageMachines;
             default -> cluster.machines;
         };
     }
@@ -133,6 +138,15 @@ final class FaultInjector {
             case ONE_WAY_PARTITION -> {
                 SimulatedNode target = choose(simulation.getNodes());
                 yield applyUntilEnd(() -> network.block(node, target), () -> network.unblock(node, target));
+            }
+            case DELAYED_ORDERS -> {
+                for (SimulatedNode target : cluster.storageMachines) {
+                    if (random.nextBoolean()) {
+                        applyUntilEnd(() -> network.block(node, target), () -> network.unblock(node, target));
+                    }
+                }
+                scheduleEnd(() -> operator.requestFailover(choose(cluster.serverMachines)));
+                yield true;
             }
             case CONNECTION_RESET ->
                 applyUntilEnd(() -> network.resetConnections(node), network::resetRandomConnection);
@@ -167,6 +181,9 @@ final class FaultInjector {
                 yield corruptFile(node);
             }
             case PLANNED_FAILOVER -> operator.requestFailover(node);
+            case DECOMMISSION -> applyUntilEnd(() -> operator.decommissionNode(node), operator::recommissionNodes);
+            case DECLARED_LOSS ->
+                applyUntilEnd(() -> cutLinks(node, cluster.serverMachines), () -> operator.declareNodeLost(node));
             case MANUAL_SAFE_MODE -> applyUntilEnd(operator::enterSafeMode, operator::leaveManualSafeMode);
         };
     }

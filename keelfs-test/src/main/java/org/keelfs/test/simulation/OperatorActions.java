@@ -4,8 +4,13 @@ import com.google.protobuf.Message;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.CallbackReply;
 import org.keelfs.metadata.admin.Operator;
+import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FailoverRequest;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.NodeSelection;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.sim.SimulatedNode;
 
@@ -40,6 +45,31 @@ final class OperatorActions {
 
     void leaveSafeMode() {
         changeSafeMode(SafeModeRequest.Action.LEAVE);
+    }
+
+    void decommissionNode(SimulatedNode node) {
+        actOnNode(NodeActionRequest.Action.START_DECOMMISSION, node.getName());
+    }
+
+    void recommissionNodes() {
+        for (RosterNode node : reference.state.roster().getNodes()) {
+            if (node.serviceState() != ServiceState.IN_SERVICE) {
+                actOnNode(NodeActionRequest.Action.CANCEL_DECOMMISSION, node.name());
+            }
+        }
+    }
+
+    void declareNodeLost(SimulatedNode node) {
+        actOnNode(NodeActionRequest.Action.DECLARE_LOST, node.getName());
+    }
+
+    private void actOnNode(NodeActionRequest.Action action, String nodeName) {
+        submit(
+                RepairOperations.NODE_ACTION,
+                NodeActionRequest.newBuilder()
+                        .setAction(action)
+                        .setNodes(NodeSelection.newBuilder().addNodeNames(nodeName))
+                        .build());
     }
 
     private void changeSafeMode(SafeModeRequest.Action action) {

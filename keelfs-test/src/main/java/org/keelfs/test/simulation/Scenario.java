@@ -44,6 +44,7 @@ public final class Scenario {
     private final Workload workload;
     private final OperatorActions operator;
     private final FaultInjector faults;
+    private final OrderFenceChecker orderFences = new OrderFenceChecker();
     private final Map<String, Long> counts = new TreeMap<>();
 
     public Scenario(long seed) {
@@ -54,7 +55,8 @@ public final class Scenario {
         log = new CommittedLog(cluster.journalMachines, this::applyRecord);
         workload = new Workload(cluster, reference, disks);
         operator = new OperatorActions(cluster, reference);
-        faults = new FaultInjector(cluster, new StorageDamage(cluster, reference, disks, workload), operator);
+        faults = new FaultInjector(
+                cluster, new StorageDamage(cluster, reference, disks, orderFences, workload), operator);
         simulation.getNetwork().setMessageObserver(this::observeMessage);
         simulation.addInvariant(disks::checkStep);
     }
@@ -129,6 +131,7 @@ public final class Scenario {
                         "progress: waited " + PROGRESS_TIMEOUT + " for " + goal + "; " + disks.findDeviations());
             }
             operator.leaveManualSafeMode();
+            operator.recommissionNodes();
             if (reference.getLiveBlocks().stream().anyMatch(BlockFacts::isOutsideFaultModel)) {
                 operator.leaveSafeMode();
             }
@@ -197,6 +200,7 @@ public final class Scenario {
     private void observeMessage(SimulatedNode source, SimulatedNode target, Object message) {
         LOG.trace("From {}: {} {}", source, message.getClass().getSimpleName(), message);
         log.observeMessage(source, message);
+        orderFences.observeMessage(source, target, message);
         if (message instanceof Order order) {
             LOG.debug("From {}: {}", source, order);
             disks.observeOrder(target, order);

@@ -21,11 +21,14 @@ import picocli.CommandLine.Option;
 /** Runs a range of seeds on all processors, or replays one with its log. */
 @Command(
         name = "keelfs-simulate",
+        subcommands = PlantBugsCommand.class,
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         description =
                 "Runs the whole system under random faults in a deterministic simulator. Exits with 1 if a seed fails.")
 public final class SimulationCommand implements Callable<Integer> {
+    static final String FAILURE_PREFIX = "FAILED";
+
     @Option(names = "--first-seed", defaultValue = "0", description = "The first seed.")
     private long firstSeed;
 
@@ -75,7 +78,7 @@ public final class SimulationCommand implements Callable<Integer> {
                             totals.merge("seeds passed", 1L, Long::sum);
                         } catch (AssertionError | RuntimeException e) {
                             failureCount.incrementAndGet();
-                            System.out.println("FAILED (--replay " + seed + "): "
+                            System.out.println(FAILURE_PREFIX + " (--replay " + seed + "): "
                                     + String.valueOf(e.getMessage()).replaceAll("\\s+", " "));
                         }
                     }

@@ -20,11 +20,18 @@ final class StorageDamage {
     private final SimulatedCluster cluster;
     private final ReferenceState reference;
     private final DiskChecker disks;
+    private final OrderFenceChecker orderFences;
     private final Workload workload;
     private final RandomGenerator random;
     private final Map<SimulatedNode, SimulatedDisk.Snapshot> oldDisks = new HashMap<>();
 
-    StorageDamage(SimulatedCluster cluster, ReferenceState reference, DiskChecker disks, Workload workload) {
+    StorageDamage(
+            SimulatedCluster cluster,
+            ReferenceState reference,
+            DiskChecker disks,
+            OrderFenceChecker orderFences,
+            Workload workload) {
+        this.orderFences = orderFences;
         this.cluster = cluster;
         this.reference = reference;
         this.disks = disks;
@@ -58,6 +65,7 @@ final class StorageDamage {
 
     void failVolume(SimulatedNode node) {
         findBlocksOn(node).forEach(facts -> disks.noteDamage(node, facts));
+        orderFences.resetNode(node);
         node.getDisk().failOperations(SimulatedCluster.VOLUMES.getFirst());
     }
 
@@ -92,6 +100,7 @@ final class StorageDamage {
     private void powerOffAndDamage(SimulatedNode node) {
         findBlocksOn(node).forEach(facts -> disks.noteDamage(node, facts));
         node.losePower();
+        orderFences.resetNode(node);
     }
 
     private boolean mayDamageReplica(SimulatedNode node, BlockFacts facts) {

@@ -18,7 +18,10 @@ import org.keelfs.metadata.api.FileStatus;
 
 /** Clients that work on the same few files, so that they overwrite, recover and delete what others are writing. */
 final class Workload {
-    static final List<String> PATHS = List.of("/a", "/b", "/c", "/d", "/e", "/f");
+    static final List<String> PATHS = List.of("/a", "/b", "/c", "/d", "/e", "/f", "/g", "/h");
+
+    /** Only the first paths are deleted or replaced, so that the other files live through long faults. */
+    private static final int SHORT_LIVED_PATH_COUNT = 4;
 
     private static final int CLIENT_COUNT = 3;
 
@@ -93,16 +96,16 @@ final class Workload {
     }
 
     private CompletableFuture<?> runOperation(ClusterClient client) {
-        String path = drawPath();
+        String path = PATHS.get(random.nextInt(PATHS.size()));
         boolean closes = random.nextInt(5) > 0;
         return switch (random.nextInt(20)) {
-            case 0, 1, 2 -> createFile(client, path, closes);
-            case 3, 4, 5, 6 ->
+            case 0, 1 -> createFile(client, drawShortLivedPath(), closes);
+            case 2, 3, 4, 5, 6 ->
                 reference.getView(path).fileId() == 0
                         ? createFile(client, path, closes)
                         : appendToFile(client, path, closes);
-            case 7 -> client.call(new Delete(path, false));
-            case 8 -> client.call(new Rename2(path, drawPath(), random.nextBoolean(), false));
+            case 7 -> client.call(new Delete(drawShortLivedPath(), false));
+            case 8 -> client.call(new Rename2(drawShortLivedPath(), drawShortLivedPath(), random.nextBoolean(), false));
             case 9 -> client.call(new RecoverLease(path, "recoverer"));
             case 10, 11 -> client.call(new Truncate(path, random.nextLong(BlockFacts.BLOCK_SIZE), "truncater"));
             case 12, 13 -> {
@@ -143,7 +146,7 @@ final class Workload {
         return cluster.remoteCalls.sleep(Duration.ofMillis(random.nextInt(maxThinkMillis)));
     }
 
-    private String drawPath() {
-        return PATHS.get(random.nextInt(PATHS.size()));
+    private String drawShortLivedPath() {
+        return PATHS.get(random.nextInt(SHORT_LIVED_PATH_COUNT));
     }
 }

@@ -1,0 +1,42 @@
+package org.keelfs.test.simulation;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.sim.SimulatedNode;
+
+/** Checks that a storage node which has carried out an order never carries out a later-arriving one of an older epoch. */
+final class OrderFenceChecker {
+    private record OrderId(SimulatedNode server, SimulatedNode node, long sequenceNumber) {}
+
+    /** {@code fencedEpoch} is the highest epoch that the node had obeyed when the order arrived. */
+    private record Arrival(Order order, long fencedEpoch) {}
+
+    private final Map<OrderId, Arrival> arrivals = new HashMap<>();
+    private final Map<SimulatedNode, Long> obeyedEpochs = new HashMap<>();
+
+    /** Forgets what a node has seen, because it has lost the disk that says so. */
+    void resetNode(SimulatedNode node) {
+        obeyedEpochs.remove(node);
+    }
+
+    void observeMessage(SimulatedNode source, SimulatedNode target, Object message) {
+        if (message instanceof Order order) {
+            OrderId id = new OrderId(source, target, order.getSequenceNumber());
+            // A result does not name its epoch, so an order is not checked if an earlier one with its id is unanswered.
+            arrivals.merge(
+                    id,
+                    new Arrival(order, obeyedEpochs.getOrDefault(target, 0L)),
+                    (_, _) -> new Arrival(Order.getDefaultInstance(), 0));
+        } else if (message instanceof OrderResult result) {
+            Arrival arrival = arrivals.remove(new OrderId(target, source, result.getSequenceNumber()));
+            if (arrival != null && result.getOutcome() == Outcome.OUTCOME_DONE) {
+                long epoch = arrival.order().getEpoch();
+                Violations.check(epoch >= arrival.fencedEpoch(), "I9: %s obeyed %s", source, arrival);
+                obeyedEpochs.merge(source, epoch, Math::max);
+            }
+        }
+    }
+}

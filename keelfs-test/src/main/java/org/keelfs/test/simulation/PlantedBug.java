@@ -1,0 +1,123 @@
+package org.keelfs.test.simulation;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * A small, wrong edit of a production source file, which the simulator must catch.
+ *
+ * @param correctCode occurs once in the file, with any spacing
+ */
+record PlantedBug(String description, String className, String correctCode, String wrongCode) {
+    static final List<PlantedBug> ALL = List.of(
+            new PlantedBug(
+                    "The journal skips its sync",
+                    "journal.log.SegmentFiles",
+                    "currentFile.sync(); syncedBytes = writtenBytes; }",
+                    "syncedBytes = writtenBytes; }"),
+            new PlantedBug(
+                    "A minority of the journal commits",
+                    "journal.client.QuorumWriter",
+                    "values[values.length - links.getMajority()]",
+                    "values[values.length - 1]"),
+            new PlantedBug(
+                    "A journal node accepts an old epoch",
+                    "journal.node.LogService",
+                    "append.getEpoch() < replica.getPromisedEpoch()",
+                    "false"),
+            new PlantedBug(
+                    "A journal node votes with an empty or old disk",
+                    "journal.node.LogReplica",
+                    "state.setRecovering(true);",
+                    ""),
+            new PlantedBug(
+                    "Replies do not wait for the commit",
+                    "metadata.server.CommitGate",
+                    "editLog.runWhenCommitted(this);",
+                    "run();"),
+            new PlantedBug(
+                    "Reads do not wait for a journal round",
+                    "metadata.server.CommitGate",
+                    "editLog.runWhenCommitted(this);",
+                    "if (change) editLog.runWhenCommitted(this); else run();"),
+            new PlantedBug(
+                    "Orders do not wait for the commit",
+                    "metadata.order.OrderDispatcher",
+                    "editLog.runWhenCommitted(",
+                    "((java.util.concurrent.Executor) Runnable::run).execute("),
+            new PlantedBug(
+                    "A retry runs again",
+                    "metadata.namespace.NamespaceService",
+                    "edits.findEarlierOutcome(call);",
+                    "null;"),
+            new PlantedBug(
+                    "Safe mode allows changes",
+                    "metadata.namespace.NamespaceService",
+                    "safeModeReason != null",
+                    "false"),
+            new PlantedBug(
+                    "A checkpoint omits the leases",
+                    "metadata.namespace.NamespaceState",
+                    ".forEach(section::addLeases)",
+                    ""),
+            new PlantedBug(
+                    "A stale replica counts",
+                    "metadata.block.ReplicaLocations",
+                    "replica.isFinalized() && rows.matches(slot, blockId, replica.stamp(), replica.length())",
+                    "replica.isFinalized()"),
+            new PlantedBug(
+                    "A trim skips the survivor check",
+                    "metadata.replication.ReplicaTrimmer",
+                    "confirmedNodes.length == trim.survivors().length &&",
+                    ""),
+            new PlantedBug(
+                    "Repair ignores the roster",
+                    "metadata.replication.BlockAssessment",
+                    "getShortfall() - counts.unaccountedNodeCount()",
+                    "getShortfall()"),
+            new PlantedBug(
+                    "Recovery takes an unreachable member for empty",
+                    "metadata.recovery.RecoveryAttempt",
+                    "members.stream().anyMatch(this::isAwaited)",
+                    "false"),
+            new PlantedBug(
+                    "A storage node accepts an old epoch",
+                    "storage.order.OrderReceiver",
+                    "!positionStore.observePosition(order.getNamespaceId(), position)",
+                    "!positionStore.observePosition(order.getNamespaceId(), position) && false"),
+            new PlantedBug(
+                    "A replica is not synced",
+                    "storage.volume.OpenReplica",
+                    "header.writeSlot(file); file.sync();",
+                    "header.writeSlot(file);"),
+            new PlantedBug(
+                    "A replica's directory entry is not synced",
+                    "storage.volume.Volume",
+                    "disk.syncDirectory(layout.getBlockDirectory(blockId));",
+                    ""));
+
+    /** Returns the source file, whose module is named by the first part of {@code className}. */
+    Path getSourceFile(Path projectDirectory) {
+        String module = "keelfs-" + className.substring(0, className.indexOf('.'));
+        return projectDirectory.resolve(module, "src/main/java/org/keelfs", className.replace('.', '/') + ".java");
+    }
+
+    /** Returns the source with the bug in it. */
+    String editSource(Path projectDirectory) throws IOException {
+        Pattern pattern = Pattern.compile(
+                Arrays.stream(correctCode.split(" ")).map(Pattern::quote).collect(Collectors.joining("\\s*")));
+        Matcher matcher = pattern.matcher(Files.readString(getSourceFile(projectDirectory)));
+        long matchCount = matcher.results().count();
+        if (matchCount != 1) {
+            throw new IllegalStateException(
+                    className + " contains '" + correctCode + "' " + matchCount + " times, not once");
+        }
+        return matcher.replaceFirst(Matcher.quoteReplacement(wrongCode));
+    }
+}
