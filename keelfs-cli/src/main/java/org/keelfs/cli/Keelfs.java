@@ -17,6 +17,7 @@ import org.keelfs.cli.cluster.ClusterCommand;
 import org.keelfs.cli.config.ClientConfCommand;
 import org.keelfs.cli.config.SettingsCommand;
 import org.keelfs.cli.demo.DemoCommand;
+import org.keelfs.cli.demo.TrainCommand;
 import org.keelfs.cli.node.FormatCommand;
 import org.keelfs.cli.node.JournalNodeCommand;
 import org.keelfs.cli.node.MetadataServerCommand;
@@ -62,6 +63,7 @@ public final class Keelfs {
             DemoCommand.class,
             ClusterCommand.class,
             FormatCommand.class,
+            TrainCommand.class,
             MetadataServerCommand.class,
             JournalNodeCommand.class,
             StorageNodeCommand.class,

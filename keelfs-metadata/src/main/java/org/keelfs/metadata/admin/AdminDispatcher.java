@@ -18,10 +18,11 @@ import org.keelfs.metadata.editlog.EditLog;
  * round (I1). It lives as long as the process. Apart from {@code submit}, call it on the apply thread.
  */
 public final class AdminDispatcher implements AdminService {
-    private record Tenure(EditLog editLog, AdminHandlers handlers, Set<Reply<ByteString>> pendingReplies) {}
+    private record Tenure(EditLog editLog, AdminHandlers handlers) {}
 
     private final EventLoop applyLoop;
     private final AdminHandlers anyRoleHandlers;
+    private final Set<Reply<ByteString>> pendingReplies = new LinkedHashSet<>();
     private @Nullable Tenure tenure;
 
     /** {@code anyRoleHandlers} answer on a loading server and on a standby too. */
@@ -32,17 +33,18 @@ public final class AdminDispatcher implements AdminService {
 
     /** Starts serving {@code activeHandlers}, on promotion. */
     public void activate(EditLog editLog, AdminHandlers activeHandlers) {
-        tenure = new Tenure(editLog, activeHandlers, new LinkedHashSet<>());
+        tenure = new Tenure(editLog, activeHandlers);
     }
 
-    /** Fails the calls in progress, on demotion. It does nothing unless the server is active. */
+    /** Refuses new calls, on demotion. Replies that already wait for a journal round can still be released. */
     public void deactivate() {
-        if (tenure == null) {
-            return;
-        }
-        List<Reply<ByteString>> replies = List.copyOf(tenure.pendingReplies());
-        tenure.pendingReplies().clear();
         tenure = null;
+    }
+
+    /** Fails the calls in progress, once no further journal round of the epoch will finish. */
+    public void failPendingCalls() {
+        List<Reply<ByteString>> replies = List.copyOf(pendingReplies);
+        pendingReplies.clear();
         replies.forEach(reply -> reply.fail(new ClientException(
                 ErrorKind.IO,
                 "the server was deposed during the call; 'keelfs admin audit' shows whether an action took effect")));
@@ -90,12 +92,12 @@ public final class AdminDispatcher implements AdminService {
         return handler;
     }
 
-    private static Reply<ByteString> gateReply(Tenure tenure, Reply<ByteString> reply) {
-        tenure.pendingReplies().add(reply);
+    private Reply<ByteString> gateReply(Tenure callTenure, Reply<ByteString> reply) {
+        pendingReplies.add(reply);
         Consumer<Runnable> release = outcome -> {
-            if (tenure.pendingReplies().contains(reply)) {
-                tenure.editLog().runWhenCommitted(() -> {
-                    if (tenure.pendingReplies().remove(reply)) {
+            if (tenure == callTenure) {
+                callTenure.editLog().runWhenCommitted(() -> {
+                    if (pendingReplies.remove(reply)) {
                         outcome.run();
                     }
                 });

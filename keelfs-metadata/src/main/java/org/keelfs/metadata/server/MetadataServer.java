@@ -178,8 +178,12 @@ public final class MetadataServer implements AutoCloseable {
         callDispatcher.scheduleDrain();
     }
 
-    void handleEpochEnd() {
+    void handleDemotion() {
         adminDispatcher.deactivate();
+    }
+
+    void handleEpochEnd() {
+        adminDispatcher.failPendingCalls();
     }
 
     void disconnectClients() {

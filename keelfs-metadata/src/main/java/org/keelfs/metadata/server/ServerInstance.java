@@ -180,6 +180,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
             return;
         }
         LOG.info("No longer active in epoch {}", editLog.getEpoch());
+        server.handleDemotion();
         editLog.close();
         activeServices.close();
         editLog = null;

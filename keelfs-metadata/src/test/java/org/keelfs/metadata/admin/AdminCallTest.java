@@ -139,9 +139,20 @@ class AdminCallTest {
 
         servers.get(1).promote();
         deposed.dispatcher.deactivate();
+        deposed.dispatcher.failPendingCalls();
 
         assertThat(awaitOutcome(outcome)).startsWith("IO").contains("deposed");
         assertThat(servers.get(1).actionCount).isZero();
+    }
+
+    @Test
+    void refusesActionBetweenDemotionAndEndOfEpoch() {
+        Server demoted = servers.get(0);
+        demoted.promote();
+        demoted.dispatcher.deactivate();
+
+        assertThat(awaitOutcome(submitAction("why"))).startsWith("RETRIABLE").contains("only the active server");
+        assertThat(demoted.actionCount).isZero();
     }
 
     @Test
