@@ -8,6 +8,7 @@ import org.keelfs.bench.command.FailoverCommand;
 import org.keelfs.bench.command.RestartCommand;
 import org.keelfs.bench.command.ThroughputCommand;
 import org.keelfs.bench.repair.RepairCommand;
+import org.keelfs.bench.stream.StreamCommand;
 import org.keelfs.cli.Keelfs;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Command;
             RestartCommand.class,
             FailoverCommand.class,
             ThroughputCommand.class,
+            StreamCommand.class,
             RepairCommand.class,
             DatasetCommand.class,
         })

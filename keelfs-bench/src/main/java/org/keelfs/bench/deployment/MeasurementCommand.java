@@ -21,14 +21,7 @@ public abstract class MeasurementCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws IOException {
         Results results = new Results(command.name(), options);
-        Path runDirectory = options.createRunDirectory();
-        boolean succeeded = false;
-        try {
-            runBenchmark(runDirectory, results);
-            succeeded = results.isValid();
-        } finally {
-            options.cleanUp(runDirectory, succeeded);
-        }
+        options.runInDirectory(results, runDirectory -> runBenchmark(runDirectory, results));
         return results.print(command.commandLine().getOut());
     }
 }

@@ -13,13 +13,17 @@ public final class Results {
     private long violationCount;
     private long needlessOrderCount;
 
-    public Results(String benchmarkName, BenchOptions options) {
-        DatasetSpec dataset = options.getDatasetSpec();
+    public Results(String benchmarkName, RunOptions options) {
         put("benchmark", benchmarkName);
         put("system", options.getSystem());
+        put("seed", options.getSeed());
+    }
+
+    public Results(String benchmarkName, BenchOptions options) {
+        this(benchmarkName, (RunOptions) options);
+        DatasetSpec dataset = options.getDatasetSpec();
         put("blocks", dataset.blockCount());
         put("nodes", dataset.nodeCount());
-        put("seed", dataset.seed());
     }
 
     /** Adds a number, a string, an enum constant, a record, or a list or map of these. */
