@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.keelfs.bench.deployment.BenchOptions;
-import org.keelfs.bench.deployment.BenchOptions.SystemKind;
 import org.keelfs.bench.deployment.Deployment;
+import org.keelfs.bench.deployment.RunOptions.SystemKind;
 import org.keelfs.bench.hdfs.HdfsDeployment;
 import org.keelfs.bench.keelfs.KeelfsDeployment;
 
