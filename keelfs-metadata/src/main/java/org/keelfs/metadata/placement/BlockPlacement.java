@@ -1,10 +1,10 @@
 package org.keelfs.metadata.placement;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -28,6 +28,7 @@ public final class BlockPlacement implements AutoCloseable {
     /** The result of {@link #chooseRepairTarget} when no node can take the replica. */
     public static final int NO_NODE = -1;
 
+    private static final int USUAL_REPLICATION = 3;
     private static final int MAX_PROBE_COUNT = 24;
     private static final int COMPARED_NODE_COUNT = 2;
     private static final long TOPOLOGY_MAX_AGE_NANOS = Duration.ofMillis(100).toNanos();
@@ -46,7 +47,8 @@ public final class BlockPlacement implements AutoCloseable {
     private @Nullable Topology topology;
 
     /** The nodes that accepted new replicas at {@code createdNanos}. */
-    private record Topology(long createdNanos, int nodeCount, int rackCount, Map<String, IntList> nodesByHost) {}
+    private record Topology(
+            long createdNanos, int nodeCount, int rackCount, int smallestRackSize, Map<String, IntList> nodesByHost) {}
 
     public BlockPlacement(NodeRuntime runtime, Roster roster, Liveness liveness, VolumeAccounting accounting) {
         this.roster = roster;
@@ -111,6 +113,15 @@ public final class BlockPlacement implements AutoCloseable {
     /** Returns the number of nodes that accept new replicas. */
     public int getWritableNodeCount() {
         return getTopology().nodeCount();
+    }
+
+    /**
+     * Returns the number of nodes that a repair is sure to spread over. Unless there are more racks than replicas, a lost
+     * replica can have only one rack to go to.
+     */
+    public int getRepairNodeCount() {
+        Topology writable = getTopology();
+        return writable.rackCount() > USUAL_REPLICATION ? writable.nodeCount() : writable.smallestRackSize();
     }
 
     /** Returns the number of racks with a node that accepts new replicas. */
@@ -216,19 +227,20 @@ public final class BlockPlacement implements AutoCloseable {
     private Topology getTopology() {
         long nowNanos = clock.nowNanos();
         if (topology == null || nowNanos - topology.createdNanos() > TOPOLOGY_MAX_AGE_NANOS) {
-            BitSet racks = new BitSet();
+            Int2IntOpenHashMap sizesByRack = new Int2IntOpenHashMap();
             Map<String, IntList> nodesByHost = new HashMap<>();
             int nodeCount = 0;
             for (RosterNode node : roster.getNodes()) {
                 if (isWritable(node.index(), 1)) {
                     nodeCount++;
-                    racks.set(node.rackIndex());
+                    sizesByRack.addTo(node.rackIndex(), 1);
                     nodesByHost
                             .computeIfAbsent(node.address().host(), _ -> new IntArrayList(1))
                             .add(node.index());
                 }
             }
-            topology = new Topology(nowNanos, nodeCount, racks.cardinality(), nodesByHost);
+            int smallestRackSize = sizesByRack.values().intStream().min().orElse(0);
+            topology = new Topology(nowNanos, nodeCount, sizesByRack.size(), smallestRackSize, nodesByHost);
         }
         return topology;
     }

@@ -27,8 +27,11 @@ public final class RepairManager implements AutoCloseable {
     /** The same for a census that only refreshes the findings of the last one. */
     private static final int REFRESH_PAUSE_FACTOR = 20;
 
+    /** Caps the duration that those factors multiply, so that one stalled census cannot delay repair past its deadline. */
+    private static final long MAX_CHARGED_CENSUS_NANOS = Duration.ofSeconds(2).toNanos();
+
     /** Catches what has no event, such as space that became free. */
-    private static final long MAX_CENSUS_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
+    private static final long IDLE_CENSUS_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
 
     private static final double DEADLINE_TRANSFER_FACTOR = 1.25;
     private static final Duration DEADLINE_SLACK = Duration.ofSeconds(10);
@@ -91,7 +94,7 @@ public final class RepairManager implements AutoCloseable {
 
     /** Returns the stated time (P5) for copying {@code missingBytes}, once the gate allows it. */
     public Duration computeRepairTime(long missingBytes) {
-        return computeRepairTime(missingBytes, bytesPerSecondPerNode * Math.max(1, placement.getWritableNodeCount()));
+        return computeRepairTime(missingBytes, bytesPerSecondPerNode * Math.max(1, placement.getRepairNodeCount()));
     }
 
     /** Returns the stated time for {@code missingBytes} at the repair bandwidth of a whole cluster. */
@@ -149,10 +152,9 @@ public final class RepairManager implements AutoCloseable {
         if (censusNeeded || hasMoreCandidates) {
             return CHANGE_PAUSE_FACTOR * censusDurationNanos;
         }
-        long refreshPauseNanos = REFRESH_PAUSE_FACTOR * censusDurationNanos;
         return isDraining || lastCensus.hasFindings()
-                ? refreshPauseNanos
-                : Math.max(refreshPauseNanos, MAX_CENSUS_PAUSE_NANOS);
+                ? REFRESH_PAUSE_FACTOR * censusDurationNanos
+                : IDLE_CENSUS_PAUSE_NANOS;
     }
 
     private void startCensus(List<RosterNode> drainingNodes) {
@@ -162,7 +164,7 @@ public final class RepairManager implements AutoCloseable {
         takeCensus(new BitSet(0), 0, census -> {
             censusRunning = false;
             censusEndNanos = cluster.nowNanos();
-            censusDurationNanos = censusEndNanos - startNanos;
+            censusDurationNanos = Math.min(censusEndNanos - startNanos, MAX_CHARGED_CENSUS_NANOS);
             lastCensus = census;
             queue.addCandidates(census);
             drainMonitor.applyCensus(census, drainingNodes);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -58,7 +59,11 @@ class RepairSchedulerTest {
 
         seeded.killAndDeclareLost(seeded.getStorageNode(0));
         // Only the two other nodes of the rack can take part as targets.
-        seeded.simulation.runFor(RepairManager.computeRepairTime(120L * length, 2 * BYTES_PER_SECOND));
+        Duration statedTime = RepairManager.computeRepairTime(120L * length, 2 * BYTES_PER_SECOND);
+        seeded.runSeconds(1);
+        assertThat(seeded.getStatus().getRepair().getDeadlineMillis())
+                .isBetween(statedTime.toMillis() - 2000, statedTime.toMillis());
+        seeded.simulation.runFor(statedTime.minusSeconds(1));
 
         seeded.assertOrderCounts(120, 0);
         for (long blockId : blockIds) {
