@@ -8,6 +8,9 @@ import org.keelfs.bench.command.FailoverCommand;
 import org.keelfs.bench.command.RestartCommand;
 import org.keelfs.bench.command.ThroughputCommand;
 import org.keelfs.bench.repair.RepairCommand;
+import org.keelfs.bench.scenario.LateRackCommand;
+import org.keelfs.bench.scenario.ReportStormCommand;
+import org.keelfs.bench.scenario.StaleReplicasCommand;
 import org.keelfs.bench.stream.StreamCommand;
 import org.keelfs.cli.Keelfs;
 import picocli.CommandLine;
@@ -28,6 +31,9 @@ import picocli.CommandLine.Command;
             ThroughputCommand.class,
             StreamCommand.class,
             RepairCommand.class,
+            ReportStormCommand.class,
+            LateRackCommand.class,
+            StaleReplicasCommand.class,
             DatasetCommand.class,
         })
 public final class KeelfsBench {

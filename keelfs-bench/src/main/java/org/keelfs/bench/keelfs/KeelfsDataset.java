@@ -2,6 +2,7 @@ package org.keelfs.bench.keelfs;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.file.PathUtils;
@@ -14,6 +15,7 @@ import org.keelfs.bench.deployment.Progress;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.support.Polling;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.disk.LocalDisk;
@@ -68,6 +70,11 @@ final class KeelfsDataset {
                                     .build(configuration.get(NamespaceSettings.RETRY_CACHE_CAPACITY)),
                             applyLoop)
                     .join();
+            Polling.waitUntil(
+                    Duration.ofMinutes(1),
+                    Duration.ofMillis(100),
+                    journalName + " to answer",
+                    () -> client.list().handle((_, failure) -> failure == null).join());
             Progress.print("writing the checkpoint and the inventories");
             CompletableFuture<?> checkpoint = CompletableFuture.completedFuture(true)
                     .thenComposeAsync(
