@@ -92,6 +92,10 @@ public final class BlockCensus {
         Arrays.stream(memberNodeIndexes).forEach(neededLeavingNodes::set);
     }
 
+    void addHealthyBlock() {
+        closedBlockCount++;
+    }
+
     void addClosedBlock(BlockAssessment block, NodeCounts counts, BlockTable blocks) {
         closedBlockCount++;
         Urgency urgency = block.findUrgency(counts);

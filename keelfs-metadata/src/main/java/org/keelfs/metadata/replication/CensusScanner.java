@@ -40,9 +40,8 @@ final class CensusScanner {
                 int fromSlot = taskIndex * slotsPerTask;
                 int toSlot = Math.min(slotCount, fromSlot + slotsPerTask);
                 int startSlot = Math.min(toSlot, fromSlot + rotation);
-                BlockAssessment assessment = new BlockAssessment(cluster, evidence, presumedAbsentVolumes);
-                scanSlots(startSlot, toSlot, assessment, counts, part);
-                scanSlots(fromSlot, startSlot, assessment, counts, part);
+                scanSlots(startSlot, toSlot, presumedAbsentVolumes, counts, part);
+                scanSlots(fromSlot, startSlot, presumedAbsentVolumes, counts, part);
                 parts[taskIndex] = part;
             });
             BlockCensus census = new BlockCensus(BlockCensus.MAX_CANDIDATE_COUNT, maxUnreadableCount);
@@ -52,14 +51,25 @@ final class CensusScanner {
     }
 
     private void scanSlots(
-            int fromSlot, int toSlot, BlockAssessment assessment, NodeCounts counts, BlockCensus census) {
+            int fromSlot, int toSlot, BitSet presumedAbsentVolumes, NodeCounts counts, BlockCensus census) {
         BlockTable blocks = cluster.blocks();
-
+        HealthyBlockFilter filter = new HealthyBlockFilter(cluster, presumedAbsentVolumes);
+        BlockAssessment assessment = new BlockAssessment(cluster, evidence, presumedAbsentVolumes);
+        int irregularSlot = cluster.locations().findIrregularSlot(fromSlot, toSlot);
         for (int slot = fromSlot; slot < toSlot; slot++) {
+            boolean isIrregular = slot == irregularSlot;
+            if (isIrregular) {
+                irregularSlot = cluster.locations().findIrregularSlot(slot + 1, toSlot);
+            }
             long blockId = blocks.getBlockIdAt(slot);
-            if (assessment.assessBlock(blockId)) {
+            if (blockId == BlockTable.NO_BLOCK) {
+                continue;
+            }
+            if (!isIrregular && filter.isHealthy(blockId)) {
+                census.addHealthyBlock();
+            } else if (assessment.assessBlock(blockId)) {
                 census.addClosedBlock(assessment, counts, blocks);
-            } else if (blockId != BlockTable.NO_BLOCK) {
+            } else {
                 census.addOpenBlock(blocks.getMembers(blockId));
             }
         }
