@@ -132,8 +132,9 @@ final class SafeModeCommand {
         lines.add("- Coverage is " + StatusText.formatCoverage(status) + ".");
         if (status.getAwaitedNodesCount() > 0) {
             lines.add("- Still awaited: " + StatusText.formatRacks(status) + ".");
-            lines.add(
-                    "- Reads of unreported blocks keep retrying, and nothing is copied or deleted on account of these nodes.");
+            lines.add("- Reads of unreported blocks keep retrying.");
+            lines.add("- Nothing is copied or deleted on account of these nodes: repair waits for them "
+                    + StatusText.formatGateRelease(status.getRepair()) + ".");
         }
         lines.add("- It applies to the servers that run now; a server that restarts enters safe mode again.");
         return String.join("\n", lines);

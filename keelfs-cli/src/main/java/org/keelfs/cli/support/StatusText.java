@@ -91,26 +91,26 @@ public final class StatusText {
     public static List<List<String>> createRepairRows(ServerStatus status) {
         RepairProgress repair = status.getRepair();
         List<List<String>> rows = new ArrayList<>();
+        // Blocks are not counted during safe mode.
+        boolean counted = !status.getSafeMode();
         rows.add(List.of(
                 "Under-replicated",
-                "%s blocks, %s to copy, %s copies running"
-                        .formatted(
-                                Text.formatCount(status.getUnderReplicatedBlocks()),
-                                Text.formatBytes(repair.getMissingBytes()),
-                                Text.formatCount(repair.getActiveCopyCount()))));
-        if (repair.getHeldBlocks() > 0 || repair.getOperatorRequired()) {
-            String release = repair.hasHeldForMillis()
-                    ? "for at most " + Text.formatMillis(repair.getHeldForMillis())
-                    : "until they return or an operator declares them lost";
-            rows.add(List.of(
-                    "Repair gate",
-                    "holds back %s blocks (%s) for the awaited nodes, %s"
+                counted
+                        ? "%s blocks, %s to copy, %s copies running"
+                                .formatted(
+                                        Text.formatCount(status.getUnderReplicatedBlocks()),
+                                        Text.formatBytes(repair.getMissingBytes()),
+                                        Text.formatCount(repair.getActiveCopyCount()))
+                        : "nothing is copied or deleted in safe mode"));
+        if (repair.hasHeldForMillis() || repair.getOperatorRequired()) {
+            String heldBlocks = counted
+                    ? "holds back %s blocks (%s) and "
                             .formatted(
-                                    Text.formatCount(repair.getHeldBlocks()),
-                                    Text.formatBytes(repair.getHeldBytes()),
-                                    release)));
+                                    Text.formatCount(repair.getHeldBlocks()), Text.formatBytes(repair.getHeldBytes()))
+                    : "";
+            rows.add(List.of("Repair gate", heldBlocks + "waits for absent nodes " + formatGateRelease(repair)));
         }
-        if (repair.hasDeadlineMillis()) {
+        if (counted && repair.hasDeadlineMillis()) {
             rows.add(List.of("Repair deadline", "in " + Text.formatMillis(repair.getDeadlineMillis())));
         }
         rows.add(List.of(
@@ -167,7 +167,7 @@ public final class StatusText {
         }
         return status.hasEstimatedSafeModeMillis()
                 ? "ON (about " + Text.formatMillis(status.getEstimatedSafeModeMillis()) + " left)"
-                : "ON";
+                : "ON (no estimate of the time left)";
     }
 
     /** Turns a constant such as {@code IN_SERVICE} into words. */
@@ -177,5 +177,12 @@ public final class StatusText {
 
     private static String formatCondition(ExitCondition condition) {
         return (condition.getMet() ? "[met]     " : "[waiting] ") + condition.getName() + ": " + condition.getDetail();
+    }
+
+    /** Completes the sentence "repair waits for absent nodes ...". */
+    public static String formatGateRelease(RepairProgress repair) {
+        return repair.hasHeldForMillis()
+                ? "for at most " + Text.formatMillis(repair.getHeldForMillis())
+                : "until they return or an operator declares them lost";
     }
 }

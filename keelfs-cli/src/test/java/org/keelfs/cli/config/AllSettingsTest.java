@@ -35,8 +35,8 @@ class AllSettingsTest {
 
     @Test
     void resolvesRelativePathsAgainstConfigurationFile() throws IOException {
-        Configuration configuration =
-                loadText("# comment\r\n\r\n  Cluster.Secret-File =  secret  \r\nstorage.volumes = {node}/a , /b,\r\n");
+        Configuration configuration = loadText(
+                "# comment\r\n\r\n  Cluster.Secret-File =\u00a0secret  \r\nstorage.volumes = {node}/a , /b, # two disks\r\n");
 
         assertThat(configuration.get(ClusterSettings.SECRET_FILE)).isEqualTo(directory.resolve("secret"));
         assertThat(NodeSettings.getVolumes(configuration, "n1"))

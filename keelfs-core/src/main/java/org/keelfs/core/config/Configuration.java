@@ -27,7 +27,7 @@ public final class Configuration {
         return new Configuration("configuration", entries);
     }
 
-    /** Reads a UTF-8 properties file, in which no key may be set twice. */
+    /** Reads a UTF-8 properties file, in which no key may be set twice. A {@code #} after a space starts a comment. */
     public static Configuration load(Path file) {
         Map<String, String> entries = new TreeMap<>();
         Properties properties = new Properties() {
@@ -40,7 +40,8 @@ public final class Configuration {
             }
         };
         try {
-            properties.load(new StringReader(Files.readString(file).replace("\uFEFF", "")));
+            String text = Files.readString(file).replace("\uFEFF", "").replaceAll("\\h", " ");
+            properties.load(new StringReader(text.replaceAll(" #.*", "")));
         } catch (IOException | IllegalArgumentException e) {
             throw new ConfigurationException(file + ": cannot read it as a UTF-8 properties file: " + e, e);
         }

@@ -63,11 +63,12 @@ public final class ClusterStatus {
                 .setBlockCount(state.expectedBlockCount())
                 .setUnreportedBlocks(state.expectedBlockCount() - state.coveredBlockCount())
                 .addAllExitConditions(describeConditions(state));
-        estimateRemainingMillis(state).ifPresent(status::setEstimatedSafeModeMillis);
+
         if (state.rollbackEvidence() != null && !loading) {
             futureReplicas.fill(status.setRollbackEvidence(state.rollbackEvidence()));
         }
         fillNodes(status, includeNodes);
+        estimateRemainingMillis(state).ifPresent(status::setEstimatedSafeModeMillis);
     }
 
     private static List<ExitCondition> describeConditions(SafeModeStatus state) {
@@ -114,7 +115,7 @@ public final class ClusterStatus {
                 .build();
     }
 
-    /** Extrapolates the recent rate of reports. There is no estimate while they stall, or while an operator must act. */
+    /** Extrapolates the recent rate of reports. There is no estimate while none is arriving, or an operator must act. */
     private OptionalLong estimateRemainingMillis(SafeModeStatus state) {
         CoverageSample sample = new CoverageSample(clock.nowNanos(), state.coveredBlockCount());
         if (sample.nanos() - newerSample.nanos() >= MIN_SAMPLE_INTERVAL_NANOS) {
@@ -131,6 +132,9 @@ public final class ClusterStatus {
         long missingCount = state.requiredBlockCount() - state.coveredBlockCount();
         if (missingCount <= 0) {
             return OptionalLong.of(graceMillis);
+        }
+        if (accounting.getUnaccountedNodes().stream().noneMatch(node -> liveness.isResponsive(node.index()))) {
+            return OptionalLong.empty();
         }
         long gainedCount = sample.coveredBlockCount() - olderSample.coveredBlockCount();
         double elapsedMillis = (sample.nanos() - olderSample.nanos()) / 1e6;

@@ -104,6 +104,7 @@ class OperatorCommandsIT {
         JsonObject status =
                 runSuccessfully(cluster, "admin", "status", "--json").parseJson();
         assertThat(status.get("safeMode").getAsBoolean()).isTrue();
+        assertThat(status.get("estimatedSafeModeMillis").isJsonNull()).isTrue();
         assertThat(status.get("coverage").getAsDouble()).isStrictlyBetween(0.0, 1.0);
         assertThat(status.getAsJsonArray("awaitedNodes").getAsString()).isEqualTo(absentNode);
         for (String key : List.of("epoch", "underReplicatedBlocks", "copyOrderCount", "deleteOrderCount")) {
