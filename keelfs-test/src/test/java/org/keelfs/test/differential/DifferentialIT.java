@@ -10,6 +10,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,7 +25,7 @@ import org.keelfs.reference.HdfsCluster;
 class DifferentialIT {
     private static final int CALLS_PER_SEED = 150;
 
-    @TempDir
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     static Path directory;
 
     @AutoClose
@@ -39,7 +40,7 @@ class DifferentialIT {
     @BeforeAll
     static void startClusters() throws Exception {
         Map<String, String> hdfsSettings = Map.of(
-                "dfs.namenode.fs-limits.min-block-size", "1024",
+                "dfs.namenode.fs-limits.min-block-size", "0",
                 "dfs.namenode.accesstime.precision", "0",
                 // A truncate inside a block finishes with the next heartbeat.
                 "dfs.heartbeat.interval", "1");
@@ -50,6 +51,8 @@ class DifferentialIT {
         // HDFS often answers a close before the replicas are reported, and the default retry waits 400 ms.
         hdfsConfiguration.set("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", "20");
         hdfsConfiguration.set("dfs.client.block.write.locateFollowingBlock.retries", "12");
+        // After a raised replication, HDFS's pipeline is short until its monitor has run.
+        hdfsConfiguration.set("dfs.client.block.write.replace-datanode-on-failure.policy", "NEVER");
         systems = new SystemPair(hdfsConfiguration, keelfs.createClientConfiguration());
     }
 
