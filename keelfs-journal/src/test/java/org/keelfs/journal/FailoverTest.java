@@ -206,6 +206,37 @@ class FailoverTest {
         assertThat(second.getCommittedRecordId()).isEqualTo(lastId);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void standbyReadsFromAnotherNodeWhenOneDiskHangs(int hungIndex) {
+        cluster.serverMachines.get(1).pause();
+        long lastId = cluster.writeRecords(50);
+        cluster.runPastTimeouts();
+        cluster.journalMachines.get(hungIndex).setWorkerDelay(Duration.ofHours(1), Duration.ofHours(2));
+
+        cluster.serverMachines.get(1).resume();
+        simulation.runUntil(() -> second.getCommittedRecordId() == lastId);
+
+        assertThat(second.getReloadCount()).isZero();
+    }
+
+    /** The silent node may hold a promise that a restarted one has forgotten. */
+    @Test
+    void confirmationByRestartedNodesWaitsForTheRest() {
+        simulation.getNodes().forEach(SimulatedNode::crash);
+        simulation.getNetwork().setMessageObserver((source, target, message) -> {
+            if (message instanceof LogRequest request && request.getPrepare().getConfirmation()) {
+                simulation.getNetwork().block(cluster.journalMachines.get(2), source);
+            }
+        });
+        cluster.startStoppedNodes();
+
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.findActiveServer()).isEmpty();
+
+        assertThat(cluster.awaitActiveServer().hasQuorum()).isTrue();
+    }
+
     /** HDFS-3955: three logs of different lengths, and two recoveries that lose power at each disk operation. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})

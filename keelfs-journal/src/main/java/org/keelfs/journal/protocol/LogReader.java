@@ -69,7 +69,9 @@ public final class LogReader {
         boolean isFirstAttempt = untried.size() == links.getAll().size();
         NodeLink source = untried.stream()
                 .filter(link -> canServe(link, read, isFirstAttempt))
-                .max(Comparator.comparingLong(link -> link.getCommitted().getTransactionId()))
+                .max(Comparator.comparing((NodeLink link) -> !isLagging(link, read))
+                        .thenComparingInt(link -> -link.getReadTimeoutCount())
+                        .thenComparingLong(link -> link.getCommitted().getTransactionId()))
                 .orElse(null);
         if (source == null) {
             callback.accept(failure);
@@ -90,7 +92,10 @@ public final class LogReader {
             return link.isReachable();
         }
         // After a failure, a lagging node's empty answer would hide that the log is trimmed.
-        return link.isVoting()
-                && (isFirstAttempt || link.getCommitted().getTransactionId() >= read.getFromTransactionId());
+        return link.isVoting() && (isFirstAttempt || !isLagging(link, read));
+    }
+
+    private static boolean isLagging(NodeLink link, Read read) {
+        return link.getCommitted().getTransactionId() < read.getFromTransactionId();
     }
 }

@@ -36,6 +36,8 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
     private Position committed = Positions.ORIGIN;
     private int silentTickCount;
     private long lastRequestId;
+    private int readWaitTickCount;
+    private int readTimeoutCount;
 
     NodeLink(
             int index,
@@ -80,7 +82,12 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
         }
     }
 
-    /** Reads from a reachable node. If it stops being reachable, the result is {@code UNAVAILABLE}. */
+    /** Returns how many reads have timed out since the node last answered one in time. */
+    int getReadTimeoutCount() {
+        return readTimeoutCount;
+    }
+
+    /** Reads from a reachable node. If it stops being reachable or its disk hangs, the result is {@code UNAVAILABLE}. */
     void read(Read read, Consumer<ReadReply> callback) {
         pendingReads.put(++lastRequestId, callback);
         send(LogRequest.newBuilder()
@@ -99,7 +106,12 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
             silentTickCount = 0;
         }
         send(LogRequest.newBuilder().setHeartbeat(heartbeat).build());
-        if (!isReachable()) {
+        readWaitTickCount = pendingReads.isEmpty() ? 0 : readWaitTickCount + 1;
+        // The timeout grows, so that a read still finishes when every node is slow.
+        if (readWaitTickCount > (long) Ticks.PER_ELECTION_TIMEOUT << readTimeoutCount) {
+            readTimeoutCount++;
+            failReads();
+        } else if (!isReachable()) {
             failReads();
         }
     }
@@ -133,6 +145,7 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
         hasReport = false;
         report = NodeReport.getDefaultInstance();
         committed = Positions.ORIGIN;
+        readTimeoutCount = 0;
         observer.onDisconnected(this);
         failReads();
     }
@@ -156,11 +169,14 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
         committed = Positions.max(committed, reply.getCommitted());
         Consumer<ReadReply> callback = pendingReads.remove(reply.getRequestId());
         if (callback != null) {
+            readWaitTickCount = 0;
+            readTimeoutCount = 0;
             callback.accept(reply);
         }
     }
 
     private void failReads() {
+        readWaitTickCount = 0;
         for (long requestId : List.copyOf(pendingReads.keySet())) {
             Consumer<ReadReply> callback = pendingReads.remove(requestId);
             if (callback != null) {
