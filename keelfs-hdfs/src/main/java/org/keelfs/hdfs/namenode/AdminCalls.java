@@ -111,10 +111,8 @@ final class AdminCalls {
                 }
             }
             case SAFEMODE_ENTER -> changeSafeMode(call, SafeModeRequest.Action.ENTER);
-            case SAFEMODE_LEAVE -> changeSafeMode(call, SafeModeRequest.Action.LEAVE);
-            case SAFEMODE_FORCE_EXIT ->
-                throw new IllegalArgumentException(
-                        "KeelFS does not support forceExit; 'keelfs admin safemode override-rollback' shows what is at risk first");
+            // Unlike in HDFS, forceExit does not override a rollback: that needs a reason and a confirmation.
+            case SAFEMODE_LEAVE, SAFEMODE_FORCE_EXIT -> changeSafeMode(call, SafeModeRequest.Action.LEAVE);
         }
     }
 
