@@ -1,14 +1,15 @@
 package org.keelfs.metadata.lease;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.lease.proto.Lease;
 
-/** The lease of every open file. Only edit records change it. */
+/** The lease of every open file. Only edit records change it. {@link #findLease} is thread-safe. */
 public final class LeaseTable {
-    private final Int2ObjectOpenHashMap<Lease> leasesByInode = new Int2ObjectOpenHashMap<>();
+    private final Map<Integer, Lease> leasesByInode = new ConcurrentHashMap<>();
     private final Object2IntOpenHashMap<String> leaseCountsByClient = new Object2IntOpenHashMap<>();
 
     public @Nullable Lease findLease(int inode) {

@@ -11,6 +11,7 @@ import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.ReportBadBlocks;
 import org.keelfs.metadata.api.Done;
@@ -39,8 +40,6 @@ final class BlockLocator {
     /** For blocks that a call found short of replicas, when that first happened; oldest first. */
     private final LinkedHashMap<BlockVersion, Long> shortageNanosByBlock = new LinkedHashMap<>();
 
-    private int rotation;
-
     BlockLocator(NamespaceState state, StorageCluster cluster, BlockTokens tokens, Clock clock) {
         this.clock = clock;
         this.state = state;
@@ -51,18 +50,28 @@ final class BlockLocator {
         this.readTokens = block -> UnsafeByteOperations.unsafeWrap(tokens.issueReadToken(block.blockId()));
     }
 
-    /**
-     * Locates the blocks that overlap {@code [offset, endOffset)} for a reader. The reply ends before the first block
-     * whose replicas may only be unreported, and is retryable if that leaves nothing (I8).
-     */
-    LocatedBlocks locateForReading(int file, long offset, long endOffset, String clientHost) throws ClientException {
-        LocatedBlocks located = locateBlocks(file, offset, endOffset, clientHost, readTokens);
-        List<LocatedBlock> locatedBlocks = located.blocks();
-        int knownCount = 0;
-        while (knownCount < locatedBlocks.size()
-                && !locatedBlocks.get(knownCount).nodes().isEmpty()) {
-            knownCount++;
+    /** Locates the blocks that overlap {@code [offset, endOffset)}, with read tokens. A block may have no locations. */
+    LocatedBlocks locateForReading(int file, long offset, long endOffset, CallContext context) {
+        return locateBlocks(file, offset, endOffset, context, readTokens);
+    }
+
+    /** Returns the number of blocks before the first that has no locations. */
+    static int countLeadingLocated(LocatedBlocks located) {
+        int count = 0;
+        while (count < located.blocks().size()
+                && !located.blocks().get(count).nodes().isEmpty()) {
+            count++;
         }
+        return count;
+    }
+
+    /**
+     * Ends a reader's reply before the first block whose replicas may only be unreported, and makes it retryable if that
+     * leaves nothing (I8).
+     */
+    LocatedBlocks withholdUnreported(LocatedBlocks located) throws ClientException {
+        List<LocatedBlock> locatedBlocks = located.blocks();
+        int knownCount = countLeadingLocated(located);
         if (knownCount == locatedBlocks.size()
                 || !mayBeUnreported(locatedBlocks.get(knownCount).block())) {
             return located;
@@ -79,8 +88,8 @@ final class BlockLocator {
     }
 
     /** Locates all blocks without granting access, as a hint for scheduling. A block may have no locations. */
-    LocatedBlocks locateForScheduling(int file, String clientHost) {
-        return locateBlocks(file, 0, Long.MAX_VALUE, clientHost, BlockTokenSource.NONE);
+    LocatedBlocks locateForScheduling(int file, CallContext context) {
+        return locateBlocks(file, 0, Long.MAX_VALUE, context, BlockTokenSource.NONE);
     }
 
     /** Returns {@code block} with its pipeline, and a token for writing it under its generation stamp. */
@@ -148,7 +157,7 @@ final class BlockLocator {
     }
 
     private LocatedBlocks locateBlocks(
-            int file, long offset, long endOffset, String clientHost, BlockTokenSource tokenSource) {
+            int file, long offset, long endOffset, CallContext context, BlockTokenSource tokenSource) {
         boolean underConstruction = state.isOpenForWriting(file);
         int blockCount = inodes.getBlockCount(file);
         if (blockCount == 0) {
@@ -156,17 +165,17 @@ final class BlockLocator {
         }
         long lastBlockId = blocks.getLastBlock(file);
         long lastOffset = blocks.getLastBlockOffset(file);
-        LocatedBlock lastBlock = locateBlock(lastBlockId, lastOffset, clientHost, tokenSource);
+        LocatedBlock lastBlock = locateBlock(lastBlockId, lastOffset, context, tokenSource);
         List<LocatedBlock> locatedBlocks = new ArrayList<>(Math.min(blockCount, 16));
         long blockOffset = 0;
         long blockId = blocks.getFirstBlock(file);
-        for (int index = 0; index < blockCount && (locatedBlocks.isEmpty() || blockOffset < endOffset); index++) {
+        for (int index = 0;
+                index < blockCount && blockId != 0 && (locatedBlocks.isEmpty() || blockOffset < endOffset);
+                index++) {
             long blockEndOffset = blockOffset + blocks.getLength(blockId);
             if (blockEndOffset > offset || !locatedBlocks.isEmpty()) {
                 locatedBlocks.add(
-                        blockId == lastBlockId
-                                ? lastBlock
-                                : locateBlock(blockId, blockOffset, clientHost, tokenSource));
+                        blockId == lastBlockId ? lastBlock : locateBlock(blockId, blockOffset, context, tokenSource));
             }
             blockOffset = blockEndOffset;
             blockId = blocks.getNextBlock(blockId);
@@ -176,20 +185,20 @@ final class BlockLocator {
         return new LocatedBlocks(fileLength, underConstruction, locatedBlocks, lastBlock, !lastBlockOpen);
     }
 
-    /** Orders the holders: those on the client's host first, silent ones last, and the rest in rotation. */
-    private LocatedBlock locateBlock(long blockId, long offset, String clientHost, BlockTokenSource tokenSource) {
+    /** Orders the holders: those on the client's host first, silent ones last, and the rest in an order that varies from call to call. */
+    private LocatedBlock locateBlock(long blockId, long offset, CallContext context, BlockTokenSource tokenSource) {
         int[] nodes = blocks.isOpen(blockId) ? blocks.getMembers(blockId) : cluster.getCurrentNodes(blockId);
         List<NodeLocation> locations = new ArrayList<>(nodes.length);
         int localCount = 0;
         int responsiveCount = 0;
-        rotation++;
+        int rotation = Long.hashCode(context.clientIdLow() + blockId) + context.callId();
         for (int index = 0; index < nodes.length; index++) {
             int node = nodes[Math.floorMod((long) rotation + index, nodes.length)];
             NodeLocation location = cluster.getLocation(node);
             if (cluster.isSilent(node)) {
                 locations.add(location);
             } else {
-                locations.add(location.host().equals(clientHost) ? localCount++ : responsiveCount, location);
+                locations.add(location.host().equals(context.clientHost()) ? localCount++ : responsiveCount, location);
                 responsiveCount++;
             }
         }

@@ -1,7 +1,6 @@
 package org.keelfs.metadata.namespace;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.NodeAddress;
@@ -37,7 +36,8 @@ public final class LiveStorageCluster implements StorageCluster {
     private final BlockRecovery recovery;
     private final PrefixCopier prefixCopier;
     private final ReplicaVerifier verifier;
-    private final Int2ObjectMap<CachedLocation> locationsByNode = new Int2ObjectOpenHashMap<>();
+    /** By node index. Threads race on it without harm: an entry is immutable, and a lost one is made again. */
+    private volatile @Nullable CachedLocation[] cachedLocations = {};
 
     public LiveStorageCluster(
             Roster roster,
@@ -79,7 +79,12 @@ public final class LiveStorageCluster implements StorageCluster {
     @Override
     public NodeLocation getLocation(int nodeIndex) {
         RosterNode node = roster.getNode(nodeIndex);
-        CachedLocation cached = locationsByNode.get(nodeIndex);
+        @Nullable CachedLocation[] cache = cachedLocations;
+        if (nodeIndex >= cache.length) {
+            cache = Arrays.copyOf(cache, roster.getNodeCount());
+            cachedLocations = cache;
+        }
+        CachedLocation cached = cache[nodeIndex];
         if (cached == null || cached.node() != node) {
             NodeAddress address = node.address();
             cached = new CachedLocation(
@@ -90,7 +95,7 @@ public final class LiveStorageCluster implements StorageCluster {
                             address.getPort(Port.MAIN),
                             address.getPort(Port.DATANODE_RPC),
                             node.rack()));
-            locationsByNode.put(nodeIndex, cached);
+            cache[nodeIndex] = cached;
         }
         return cached.location();
     }

@@ -75,6 +75,7 @@ public final class NamespaceService implements AutoCloseable {
     private final BlockLocator locator;
     private final LeaseManager leaseManager;
     private final QueryCalls queries;
+    private final ConcurrentQueries concurrentQueries;
     private final DirectoryCalls directories;
     private final RenameCalls renames;
     private final AttributeCalls attributes;
@@ -109,6 +110,7 @@ public final class NamespaceService implements AutoCloseable {
         SubtreeChecks subtreeChecks = new SubtreeChecks(state, permissions, loop);
         leaseManager = new LeaseManager(support, clock);
         queries = new QueryCalls(support, subtreeChecks);
+        concurrentQueries = new ConcurrentQueries(state.getEditLock(), queries);
         directories = new DirectoryCalls(support, subtreeChecks);
         renames = new RenameCalls(support, subtreeChecks);
         attributes = new AttributeCalls(support);
@@ -132,6 +134,17 @@ public final class NamespaceService implements AutoCloseable {
     /** Runs a call. {@code reply} is called once, now or later; a call still held at {@link #close} gets none. */
     public <R> void handle(CallContext context, ClientRequest<R> request, Reply<R> reply) {
         runCall(new Call(context, users.getUser(context.user()), request, reply, this::runCall));
+    }
+
+    /**
+     * Returns the result of a common query, or null if the request must go to {@link #handle}. Thread-safe. The result
+     * can reflect any edit applied so far, so it too must pass through this epoch's commit gate.
+     */
+    @SuppressWarnings("unchecked") // Each handler returns the result type of its request.
+    public <R> @Nullable R tryQuery(CallContext context, ClientRequest<R> request) {
+        return request instanceof Query
+                ? (R) concurrentQueries.tryQuery(users.getUser(context.user()), context, request)
+                : null;
     }
 
     /** Resumes the closes that wait for a replica of {@code blockId}. It may append edits. */
@@ -166,9 +179,10 @@ public final class NamespaceService implements AutoCloseable {
     private void runQuery(Call call, Query<?> query) throws ClientException {
         User user = call.getUser();
         switch (query) {
-            case GetBlockLocations request -> answer(call, request, queries.getBlockLocations(call, request));
-            case GetFileInfo request -> answer(call, request, queries.getFileInfo(call, request));
-            case GetListing request -> answer(call, request, queries.getListing(call, request));
+            case GetBlockLocations request ->
+                answer(call, request, queries.getBlockLocations(user, call.getContext(), request));
+            case GetFileInfo request -> answer(call, request, queries.getFileInfo(user, call.getContext(), request));
+            case GetListing request -> answer(call, request, queries.getListing(user, call.getContext(), request));
             case RenewLease request -> answer(call, request, leaseManager.renewLeases(request.clientName()));
             case GetContentSummary request -> answer(call, request, queries.getContentSummary(call, request));
             case GetPreferredBlockSize request -> answer(call, request, queries.getPreferredBlockSize(user, request));

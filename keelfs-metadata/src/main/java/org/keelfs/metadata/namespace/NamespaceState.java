@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.IntConsumer;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.checkpoint.DurableState;
@@ -31,6 +32,9 @@ public final class NamespaceState implements DurableState {
     private final LeaseTable leases = new LeaseTable();
     private final TreeEdits treeEdits;
     private final FileEdits fileEdits;
+    /** Held while an edit is applied. Readers on other threads only validate against it, and never block. */
+    private final StampedLock editLock = new StampedLock();
+
     private CallOutcome lastOutcome = new CallOutcome(0, 0, 0, 0);
 
     public NamespaceState(TableMemory memory, BlockTable blocks) {
@@ -43,7 +47,10 @@ public final class NamespaceState implements DurableState {
 
     /** Applies a record that holds a namespace edit. */
     public void apply(EditRecord record) {
+        long stamp = editLock.writeLock();
+        // An edit that throws leaves the lock held, so that nobody reads its partial effect before the server halts.
         lastOutcome = applyEdit(record.getNamespace(), record.getTimeMillis());
+        editLock.unlockWrite(stamp);
         if (record.hasCall()) {
             CallIdentity call = record.getCall();
             retryCache.putOutcome(call.getClientIdHigh(), call.getClientIdLow(), call.getCallId(), lastOutcome);
@@ -115,6 +122,10 @@ public final class NamespaceState implements DurableState {
         }
         section.getLeasesList().forEach(leases::putLease);
         fileBlocks.restoreReservedBlocks(section.getReservedBlockIdsList());
+    }
+
+    StampedLock getEditLock() {
+        return editLock;
     }
 
     OwnershipTable getOwnerships() {

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.CheckAccess;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
@@ -32,7 +33,7 @@ import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.keelfs.metadata.namespace.tree.Usage;
 
-/** The calls that only read. None of them updates an access time. */
+/** The calls that only read. None of them updates an access time. {@link ConcurrentQueries} runs some on other threads. */
 final class QueryCalls {
     /** Hadoop's client opens a file by asking for this many times its own block size setting, from offset 0. */
     private static final int OPEN_PREFETCH_BLOCK_COUNT = 10;
@@ -57,24 +58,27 @@ final class QueryCalls {
         this.pageSize = support.configuration().get(NamespaceSettings.LISTING_PAGE_SIZE);
     }
 
-    LocatedBlocks getBlockLocations(Call call, GetBlockLocations request) throws ClientException {
+    LocatedBlocks getBlockLocations(User user, CallContext context, GetBlockLocations request) throws ClientException {
+        return locator.withholdUnreported(findBlockLocations(user, context, request));
+    }
+
+    /** Returns the blocks in the range, including those with no known replica. */
+    LocatedBlocks findBlockLocations(User user, CallContext context, GetBlockLocations request) throws ClientException {
         Limits.checkRange(ErrorKind.ILLEGAL_ARGUMENT, "The offset", request.offset(), 0, Long.MAX_VALUE);
         Limits.checkRange(ErrorKind.ILLEGAL_ARGUMENT, "The length", request.length(), 0, Long.MAX_VALUE);
-        ResolvedPath path = resolver.walkPath(call.getUser(), request.path());
+        ResolvedPath path = resolver.walkPath(user, request.path());
         resolver.checkAncestorIsDirectory(path, ErrorKind.ACCESS_DENIED);
         int file = resolver.requireFile(path);
-        resolver.checkSearchable(call.getUser(), path);
-        permissions.checkAccess(call.getUser(), file, READ);
+        resolver.checkSearchable(user, path);
+        permissions.checkAccess(user, file, READ);
         // A stream fetches further locations by path, and would continue in a file that has replaced the one it opened.
         // So it gets all of them at once: see journal/0022-streams-across-overwrite.md.
         long length = isStreamOpening(request) ? Long.MAX_VALUE : request.length();
         long endOffset = request.offset() + Math.min(length, Long.MAX_VALUE - request.offset());
-        return locator.locateForReading(
-                file, request.offset(), endOffset, call.getContext().clientHost());
+        return locator.locateForReading(file, request.offset(), endOffset, context);
     }
 
-    Optional<FileStatus> getFileInfo(Call call, GetFileInfo request) throws ClientException {
-        User user = call.getUser();
+    Optional<FileStatus> getFileInfo(User user, CallContext context, GetFileInfo request) throws ClientException {
         ResolvedPath path =
                 user.superuser() ? resolver.walkPath(user, request.path()) : resolver.resolvePath(user, request.path());
         int inode = path.getInode();
@@ -83,30 +87,30 @@ final class QueryCalls {
         }
         if (request.needLocations() && request.needTokens() && !inodes.isDirectory(inode)) {
             permissions.checkAccess(user, inode, READ);
-            LocatedBlocks locations = locator.locateForReading(
-                    inode, 0, Long.MAX_VALUE, call.getContext().clientHost());
+            LocatedBlocks locations =
+                    locator.withholdUnreported(locator.locateForReading(inode, 0, Long.MAX_VALUE, context));
             return Optional.of(createStatus(state, inode, ByteString.EMPTY, locations));
         }
-        return Optional.of(createEntry(call, inode, ByteString.EMPTY, request.needLocations()));
+        return Optional.of(createEntry(context, inode, ByteString.EMPTY, request.needLocations()));
     }
 
-    Optional<DirectoryListing> getListing(Call call, GetListing request) throws ClientException {
-        int inode = resolver.resolvePath(call.getUser(), request.path()).getInode();
+    Optional<DirectoryListing> getListing(User user, CallContext context, GetListing request) throws ClientException {
+        int inode = resolver.resolvePath(user, request.path()).getInode();
         if (inode == 0) {
             return Optional.empty();
         }
         if (!inodes.isDirectory(inode)) {
-            FileStatus entry = createEntry(call, inode, ByteString.EMPTY, request.needLocations());
+            FileStatus entry = createEntry(context, inode, ByteString.EMPTY, request.needLocations());
             return Optional.of(new DirectoryListing(List.of(entry), 0));
         }
-        permissions.checkAccess(call.getUser(), inode, READ | EXECUTE);
+        permissions.checkAccess(user, inode, READ | EXECUTE);
         IntList children = tree.listChildren(inode, request.startAfter().toByteArray(), pageSize + 1);
         List<FileStatus> entries = new ArrayList<>(children.size());
         int blockBudget = pageSize;
         while (entries.size() < Math.min(children.size(), pageSize) && blockBudget > 0) {
             int child = children.getInt(entries.size());
             entries.add(createEntry(
-                    call, child, UnsafeByteOperations.unsafeWrap(inodes.getName(child)), request.needLocations()));
+                    context, child, UnsafeByteOperations.unsafeWrap(inodes.getName(child)), request.needLocations()));
             if (request.needLocations() && !inodes.isDirectory(child)) {
                 blockBudget -= inodes.getBlockCount(child);
             }
@@ -176,10 +180,9 @@ final class QueryCalls {
                 locations);
     }
 
-    private FileStatus createEntry(Call call, int inode, ByteString name, boolean needLocations) {
-        LocatedBlocks locations = needLocations && !inodes.isDirectory(inode)
-                ? locator.locateForScheduling(inode, call.getContext().clientHost())
-                : null;
+    private FileStatus createEntry(CallContext context, int inode, ByteString name, boolean needLocations) {
+        LocatedBlocks locations =
+                needLocations && !inodes.isDirectory(inode) ? locator.locateForScheduling(inode, context) : null;
         return createStatus(state, inode, name, locations);
     }
 

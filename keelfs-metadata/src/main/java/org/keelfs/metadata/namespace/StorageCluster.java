@@ -9,7 +9,7 @@ import org.keelfs.metadata.recovery.RecoveryRequest;
 
 /**
  * What client calls need to know about the storage nodes, and to ask of them. Nodes are named by roster index. Every
- * method and callback runs on the apply thread, and no callback runs within the call that it was passed to.
+ * method and callback runs on the apply thread, and no callback runs within the call that it was passed to. {@link #getLocation}, {@link #isSilent} and {@link #getCurrentNodes} are also thread-safe.
  */
 public interface StorageCluster {
     /** Returns why the server is in safe mode, or null if it is not. */

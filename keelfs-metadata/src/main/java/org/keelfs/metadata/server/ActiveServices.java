@@ -7,7 +7,6 @@ import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.RepairReports;
 import org.keelfs.metadata.admin.SafeModeActions;
-import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.block.ReceiptListener;
 import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.editlog.EditLog;
@@ -111,8 +110,8 @@ public final class ActiveServices implements AutoCloseable {
     }
 
     /** Returns the handler of client calls, whose replies have not passed the commit gate yet. */
-    ClientService getClientService() {
-        return namespace::handle;
+    NamespaceService getClientService() {
+        return namespace;
     }
 
     AdminHandlers getAdminHandlers() {

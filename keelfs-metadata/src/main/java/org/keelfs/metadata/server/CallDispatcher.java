@@ -6,6 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.metadata.api.CallContext;
@@ -29,17 +30,25 @@ final class CallDispatcher implements ClientService {
 
     /** What the server can do with a call now. */
     sealed interface Route {
-        record Serve(ClientService handler) implements Route {}
+        record Serve(CommitGate handler) implements Route {}
 
         /** Holds a first attempt or a retry until it is as old as the given time, and then refuses it. */
         record Hold(String reason, Duration firstAttemptTimeout, Duration retryTimeout) implements Route {}
     }
 
-    private record QueuedCall<R>(CallContext context, ClientRequest<R> request, Reply<R> reply) {
-        void runWith(ClientService handler) {
+    /** {@code result}, if present, was computed by {@code resultGate}, and is valid only in that gate's epoch. */
+    private record QueuedCall<R>(
+            CallContext context,
+            ClientRequest<R> request,
+            Reply<R> reply,
+            @Nullable CommitGate resultGate,
+            @Nullable R result) {
+        void runWith(CommitGate handler) {
             // The client may have retried elsewhere and moved on, so running this attempt now could undo later calls.
             if (reply.isAbandoned()) {
                 refuse("The client closed its connection");
+            } else if (result != null && resultGate == handler) {
+                handler.releaseResult(result, reply);
             } else {
                 handler.submit(context, request, reply);
             }
@@ -60,6 +69,9 @@ final class CallDispatcher implements ClientService {
     private final Queue<HeldCall> heldCalls = new ArrayDeque<>();
     private boolean checkScheduled;
 
+    /** The gate that served the last batch, unless calls have been held since. It can be out of date. */
+    private volatile @Nullable CommitGate servingGate;
+
     CallDispatcher(EventLoop applyLoop, Clock clock, Supplier<Route> router) {
         this.applyLoop = applyLoop;
         this.clock = clock;
@@ -68,7 +80,9 @@ final class CallDispatcher implements ClientService {
 
     @Override
     public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
-        arrivals.add(new QueuedCall<>(context, request, reply));
+        CommitGate gate = servingGate;
+        R result = gate == null ? null : gate.tryQuery(context, request);
+        arrivals.add(new QueuedCall<>(context, request, reply, gate, result));
         scheduleDrain();
     }
 
@@ -82,12 +96,15 @@ final class CallDispatcher implements ClientService {
     private void drainCalls() {
         drainScheduled.getAndSet(false);
         switch (router.get()) {
-            case Route.Serve(ClientService handler) -> serveBatch(handler);
+            case Route.Serve(CommitGate handler) -> serveBatch(handler);
             case Route.Hold hold -> holdArrivals(hold);
         }
     }
 
-    private void serveBatch(ClientService handler) {
+    private void serveBatch(CommitGate handler) {
+        if (servingGate != handler) {
+            servingGate = handler;
+        }
         for (int callCount = 0; callCount < MAX_BATCH_CALL_COUNT; callCount++) {
             QueuedCall<?> call =
                     heldCalls.isEmpty() ? arrivals.poll() : heldCalls.remove().call();
@@ -100,6 +117,7 @@ final class CallDispatcher implements ClientService {
     }
 
     private void holdArrivals(Route.Hold hold) {
+        servingGate = null;
         long nowNanos = clock.nowNanos();
         for (QueuedCall<?> call = arrivals.poll(); call != null; call = arrivals.poll()) {
             holdOrRefuse(new HeldCall(call, nowNanos), hold, nowNanos);

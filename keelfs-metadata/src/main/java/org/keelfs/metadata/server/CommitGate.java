@@ -7,18 +7,18 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
-import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.namespace.NamespaceService;
 
 /**
  * Enforces I1 for the client calls of one epoch: a result or an error leaves only after a journal round that began after
  * it was computed. Used on the apply thread.
  */
-final class CommitGate implements ClientService {
+final class CommitGate {
     private final EditLog editLog;
-    private final ClientService handler;
+    private final NamespaceService handler;
     private final Runnable onChangeCommitted;
 
     /** The calls that the handler has not answered yet. */
@@ -26,16 +26,25 @@ final class CommitGate implements ClientService {
 
     private int uncommittedReplyCount;
 
-    CommitGate(EditLog editLog, ClientService handler, Runnable onChangeCommitted) {
+    CommitGate(EditLog editLog, NamespaceService handler, Runnable onChangeCommitted) {
         this.editLog = editLog;
         this.handler = handler;
         this.onChangeCommitted = onChangeCommitted;
     }
 
-    @Override
-    public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+    /** Returns the result of a query that any thread can compute, for {@link #releaseResult}, or null. Thread-safe. */
+    <R> @Nullable R tryQuery(CallContext context, ClientRequest<R> request) {
+        return handler.tryQuery(context, request);
+    }
+
+    /** Answers with a result from this gate's {@link #tryQuery}. */
+    <R> void releaseResult(R result, Reply<R> reply) {
+        new GatedReply<>(reply, false).succeed(result);
+    }
+
+    <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
         GatedReply<R> gatedReply = new GatedReply<>(reply, request instanceof ClientRequest.Change);
-        handler.submit(context, request, gatedReply);
+        handler.handle(context, request, gatedReply);
         if (!gatedReply.answered) {
             gatedReply.held = true;
             heldReplies.add(gatedReply);

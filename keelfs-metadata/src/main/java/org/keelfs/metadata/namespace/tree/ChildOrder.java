@@ -15,7 +15,6 @@ final class ChildOrder {
     private static final int LARGER = 1;
 
     private final InodeTable inodes;
-    private final byte[] nameBuffer = new byte[InodeTable.MAX_NAME_BYTES];
 
     ChildOrder(InodeTable inodes) {
         this.inodes = inodes;
@@ -99,8 +98,7 @@ final class ChildOrder {
 
     /** Returns the side of {@code node} that {@code name} belongs to; an equal name counts as larger. */
     private int getSide(int node, byte[] name) {
-        int nameLength = inodes.copyName(node, nameBuffer);
-        return Arrays.compare(name, 0, name.length, nameBuffer, 0, nameLength) < 0 ? SMALLER : LARGER;
+        return Arrays.compare(name, inodes.getName(node)) < 0 ? SMALLER : LARGER;
     }
 
     private static int getPriority(int node) {

@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.keelfs.metadata.table.HashIndex;
@@ -30,8 +29,6 @@ public final class DirectoryTree {
     private final RowTable rows;
     private final HashIndex nameIndex;
     private final ChildOrder childOrder;
-    private final CRC32C nameChecksum = new CRC32C();
-    private final byte[] nameBuffer = new byte[InodeTable.MAX_NAME_BYTES];
 
     public DirectoryTree(TableMemory memory) {
         inodes = new InodeTable(memory);
@@ -59,9 +56,7 @@ public final class DirectoryTree {
     public int findChild(int directory, byte[] bytes, int start, int end) {
         int candidate = nameIndex.getFirstCandidate(hashName(directory, bytes, start, end));
         while (candidate != 0) {
-            if (inodes.getParent(candidate) == directory
-                    && inodes.getNameLength(candidate) == end - start
-                    && Arrays.equals(bytes, start, end, nameBuffer, 0, inodes.copyName(candidate, nameBuffer))) {
+            if (inodes.getParent(candidate) == directory && inodes.hasName(candidate, bytes, start, end)) {
                 return candidate;
             }
             candidate = nameIndex.getNextCandidate(candidate);
@@ -147,11 +142,12 @@ public final class DirectoryTree {
     }
 
     private int hashInode(int inode) {
-        return hashName(inodes.getParent(inode), nameBuffer, 0, inodes.copyName(inode, nameBuffer));
+        byte[] name = inodes.getName(inode);
+        return hashName(inodes.getParent(inode), name, 0, name.length);
     }
 
-    private int hashName(int directory, byte[] bytes, int start, int end) {
-        nameChecksum.reset();
+    private static int hashName(int directory, byte[] bytes, int start, int end) {
+        CRC32C nameChecksum = new CRC32C();
         nameChecksum.update(bytes, start, end - start);
         return (int) HashCommon.murmurHash3((long) directory << Integer.SIZE | nameChecksum.getValue());
     }

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace.tree;
 
+import java.util.Arrays;
 import java.util.List;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableMemory;
@@ -112,7 +113,12 @@ public final class InodeTable {
 
     public byte[] getName(int inode) {
         byte[] name = new byte[getNameLength(inode)];
-        copyName(inode, name);
+        if (name.length <= INLINE_NAME_BYTES) {
+            rows.getBytes(inode, NAME, name, 0, name.length);
+        } else {
+            rows.getBytes(inode, NAME, name, 0, NAME_HEAD_BYTES);
+            blobs.copyBlob(rows.getInt(inode, NAME_TAIL), name, NAME_HEAD_BYTES);
+        }
         return name;
     }
 
@@ -264,16 +270,9 @@ public final class InodeTable {
         return Byte.toUnsignedInt(rows.getByte(inode, NAME_LENGTH));
     }
 
-    /** Copies the name to the start of {@code target}, and returns its length. */
-    int copyName(int inode, byte[] target) {
-        int nameLength = getNameLength(inode);
-        if (nameLength <= INLINE_NAME_BYTES) {
-            rows.getBytes(inode, NAME, target, 0, nameLength);
-        } else {
-            rows.getBytes(inode, NAME, target, 0, NAME_HEAD_BYTES);
-            blobs.copyBlob(rows.getInt(inode, NAME_TAIL), target, NAME_HEAD_BYTES);
-        }
-        return nameLength;
+    /** Returns whether the name is {@code bytes[start, end)}. */
+    boolean hasName(int inode, byte[] bytes, int start, int end) {
+        return getNameLength(inode) == end - start && Arrays.equals(getName(inode), 0, end - start, bytes, start, end);
     }
 
     void setName(int inode, byte[] name) {

@@ -1,6 +1,6 @@
 /**
  * The off-heap directory tree: inode rows, names, and the indexes for lookup and sorted listing. It knows nothing of
- * calls, permissions or blocks. Everything here belongs to the apply thread.
+ * calls, permissions or blocks. Only the apply thread writes. A read on another thread terminates, but can throw or be wrong if it overlaps a write.
  */
 @NullMarked
 package org.keelfs.metadata.namespace.tree;

@@ -1,0 +1,81 @@
+package org.keelfs.metadata.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientRequest.Delete;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
+import org.keelfs.metadata.api.ClientRequest.GetListing;
+import org.keelfs.metadata.api.ClientRequest.Rename;
+import org.keelfs.metadata.api.ClientRequest.Rename2;
+import org.keelfs.metadata.api.DirectoryListing;
+import org.keelfs.metadata.api.FileStatus;
+
+class ConcurrentQueriesTest extends NamespaceFixture {
+    private static final int FILE_COUNT = 3;
+    private static final int RESULT_COUNT = 100_000;
+
+    private final AtomicBoolean readerStopped = new AtomicBoolean();
+
+    /** Each edit replaces or renames a file, so every consistent state has the same number of files and "/d/0". */
+    @Test
+    void neverReturnsAHalfAppliedEdit() {
+        for (int index = 0; index < FILE_COUNT; index++) {
+            writeFile("/d/" + index, 2 * BLOCK_SIZE);
+        }
+        CallContext context = createContext();
+        CompletableFuture<Void> reader =
+                CompletableFuture.runAsync(() -> checkQueries(context), Thread.ofPlatform()::start);
+        try {
+            while (!reader.isDone()) {
+                writeFile("/new/" + "n".repeat(100), 2 * BLOCK_SIZE);
+                call(new Rename2("/new/" + "n".repeat(100), "/d/0", true, false));
+                call(new Rename("/d/1", "/d/" + "r".repeat(60)));
+                call(new Rename("/d/" + "r".repeat(60), "/d/1"));
+                records.clear();
+            }
+        } finally {
+            readerStopped.set(true);
+        }
+        reader.join();
+    }
+
+    @Test
+    void leavesErrorsChangesAndUnlocatedBlocksToTheApplyThread() {
+        BlockVersion block = writeFile("/f", 1);
+        assertThat(service.tryQuery(createContext(), new GetBlockLocations("/f", 0, 1)))
+                .isNotNull();
+        assertThat(service.tryQuery(createContext(), new GetBlockLocations("/missing", 0, 1)))
+                .isNull();
+        assertThat(service.tryQuery(createContext(), new Delete("/f", false))).isNull();
+        cluster.nodesByBlock.put(block.blockId(), new int[0]);
+        assertThat(service.tryQuery(createContext(), new GetBlockLocations("/f", 0, 1)))
+                .isNull();
+    }
+
+    private void checkQueries(CallContext context) {
+        int resultCount = 0;
+        while (resultCount < RESULT_COUNT && !readerStopped.get()) {
+            Optional<DirectoryListing> listing =
+                    service.tryQuery(context, new GetListing("/d", ByteString.EMPTY, false));
+            if (listing != null) {
+                assertThat(listing.orElseThrow().entries().stream()
+                                .mapToLong(FileStatus::length)
+                                .sum())
+                        .isEqualTo(FILE_COUNT * 2 * BLOCK_SIZE);
+                resultCount++;
+            }
+            Optional<FileStatus> status = service.tryQuery(context, new GetFileInfo("/d/0", true, false));
+            if (status != null) {
+                assertThat(status.orElseThrow().locations().blocks()).hasSize(2);
+            }
+        }
+    }
+}
