@@ -2,9 +2,9 @@ package org.keelfs.bench.keelfs;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.file.PathUtils;
 import org.keelfs.bench.dataset.BlockCatalog;
 import org.keelfs.bench.dataset.Dataset;
@@ -15,7 +15,6 @@ import org.keelfs.bench.deployment.Progress;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.config.NodeKind;
-import org.keelfs.cli.support.Polling;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.disk.LocalDisk;
@@ -70,11 +69,8 @@ final class KeelfsDataset {
                                     .build(configuration.get(NamespaceSettings.RETRY_CACHE_CAPACITY)),
                             applyLoop)
                     .join();
-            Polling.waitUntil(
-                    Duration.ofMinutes(1),
-                    Duration.ofMillis(100),
-                    journalName + " to answer",
-                    () -> client.list().handle((_, failure) -> failure == null).join());
+            // Returns once the journal node answers.
+            client.list().orTimeout(1, TimeUnit.MINUTES).join();
             Progress.print("writing the checkpoint and the inventories");
             CompletableFuture<?> checkpoint = CompletableFuture.completedFuture(true)
                     .thenComposeAsync(

@@ -64,6 +64,12 @@ final class ReplicaMap {
         return ((int) (word >>> (position * VOLUME_BITS)) & VOLUME_MASK) - 1;
     }
 
+    static boolean hasInlineVolume(long word, int volumeIndex) {
+        return getInlineVolume(word, 0) == volumeIndex
+                || getInlineVolume(word, 1) == volumeIndex
+                || getInlineVolume(word, 2) == volumeIndex;
+    }
+
     /** Returns the number of expected blocks that have a current replica. */
     long getCoveredBlockCount() {
         return coveredBlockCount.sum();

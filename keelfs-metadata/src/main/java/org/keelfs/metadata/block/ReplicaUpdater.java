@@ -89,15 +89,19 @@ public final class ReplicaUpdater {
         long blockId = batch.getBlockId(index);
         int slot = locations.getMapSlot(blockId);
         long word = map.lock(slot);
-        // The common case: a new, current replica of a closed block, with room in the word.
-        if (word >>> (2 * ReplicaMap.VOLUME_BITS) == 0
-                && ReplicaMap.getInlineVolume(word, 0) != volumeIndex
-                && ReplicaMap.getInlineVolume(word, 1) != volumeIndex
-                && batch.getStatus(index) == ReplicaStatus.REPLICA_STATUS_FINALIZED
+        // The common cases allocate nothing: a current replica of a closed block that is known, or fits into the word.
+        if (batch.getStatus(index) == ReplicaStatus.REPLICA_STATUS_FINALIZED
                 && rows.isExpected(slot)
                 && rows.matches(slot, blockId, batch.getStamp(index), batch.getLength(index))) {
-            map.unlock(slot, word << ReplicaMap.VOLUME_BITS | (volumeIndex + 1));
-            return word == 0 ? 1 : 0;
+            if (ReplicaMap.hasInlineVolume(word, volumeIndex)) {
+                map.unlock(slot, word);
+                volumeDigest.remove(blockId, batch.getStamp(index), batch.getLength(index), batch.getStatus(index));
+                return 0;
+            }
+            if (word >>> ((ReplicaMap.INLINE_COUNT - 1) * ReplicaMap.VOLUME_BITS) == 0) {
+                map.unlock(slot, word << ReplicaMap.VOLUME_BITS | (volumeIndex + 1));
+                return word == 0 ? 1 : 0;
+            }
         }
         replaceAndUnlock(slot, word, createReplica(volumeIndex, batch, index), volumeDigest);
         return 0;

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.report.proto.Heartbeat;
@@ -50,6 +51,16 @@ public final class Liveness {
     public boolean isResponsive(int nodeIndex) {
         NodeHeartbeat heartbeat = findHeartbeat(nodeIndex);
         return heartbeat != null && heartbeat.connected() && !isOverdue(heartbeat);
+    }
+
+    /**
+     * Returns the number of nodes that are neither responsive nor silent, so they may be back at any moment. After a long
+     * pause of this server that is all of them, because they have given up their connections.
+     */
+    public int countReconnectingNodes() {
+        return (int) IntStream.range(0, roster.getNodeCount())
+                .filter(nodeIndex -> !isResponsive(nodeIndex) && !isSilent(nodeIndex))
+                .count();
     }
 
     /** Records a heartbeat. Called on the heartbeat thread. */

@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class RosterMonitor implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RosterMonitor.class);
     private static final int CHECKS_PER_SILENCE_TIMEOUT = 10;
+    private static final int MAX_LOGGED_NODE_COUNT = 10;
     private static final Duration REGISTRATION_DELAY = Duration.ofMillis(20);
 
     private final NodeRuntime runtime;
@@ -261,7 +262,12 @@ public final class RosterMonitor implements AutoCloseable {
                         roster.getNode(roster.getNodeIndexOfVolume(volumeIndex)).name())
                 .distinct()
                 .toList();
-        LOGGER.warn("{} volumes {}, on {}", volumeIndexes.size(), event, nodeNames);
+        LOGGER.warn(
+                "{} volumes {}, on {} nodes such as {}",
+                volumeIndexes.size(),
+                event,
+                nodeNames.size(),
+                nodeNames.stream().limit(MAX_LOGGED_NODE_COUNT).toList());
         appendEdit(setter.apply(
                 RosterEdit.newBuilder(),
                 VolumeSet.newBuilder().addAllVolumeIndexes(volumeIndexes).build()));

@@ -67,7 +67,9 @@ public final class ReportServer implements AutoCloseable {
         this.runtime = runtime;
         this.roster = roster;
         this.liveness = liveness;
-        workerPool = skipWhenClosed(runtime.getWorkerPool("report", runtime.getProcessorCount()));
+        // The remaining processors are for heartbeats, replay, the network and the compiler.
+        int workerCount = Math.ceilDiv(runtime.getProcessorCount(), 2);
+        workerPool = skipWhenClosed(runtime.getWorkerPool("report", workerCount));
         this.scanner = scanner;
         scanThread = skipWhenClosed(runtime.getWorkerPool("report-scan", 1));
         Executor applyThread = skipWhenClosed(applyLoop);

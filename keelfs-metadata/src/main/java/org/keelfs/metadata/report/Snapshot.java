@@ -1,11 +1,14 @@
 package org.keelfs.metadata.report;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.function.LongPredicate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
 import org.keelfs.core.report.ReplicaBatch;
 import org.keelfs.core.report.ReplicaDigest;
+import org.keelfs.core.report.SnapshotChunkCodec;
+import org.keelfs.core.report.proto.SnapshotChunk;
 import org.keelfs.core.report.proto.VolumeDigest;
 
 /** The marks of one snapshot in progress, which tell what to sweep when it ends. */
@@ -18,8 +21,8 @@ final class Snapshot {
     /** Those of them that the volume holds after their latest change. */
     private final LongSet addedBlockIds = new LongOpenHashSet(0);
 
-    /** The entries' ids, kept only if the map had older replicas of the volume, which is not so in a cold start. */
-    private final LongArrayList markedBlockIds = new LongArrayList(0);
+    /** Kept only if the map had older replicas of the volume, which is not so in a cold start. */
+    private final List<SnapshotChunk> chunks = new ArrayList<>();
 
     private final boolean replacesOlderReplicas;
 
@@ -40,10 +43,10 @@ final class Snapshot {
         }
     }
 
-    void markChunk(ReplicaBatch batch, ReplicaDigest batchDigest) {
-        receivedDigest.addAll(batchDigest);
-        for (int index = 0; replacesOlderReplicas && index < batch.size(); index++) {
-            markedBlockIds.add(batch.getBlockId(index));
+    void markChunk(SnapshotChunk chunk, ReplicaDigest chunkDigest) {
+        receivedDigest.addAll(chunkDigest);
+        if (replacesOlderReplicas) {
+            chunks.add(chunk);
         }
     }
 
@@ -52,19 +55,33 @@ final class Snapshot {
     }
 
     /** Returns whether the map, which has {@code mappedReplicaCount} replicas of the volume, has any unmarked one. */
-    boolean needsSweep(long mappedReplicaCount) {
-        return replacesOlderReplicas
-                && mappedReplicaCount
-                        != addedBlockIds.size()
-                                + markedBlockIds
-                                        .longStream()
-                                        .filter(blockId -> !changedBlockIds.contains(blockId))
-                                        .count();
+    boolean needsSweep(long mappedReplicaCount, ReplicaBatch buffer) {
+        if (!replacesOlderReplicas) {
+            return false;
+        }
+        LongSet outrankedBlockIds = new LongOpenHashSet(0);
+        if (!changedBlockIds.isEmpty()) {
+            visitEntries(buffer, blockId -> {
+                if (changedBlockIds.contains(blockId)) {
+                    outrankedBlockIds.add(blockId);
+                }
+            });
+        }
+        return mappedReplicaCount != receivedDigest.getReplicaCount() - outrankedBlockIds.size() + addedBlockIds.size();
     }
 
-    /** Returns the test for a block that neither the snapshot nor a later change mentions. */
-    LongPredicate createUnmarkedFilter() {
-        LongSet marked = new LongOpenHashSet(markedBlockIds);
-        return blockId -> !marked.contains(blockId) && !changedBlockIds.contains(blockId);
+    /** Removes from {@code blockIds} every block that the snapshot or a later change mentions. */
+    void removeMarkedBlocks(LongSet blockIds, ReplicaBatch buffer) {
+        changedBlockIds.forEach((long blockId) -> blockIds.remove(blockId));
+        visitEntries(buffer, blockIds::remove);
+    }
+
+    private void visitEntries(ReplicaBatch buffer, LongConsumer visitor) {
+        for (SnapshotChunk chunk : chunks) {
+            SnapshotChunkCodec.decode(chunk, buffer);
+            for (int index = 0; index < buffer.size(); index++) {
+                visitor.accept(buffer.getBlockId(index));
+            }
+        }
     }
 }

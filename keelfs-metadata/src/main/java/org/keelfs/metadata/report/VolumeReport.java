@@ -1,6 +1,8 @@
 package org.keelfs.metadata.report;
 
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.Connection;
@@ -91,7 +93,7 @@ final class VolumeReport {
             ReplicaBatch batch = BATCH.get();
             SnapshotChunkCodec.decode(chunk, batch);
             snapshot.markChunk(
-                    batch,
+                    chunk,
                     context.updater().applyBatch(volumeIndex, batch, snapshot.getChangedBlockIds(), mappedDigest));
         }
     }
@@ -105,7 +107,7 @@ final class VolumeReport {
             invalidate();
             return false;
         }
-        if (snapshot.needsSweep(mappedDigest.getReplicaCount())) {
+        if (snapshot.needsSweep(mappedDigest.getReplicaCount(), BATCH.get())) {
             startSweep(Phase.SWEEPING, snapshot);
         } else {
             completeSnapshot();
@@ -163,13 +165,14 @@ final class VolumeReport {
         if (snapshot != marks) {
             return;
         }
-        mappedBlockIds
-                .longStream()
-                .filter(marks.createUnmarkedFilter())
-                .forEach(blockId -> context.updater()
-                        .applyChange(
-                                new Replica(volumeIndex, blockId, 0, 0, ReplicaStatus.REPLICA_STATUS_REMOVED),
-                                mappedDigest));
+        LongSet unmarkedBlockIds = new LongOpenHashSet(mappedBlockIds);
+        marks.removeMarkedBlocks(unmarkedBlockIds, BATCH.get());
+        for (long blockId : unmarkedBlockIds.toLongArray()) {
+            context.updater()
+                    .applyChange(
+                            new Replica(volumeIndex, blockId, 0, 0, ReplicaStatus.REPLICA_STATUS_REMOVED),
+                            mappedDigest);
+        }
         if (phase == Phase.SWEEPING) {
             completeSnapshot();
         } else {
