@@ -92,8 +92,8 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
             Volume volume = chooseVolume();
             ReplicaName name = new ReplicaName(blockId, generationStamp, 0, Kind.NEW);
             ReplicaHeader header = ReplicaHeader.createEmpty(blockId, generationStamp, format);
-            DiskFile file = volume.runChecked(() -> volume.openFile(name, Disk.OpenMode.CREATE_NEW));
             OpenReplica replica = new OpenReplica(volume, name, header);
+            DiskFile file = volume.runChecked(replica::createFile);
             return startWriter(replica, file, () -> header.writeSlot(file));
         }
     }

@@ -3,6 +3,7 @@ package org.keelfs.storage.volume;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
+import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.Replica;
@@ -23,6 +24,7 @@ final class OpenReplica {
     private volatile long length;
     private int tailChecksum;
     private boolean restarted;
+    private boolean adoptedSpareFile;
 
     OpenReplica(Volume volume, ReplicaName name, ReplicaHeader savedHeader) {
         this.volume = volume;
@@ -39,6 +41,12 @@ final class OpenReplica {
         replica.tailChecksum = recovery.tailChecksum();
         replica.restarted = true;
         return replica;
+    }
+
+    /** Creates and opens the file of a new pipeline replica. */
+    DiskFile createFile() throws IOException {
+        adoptedSpareFile = volume.adoptSpareFile(name);
+        return volume.openFile(name, adoptedSpareFile ? Disk.OpenMode.WRITE : Disk.OpenMode.CREATE_NEW);
     }
 
     Volume getVolume() {
@@ -178,7 +186,7 @@ final class OpenReplica {
      */
     void renameAfterSync(Kind kind) throws IOException {
         Kind previousKind = name.kind();
-        if (previousKind == Kind.NEW) {
+        if (previousKind == Kind.NEW && !adoptedSpareFile) {
             volume.syncBlockDirectory(name.blockId());
         }
         renameFile(kind);

@@ -45,6 +45,12 @@ record ReplicaHeader(
 
     /** Returns the valid headers of {@code blockId}, oldest first. */
     static List<ReplicaHeader> readSlots(DiskFile file, long blockId) throws IOException {
+        List<ReplicaHeader> headers = readSlots(file);
+        headers.removeIf(header -> header.blockId() != blockId);
+        return headers;
+    }
+
+    static List<ReplicaHeader> readSlots(DiskFile file) throws IOException {
         ByteBuffer slots = ByteBuffer.allocate(SLOT_BYTES + ENCODED_BYTES);
         try {
             file.readFully(slots, 0);
@@ -55,9 +61,7 @@ record ReplicaHeader(
         List<ReplicaHeader> headers = new ArrayList<>(2);
         for (int offset = 0; offset <= SLOT_BYTES; offset += SLOT_BYTES) {
             ByteBuffer slot = slots.clear().slice(offset, ENCODED_BYTES);
-            if (slot.get(0) == FORMAT_VERSION
-                    && slot.getInt(BODY_BYTES) == computeSlotChecksum(slot)
-                    && slot.getLong(14) == blockId) {
+            if (slot.get(0) == FORMAT_VERSION && slot.getInt(BODY_BYTES) == computeSlotChecksum(slot)) {
                 headers.add(decodeSlot(slot));
             }
         }

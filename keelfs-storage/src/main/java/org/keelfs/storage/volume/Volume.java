@@ -3,6 +3,8 @@ package org.keelfs.storage.volume;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.disk.Disk;
@@ -28,10 +30,18 @@ final class Volume {
     private final Disk disk;
     private final Inventory inventory;
     private final Trash trash;
+    private final SpareFiles spareFiles;
     private final long maxReservedBytes;
     private final AtomicBoolean refreshPending = new AtomicBoolean();
 
-    Volume(int index, VolumeLayout layout, NodeRuntime runtime, Configuration configuration, Inventory inventory) {
+    Volume(
+            int index,
+            VolumeLayout layout,
+            NodeRuntime runtime,
+            Configuration configuration,
+            Inventory inventory,
+            Executor workers) {
+        this.spareFiles = new SpareFiles(runtime.getDisk(), workers);
         this.index = index;
         this.layout = layout;
         this.disk = runtime.getDisk();
@@ -55,6 +65,19 @@ final class Volume {
 
     Trash getTrash() {
         return trash;
+    }
+
+    SpareFiles getSpareFiles() {
+        return spareFiles;
+    }
+
+    /** Renames a spare file to {@code name}, and returns false if there is none. */
+    boolean adoptSpareFile(ReplicaName name) throws IOException {
+        Path spareFile = spareFiles.takeFile(layout.getBlockDirectory(name.blockId()));
+        if (spareFile != null) {
+            disk.rename(spareFile, layout.getReplicaFile(name));
+        }
+        return spareFile != null;
     }
 
     VolumeState getState() {

@@ -61,15 +61,7 @@ final class VolumeScanner {
             // The previous process can have died between a rename and its sync.
             disk.syncDirectory(directory);
             for (String fileName : disk.list(directory)) {
-                ReplicaName name = ReplicaName.parse(fileName);
-                if (name == null
-                        || !volume.getLayout().getBlockDirectory(name.blockId()).equals(directory)) {
-                    LOG.warn("Ignoring the unrecognized file '{}'", directory.resolve(fileName));
-                } else if (name.kind() == Kind.COPY) {
-                    volume.deleteFile(name);
-                } else {
-                    addReplica(loadReplica(volume, name));
-                }
+                scanFile(directory, fileName);
             }
             progressListener.accept(table.getReplicaCount());
         }
@@ -111,6 +103,25 @@ final class VolumeScanner {
                 "Replica {} on volume '{}' is corrupt", name, volume.getLayout().root());
         volume.renameFile(name, corruptName);
         return new LoadedReplica(corruptName.toReplica(volume.getIndex()), null);
+    }
+
+    private void scanFile(Path directory, String fileName) throws IOException {
+        if (SpareFiles.isSpareName(fileName)) {
+            ReplicaName recoveredName = volume.getSpareFiles().recoverFile(directory.resolve(fileName));
+            if (recoveredName != null) {
+                scanFile(directory, recoveredName.toString());
+            }
+            return;
+        }
+        ReplicaName name = ReplicaName.parse(fileName);
+        if (name == null
+                || !volume.getLayout().getBlockDirectory(name.blockId()).equals(directory)) {
+            LOG.warn("Ignoring the unrecognized file '{}'", directory.resolve(fileName));
+        } else if (name.kind() == Kind.COPY) {
+            volume.deleteFile(name);
+        } else {
+            addReplica(loadReplica(volume, name));
+        }
     }
 
     /** One unreadable sector condemns its replica, not the volume. */

@@ -72,7 +72,7 @@ final class VolumeSet implements Closeable {
                 workers.execute(() -> scanVolume(volume, openReplicaSink));
             }
         }
-        EventLoop loop = runtime.getEventLoop("storage");
+        EventLoop loop = runtime.getEventLoop("control");
         Duration timeout = configuration.get(VolumeSettings.SCAN_TIMEOUT);
         timers.add(loop.schedule(timeout, () -> failUnfinishedScans(timeout, openReplicaSink)));
         timers.add(loop.scheduleRepeating(REFRESH_INTERVAL, this::refreshVolumes));
@@ -107,7 +107,7 @@ final class VolumeSet implements Closeable {
     }
 
     private Volume registerVolume(VolumeLayout layout, long volumeId) {
-        Volume volume = new Volume(inventory.addVolume(volumeId), layout, runtime, configuration, inventory);
+        Volume volume = new Volume(inventory.addVolume(volumeId), layout, runtime, configuration, inventory, workers);
         volumes.add(volume);
         return volume;
     }

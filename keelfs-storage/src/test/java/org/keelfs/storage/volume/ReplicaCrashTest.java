@@ -3,6 +3,7 @@ package org.keelfs.storage.volume;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -50,6 +51,9 @@ final class ReplicaCrashTest {
         fixture = new StoreFixture(seed, 2);
         // Small chunks make segments small, so that packets cross them.
         format = new ChecksumFormat(Algorithm.CRC32C, random.nextBoolean() ? 512 : random.nextInt(4, 20));
+        if (random.nextBoolean()) {
+            prepareSpareFiles();
+        }
         for (int crashIndex = 0; crashIndex < CRASH_COUNT; crashIndex++) {
             boolean powerLoss = random.nextBoolean();
             runUntilProcessEnds(powerLoss);
@@ -57,6 +61,15 @@ final class ReplicaCrashTest {
             fixture.restartStore();
             checkReplica(powerLoss ? savedLength : writtenLength);
         }
+    }
+
+    /** Writes a block to the same directory of each volume, which makes the store create spare files there. */
+    private void prepareSpareFiles() throws IOException {
+        fixture.writeFinalized(BLOCK_ID + 16, 1, new byte[1]);
+        fixture.writeFinalized(BLOCK_ID + 32, 1, new byte[1]);
+        fixture.simulation.runFor(Duration.ofMillis(500));
+        assertThat(fixture.disk.findFiles(fixture.directories.getFirst()).toString())
+                .contains("spare-");
     }
 
     private void runUntilProcessEnds(boolean powerLoss) throws IOException {

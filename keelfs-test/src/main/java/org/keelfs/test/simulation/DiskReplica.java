@@ -46,6 +46,12 @@ record DiskReplica(Path file, @Nullable BlockVersion finalizedVersion, byte[] da
                         && !name.group(4).equals("copy")) {
                     replicas.add(parseReplica(
                             file, disk.inspectFile(file), name.group(4).equals("corrupt")));
+                } else if (String.valueOf(file.getFileName()).startsWith("spare-")) {
+                    // A power loss can undo the rename by which a new replica takes over a spare file.
+                    ByteBuffer header = findNewestHeader(disk.inspectFile(file));
+                    if (header != null && header.getLong(14) == blockId) {
+                        replicas.add(parseReplica(file, disk.inspectFile(file), false));
+                    }
                 }
             }
         }
@@ -62,6 +68,14 @@ record DiskReplica(Path file, @Nullable BlockVersion finalizedVersion, byte[] da
     private static DiskReplica parseReplica(Path file, ByteBuffer contents, boolean markedCorrupt) {
         byte[] data = new byte[Math.max(0, contents.limit() - DATA_POSITION)];
         contents.get(contents.limit() - data.length, data);
+        ByteBuffer newest = findNewestHeader(contents);
+        return newest == null || newest.get(1) == 0 || markedCorrupt
+                ? new DiskReplica(file, null, data)
+                : new DiskReplica(
+                        file, new BlockVersion(newest.getLong(14), newest.getLong(22), newest.getLong(30)), data);
+    }
+
+    private static @Nullable ByteBuffer findNewestHeader(ByteBuffer contents) {
         ByteBuffer newest = null;
         for (int position = 0;
                 position <= HEADER_SLOT_BYTES && position + HEADER_SLOT_BYTES <= contents.limit();
@@ -74,9 +88,6 @@ record DiskReplica(Path file, @Nullable BlockVersion finalizedVersion, byte[] da
                 newest = header;
             }
         }
-        return newest == null || newest.get(1) == 0 || markedCorrupt
-                ? new DiskReplica(file, null, data)
-                : new DiskReplica(
-                        file, new BlockVersion(newest.getLong(14), newest.getLong(22), newest.getLong(30)), data);
+        return newest;
     }
 }
