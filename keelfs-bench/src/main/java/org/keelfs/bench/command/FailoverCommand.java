@@ -43,6 +43,7 @@ public final class FailoverCommand extends OutageCommand {
     void injectFaults(Deployment deployment, Load load, Results results) throws IOException {
         Map<String, List<Double>> writeOutagesByFault = new LinkedHashMap<>();
         double writeOutageSeconds = 0;
+        double hadoopWriteOutageSeconds = 0;
         double readOutageSeconds = 0;
         double restoreOutageSeconds = 0;
         for (Fault fault : faults) {
@@ -55,6 +56,7 @@ public final class FailoverCommand extends OutageCommand {
                         .add(Results.round(outage.getWriteOutageSeconds()));
                 writeOutageSeconds = Math.max(writeOutageSeconds, outage.getWriteOutageSeconds());
                 readOutageSeconds = Math.max(readOutageSeconds, outage.getReadOutageSeconds());
+                hadoopWriteOutageSeconds = Math.max(hadoopWriteOutageSeconds, load.getHadoopWriteOutageSeconds());
                 deployment.restoreStandby();
                 load.waitForBacklog();
                 LoadSummary restore = LoadOptions.takeSummary(load, "standby restored", results);
@@ -62,6 +64,7 @@ public final class FailoverCommand extends OutageCommand {
             }
         }
         results.put("writeOutageSeconds", writeOutageSeconds);
+        results.put("hadoopClientWriteOutageSeconds", hadoopWriteOutageSeconds);
         results.put("readOutageSeconds", readOutageSeconds);
         results.put("writeOutagesByFault", writeOutagesByFault);
         results.put("standbyStartWriteOutageSeconds", restoreOutageSeconds);

@@ -38,6 +38,7 @@ public final class RestartCommand extends OutageCommand {
         LoadSummary outage = awaitRecovery(load, "restart", results);
         results.addViolations(Math.max(0, deployment.getEpoch() - epoch - 1), "an unplanned election");
         results.put("writeOutageSeconds", outage.getWriteOutageSeconds());
+        results.put("hadoopClientWriteOutageSeconds", load.getHadoopWriteOutageSeconds());
         results.put("readOutageSeconds", outage.getReadOutageSeconds());
         results.put("coverageSeconds", Objects.requireNonNull(timeline.get(Deployment.COVERAGE_MILESTONE)));
         results.put("timeline", timeline);

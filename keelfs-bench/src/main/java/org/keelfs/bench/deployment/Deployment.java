@@ -14,9 +14,6 @@ public interface Deployment extends AutoCloseable {
     /** Returns the Hadoop client settings of {@link ClientProfile#GENERATED}. */
     Map<String, String> getClientSettings();
 
-    /** Returns the client RPC port of the active server. */
-    int getActivePort() throws IOException;
-
     /** Returns a number that grows with each election. */
     long getEpoch() throws IOException;
 

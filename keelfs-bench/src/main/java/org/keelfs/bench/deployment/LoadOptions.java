@@ -37,11 +37,12 @@ public final class LoadOptions {
     private ClientProfile clientProfile;
 
     @Option(
-            names = "--read-percent",
+            names = "--hadoop-clients",
             paramLabel = "N",
-            defaultValue = "5",
-            description = "The share of opens that also read data. Default: ${DEFAULT-VALUE}.")
-    private int readPercent;
+            defaultValue = "300",
+            description =
+                    "How many of the clients are unmodified Hadoop clients, which need a core for every 1,800 operations per second. Default: ${DEFAULT-VALUE}.")
+    private int hadoopClientCount;
 
     @Option(
             names = "--warm-up",
@@ -79,9 +80,8 @@ public final class LoadOptions {
                 name,
                 deployment.getFleet().getSpec(),
                 clientProfile.selectSettings(deployment.getClientSettings()),
-                deployment.getActivePort(),
                 clientCount,
-                readPercent,
+                Math.clamp(hadoopClientCount, 1, clientCount),
                 checksLocations);
     }
 

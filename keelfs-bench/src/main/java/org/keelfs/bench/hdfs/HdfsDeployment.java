@@ -120,11 +120,6 @@ public final class HdfsDeployment implements Deployment {
     }
 
     @Override
-    public int getActivePort() {
-        return settings.getClientPort(activeIndex);
-    }
-
-    @Override
     public long getEpoch() {
         return promotionCount;
     }
@@ -185,8 +180,8 @@ public final class HdfsDeployment implements Deployment {
 
     @Override
     public int countLostNodes() throws IOException {
-        try (DFSClient client =
-                new DFSClient(new InetSocketAddress(FleetSpec.HOST, getActivePort()), clientConfiguration)) {
+        try (DFSClient client = new DFSClient(
+                new InetSocketAddress(FleetSpec.HOST, settings.getClientPort(activeIndex)), clientConfiguration)) {
             return client.datanodeReport(DatanodeReportType.DEAD).length;
         }
     }

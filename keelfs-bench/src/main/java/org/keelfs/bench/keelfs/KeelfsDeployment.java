@@ -114,7 +114,7 @@ public final class KeelfsDeployment implements Deployment {
         return ClientConfiguration.createProperties(cluster.getConfiguration());
     }
 
-    @Override
+    /** Returns the client RPC port of the active server. */
     public int getActivePort() throws IOException {
         return cluster.getConfiguration()
                 .get(ClusterSettings.METADATA_SERVERS)

@@ -9,22 +9,20 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Checks, after a run, that every acknowledged change is still there. */
+/** Checks, after a run, that every change that the Hadoop clients saw acknowledged is still there. */
 final class ChangeVerifier {
     /** The number of Hadoop clients that verify concurrently. */
-    static final int CLIENT_COUNT = 32;
+    private static final int CLIENT_COUNT = 32;
 
     private interface Check {
         void run() throws IOException;
     }
 
     private final LoadRecorder recorder;
-    private final boolean readsData;
     private final LongList blockIds = LongLists.synchronize(new LongArrayList());
 
-    ChangeVerifier(LoadRecorder recorder, boolean readsData) {
+    ChangeVerifier(LoadRecorder recorder) {
         this.recorder = recorder;
-        this.readsData = readsData;
     }
 
     /** Records each difference, and returns the block ids of the files. */
@@ -43,8 +41,7 @@ final class ChangeVerifier {
     }
 
     private void verifyClient(ClientFiles files, HadoopClient client) {
-        files.getFiles()
-                .forEach(file -> runCheck(file.path(), () -> client.verifyFile(file, readsData, blockIds::add)));
+        files.getFiles().forEach(file -> runCheck(file.path(), () -> client.verifyFile(file, blockIds::add)));
         files.getDirectoryPaths().forEach(path -> runCheck(path, () -> client.verifyExistence(path, true)));
         files.getAbsentPaths().forEach(path -> runCheck(path, () -> client.verifyExistence(path, false)));
     }

@@ -9,6 +9,7 @@ import java.security.PrivilegedExceptionAction;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileSystem;
@@ -49,13 +50,7 @@ final class HadoopClient {
         }
     }
 
-    static Configuration createConfiguration(LoadSpec spec) {
-        Configuration configuration = new Configuration();
-        spec.clientSettings().forEach(configuration::set);
-        return configuration;
-    }
-
-    void openFile(int file, boolean readsData, Workload workload) throws IOException {
+    void openFile(int file, RandomGenerator random) throws IOException {
         try (DFSInputStream input = client.open(dataset.getFilePath(file))) {
             checkEqual("file length", dataset.getFileLength(file), input.getFileLength());
             List<LocatedBlock> blocks = input.getAllBlocks();
@@ -74,14 +69,12 @@ final class HadoopClient {
                     checker.checkLocation(file, position, location.getXferPort());
                 }
             }
-            if (readsData) {
-                int position = workload.getRandom().nextInt(blocks.size());
-                int blockLength = dataset.getBlockLength(file, position);
-                int offset = workload.getRandom().nextInt(blockLength);
-                byte[] bytes = new byte[Math.min(READ_BYTES, blockLength - offset)];
-                input.readFully(blocks.get(position).getStartOffset() + offset, ByteBuffer.wrap(bytes));
-                checker.checkContents(file, position, offset, bytes);
-            }
+            int position = random.nextInt(blocks.size());
+            int blockLength = dataset.getBlockLength(file, position);
+            int offset = random.nextInt(blockLength);
+            byte[] bytes = new byte[Math.min(READ_BYTES, blockLength - offset)];
+            input.readFully(blocks.get(position).getStartOffset() + offset, ByteBuffer.wrap(bytes));
+            checker.checkContents(file, position, offset, bytes);
         }
     }
 
@@ -134,16 +127,14 @@ final class HadoopClient {
     }
 
     /** Checks a file that the load wrote, and passes its block id to {@code blockIds}. */
-    void verifyFile(Entry file, boolean readsData, LongConsumer blockIds) throws IOException {
+    void verifyFile(Entry file, LongConsumer blockIds) throws IOException {
         HdfsFileStatus status = getStatus(file.path());
         checkEqual("file length", ClientFiles.FILE_LENGTH, status.getLen());
         checkEqual("permission", file.permission(), status.getPermission().toShort());
         try (DFSInputStream input = client.open(file.path())) {
             input.getAllBlocks()
                     .forEach(block -> blockIds.accept(block.getBlock().getBlockId()));
-            if (readsData) {
-                checkEqual("contents", ByteBuffer.wrap(file.getContents()), ByteBuffer.wrap(input.readAllBytes()));
-            }
+            checkEqual("contents", ByteBuffer.wrap(file.getContents()), ByteBuffer.wrap(input.readAllBytes()));
         }
     }
 

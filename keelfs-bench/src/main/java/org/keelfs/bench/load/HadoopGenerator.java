@@ -27,7 +27,8 @@ public final class HadoopGenerator implements LoadGenerator {
     @Override
     public void initialize(LoadSpec spec, int firstClient, int endClient) throws IOException {
         AnswerChecker checker = new AnswerChecker(spec);
-        Configuration configuration = HadoopClient.createConfiguration(spec);
+        Configuration configuration = new Configuration();
+        spec.clientSettings().forEach(configuration::set);
         SeededHash seeds = new SeededHash(spec.fleet().dataset().seed(), spec.name());
         for (int clientIndex = firstClient; clientIndex < endClient; clientIndex++) {
             HadoopClient client = new HadoopClient(configuration, checker);
@@ -37,7 +38,7 @@ public final class HadoopGenerator implements LoadGenerator {
             SplittableRandom random = new SplittableRandom(seeds.getLong(clientIndex));
             for (boolean makesChanges : new boolean[] {false, true}) {
                 Workload workload = new Workload(checker.getDataset(), random.split());
-                clientThreads.add(new ClientThread(client, files, workload, makesChanges, spec.readPercent()));
+                clientThreads.add(new ClientThread(client, files, workload, makesChanges));
             }
         }
         clientThreads.forEach(clientThread -> clientThread.thread.start());
@@ -61,7 +62,7 @@ public final class HadoopGenerator implements LoadGenerator {
 
     @Override
     public long[] verifyChanges() {
-        return new ChangeVerifier(recorder, true).verify(clientFiles, clients);
+        return new ChangeVerifier(recorder).verify(clientFiles, clients);
     }
 
     private final class ClientThread implements Runnable {
@@ -70,17 +71,15 @@ public final class HadoopGenerator implements LoadGenerator {
         private final ClientFiles files;
         private final Workload workload;
         private final boolean makesChanges;
-        private final int readPercent;
 
         /** The due time of the running or next operation. */
         private volatile long dueNanos = IDLE;
 
-        ClientThread(HadoopClient client, ClientFiles files, Workload workload, boolean makesChanges, int readPercent) {
+        ClientThread(HadoopClient client, ClientFiles files, Workload workload, boolean makesChanges) {
             this.client = client;
             this.files = files;
             this.workload = workload;
             this.makesChanges = makesChanges;
-            this.readPercent = readPercent;
         }
 
         @Override
@@ -116,9 +115,7 @@ public final class HadoopGenerator implements LoadGenerator {
             OperationKind kind = drawnKind;
             try {
                 switch (kind) {
-                    case OPEN ->
-                        client.openFile(
-                                workload.drawFile(), workload.getRandom().nextInt(100) < readPercent, workload);
+                    case OPEN -> client.openFile(workload.drawFile(), workload.getRandom());
                     case STAT -> client.statFile(workload.drawFile());
                     case LIST -> client.listDirectory(workload.drawListedDirectory());
                     default -> {

@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;
@@ -41,6 +42,7 @@ import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.fleet.ReplicaReceipts;
 import org.keelfs.bench.load.ClientFiles.Change;
+import org.keelfs.bench.load.ClientFiles.Entry;
 
 /** Performs checked operations asynchronously on one connection, with the calls that the Hadoop client would make. */
 final class LightClient {
@@ -54,6 +56,8 @@ final class LightClient {
     record Context(
             LoadSpec spec,
             EventLoop eventLoop,
+            RetryPolicy retryPolicy,
+            int concurrency,
             AnswerChecker checker,
             Workload workload,
             LoadRecorder recorder,
@@ -68,38 +72,69 @@ final class LightClient {
     private final Dataset dataset;
     private final String clientName;
     private final ClientFiles files;
-    private final RpcChannel channel;
-    private int operationCount;
+    private final RpcClient rpcClient;
+    private final OperationQueue reads;
+    private final OperationQueue changes;
 
     LightClient(Context context, int clientIndex) {
         this.context = context;
         dataset = context.checker().getDataset();
         clientName = "DFSClient_" + context.spec().name() + "_" + clientIndex;
         files = new ClientFiles(context.spec().name(), clientIndex);
-        channel = new RpcChannel(context.eventLoop(), context.spec().activePort());
+        rpcClient = new RpcClient(context.eventLoop(), context.retryPolicy());
+        reads = new OperationQueue(context.concurrency());
+        changes = new OperationQueue(context.concurrency());
     }
 
-    ClientFiles getFiles() {
-        return files;
-    }
-
-    /** Returns the number of operations that have started and not ended. */
-    int getOperationCount() {
-        return operationCount;
-    }
-
-    void startOperation(OperationKind kind, long dueNanos) {
-        operationCount++;
+    void addOperation(OperationKind kind, long dueNanos) {
         Workload workload = context.workload();
-        switch (kind) {
-            case OPEN -> new Operation(kind, dueNanos).openFile(workload.drawFile());
-            case STAT -> new Operation(kind, dueNanos).statFile(workload.drawFile());
-            case LIST -> new Operation(kind, dueNanos).listDirectory(workload.drawListedDirectory());
-            default -> {
-                Change change = files.planChange(kind, workload);
-                new Operation(change.kind(), dueNanos).applyChange(change);
-            }
+        Consumer<Operation> starter = switch (kind) {
+            case OPEN -> operation -> operation.openFile(workload.drawFile());
+            case STAT -> operation -> operation.statFile(workload.drawFile());
+            case LIST -> operation -> operation.listDirectory(workload.drawListedDirectory());
+            default -> operation -> operation.applyChange(files.planChange(kind, workload));
+        };
+        getQueue(kind).add(new Operation(kind, dueNanos, starter));
+    }
+
+    /** Starts to check every acknowledged change, and returns the block ids of the files that must exist. */
+    List<Long> startVerification() {
+        for (Entry file : files.getFiles()) {
+            addVerification(file.path(), response -> {
+                checkEqual(
+                        "file length", ClientFiles.FILE_LENGTH, response.getFs().getLength());
+                checkEqual(
+                        "permission",
+                        file.permission(),
+                        response.getFs().getPermission().getPerm());
+            });
         }
+        files.getDirectoryPaths()
+                .forEach(path -> addVerification(path, response -> checkEqual("existence", true, response.hasFs())));
+        files.getAbsentPaths()
+                .forEach(path -> addVerification(path, response -> checkEqual("existence", false, response.hasFs())));
+        return files.getFiles().stream().map(Entry::contentKey).toList();
+    }
+
+    void discardWaitingOperations() {
+        reads.discardWaitingTasks();
+        changes.discardWaitingTasks();
+    }
+
+    boolean hasCompleted(long dueNanos) {
+        return reads.hasCompleted(dueNanos) && changes.hasCompleted(dueNanos);
+    }
+
+    void checkTimeout(long nowNanos) {
+        rpcClient.checkTimeout(nowNanos);
+    }
+
+    private void addVerification(String path, Consumer<GetFileInfoResponseProto> check) {
+        reads.add(new Operation(OperationKind.STAT, System.nanoTime(), operation -> operation.statPath(path, check)));
+    }
+
+    private OperationQueue getQueue(OperationKind kind) {
+        return kind.isChange() ? changes : reads;
     }
 
     private static FsPermissionProto encodePermission(short permission) {
@@ -107,16 +142,28 @@ final class LightClient {
     }
 
     /** The calls of one operation. The first is timed from the due time, and each later one from the previous answer. */
-    private final class Operation implements RpcChannel.ResponseHandler {
-        private final OperationKind kind;
+    private final class Operation implements OperationQueue.Task, RpcClient.ResponseHandler {
         private final long dueNanos;
+        private final Consumer<Operation> starter;
+        private OperationKind kind;
         private long callDueNanos;
         private Step step = _ -> true;
 
-        Operation(OperationKind kind, long dueNanos) {
+        Operation(OperationKind kind, long dueNanos, Consumer<Operation> starter) {
             this.kind = kind;
             this.dueNanos = dueNanos;
+            this.starter = starter;
             callDueNanos = dueNanos;
+        }
+
+        @Override
+        public long getDueNanos() {
+            return dueNanos;
+        }
+
+        @Override
+        public void start() {
+            starter.accept(this);
         }
 
         @Override
@@ -130,15 +177,15 @@ final class LightClient {
                 callDueNanos = nowNanos;
             }
             if (ended) {
-                operationCount--;
                 context.recorder().recordOperation(kind, nowNanos - dueNanos);
+                getQueue(kind).finish(this);
             }
         }
 
         @Override
         public void onFailure(Exception failure) {
-            operationCount--;
             context.recorder().recordProblem(kind.name(), failure);
+            getQueue(kind).finish(this);
         }
 
         void openFile(int file) {
@@ -155,17 +202,22 @@ final class LightClient {
         }
 
         void statFile(int file) {
-            GetFileInfoRequestProto request = GetFileInfoRequestProto.newBuilder()
-                    .setSrc(dataset.getFilePath(file))
-                    .build();
-            sendCall("getFileInfo", request, input -> {
-                HdfsFileStatusProto status =
-                        GetFileInfoResponseProto.parseFrom(input).getFs();
+            statPath(dataset.getFilePath(file), response -> {
+                HdfsFileStatusProto status = response.getFs();
                 context.checker()
                         .checkStatus(
                                 file, status.getLength(), status.getBlockReplication(), status.getModificationTime());
-                return true;
             });
+        }
+
+        void statPath(String path, Consumer<GetFileInfoResponseProto> check) {
+            sendCall(
+                    "getFileInfo",
+                    GetFileInfoRequestProto.newBuilder().setSrc(path).build(),
+                    input -> {
+                        check.accept(GetFileInfoResponseProto.parseFrom(input));
+                        return true;
+                    });
         }
 
         void listDirectory(int directory) {
@@ -191,6 +243,7 @@ final class LightClient {
         }
 
         void applyChange(Change change) {
+            kind = change.kind();
             String path = change.source().path();
             switch (change.kind()) {
                 case RENAME ->
@@ -307,11 +360,16 @@ final class LightClient {
                     .build();
             sendCall("complete", request, input -> {
                 if (CompleteResponseProto.parseFrom(input).getResult()) {
-                    return finishChange(change, true);
+                    // A light client writes no bytes, and the generated contents of a block depend on its id.
+                    Entry file = new Entry(
+                            change.result().path(),
+                            block.getBlockId(),
+                            change.result().permission());
+                    return finishChange(new Change(kind, file, file), true);
                 }
                 context.eventLoop()
                         .schedule(
-                                () -> channel.sendCall("complete", request, this),
+                                () -> rpcClient.sendCall("complete", request, this),
                                 COMPLETE_RETRY_MILLIS,
                                 TimeUnit.MILLISECONDS);
                 return false;
@@ -326,7 +384,7 @@ final class LightClient {
 
         private void sendCall(String methodName, MessageLite request, Step nextStep) {
             step = nextStep;
-            channel.sendCall(methodName, request, this);
+            rpcClient.sendCall(methodName, request, this);
         }
     }
 }

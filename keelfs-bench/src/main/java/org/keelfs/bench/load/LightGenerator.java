@@ -2,15 +2,18 @@ package org.keelfs.bench.load;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
-import org.apache.hadoop.conf.Configuration;
 import org.keelfs.bench.dataset.SeededHash;
 import org.keelfs.bench.fleet.ReplicaReceipts;
+import org.keelfs.cli.support.Polling;
 import org.keelfs.core.netty.NettyTransport;
 
 /**
@@ -18,17 +21,18 @@ import org.keelfs.core.netty.NettyTransport;
  * loop follows one Poisson schedule, and gives each operation to a random client, whatever that client has outstanding.
  */
 public final class LightGenerator implements LoadGenerator {
-    /** Bounds the memory of the generator under overload. */
-    private static final int MAX_OPERATIONS_PER_CLIENT = 64;
+    /** The reads, and the changes, that a client runs at once when it does not have to behave like the Hadoop clients. */
+    private static final int MAX_CONCURRENCY = 16;
 
     /** An operation starts up to this much after it is due, which counts as latency. */
-    private static final long TICK_MICROS = 200;
+    private static final long TICK_MICROS = 250;
+
+    private static final long TIMEOUT_CHECK_MILLIS = 20;
 
     /** Lets an event loop that has fallen behind read responses before it sends more. */
     private static final int MAX_OPERATIONS_PER_TICK = 256;
 
     private final List<Scheduler> schedulers = new ArrayList<>();
-    private final List<HadoopClient> verifyingClients = new ArrayList<>();
 
     @Override
     public void initialize(LoadSpec spec, int firstClient, int endClient) throws IOException {
@@ -42,6 +46,8 @@ public final class LightGenerator implements LoadGenerator {
             Scheduler scheduler = new Scheduler(new LightClient.Context(
                     spec,
                     eventLoop,
+                    RetryPolicy.fromSettings(spec.clientSettings()),
+                    spec.hadoopClientCount() > 0 ? 1 : MAX_CONCURRENCY,
                     checker,
                     new Workload(checker.getDataset(), random.split()),
                     new LoadRecorder(),
@@ -54,10 +60,7 @@ public final class LightGenerator implements LoadGenerator {
             }
             schedulers.add(scheduler);
             eventLoop.execute(scheduler::runTick);
-        }
-        Configuration configuration = HadoopClient.createConfiguration(spec);
-        while (verifyingClients.size() < ChangeVerifier.CLIENT_COUNT) {
-            verifyingClients.add(new HadoopClient(configuration, checker));
+            eventLoop.scheduleWithFixedDelay(scheduler::checkTimeouts, 0, TIMEOUT_CHECK_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 
@@ -70,16 +73,9 @@ public final class LightGenerator implements LoadGenerator {
                 .syncUninterruptibly());
     }
 
-    /** Tracks no due times, so it returns true only when nothing at all is outstanding. */
     @Override
     public boolean hasCompleted(long dueNanos) {
-        return schedulers.stream()
-                .allMatch(scheduler -> scheduler
-                        .context
-                        .eventLoop()
-                        .submit(() -> scheduler.clients.stream().allMatch(client -> client.getOperationCount() == 0))
-                        .syncUninterruptibly()
-                        .resultNow());
+        return schedulers.stream().allMatch(scheduler -> scheduler.call(() -> scheduler.hasCompleted(dueNanos)));
     }
 
     @Override
@@ -90,13 +86,15 @@ public final class LightGenerator implements LoadGenerator {
                 .orElseThrow();
     }
 
-    /** Verifies the changes of the first client of each event loop: a sample, since there may be millions. */
     @Override
-    public long[] verifyChanges() {
-        List<ClientFiles> sample = schedulers.stream()
-                .map(scheduler -> scheduler.clients.getFirst().getFiles())
-                .toList();
-        return new ChangeVerifier(schedulers.getFirst().context.recorder(), false).verify(sample, verifyingClients);
+    public long[] verifyChanges() throws IOException {
+        LongArrayList blockIds = new LongArrayList();
+        schedulers.forEach(scheduler -> blockIds.addAll(scheduler.call(() -> scheduler.clients.stream()
+                .flatMap(client -> client.startVerification().stream())
+                .toList())));
+        Polling.waitUntil(
+                Duration.ofMinutes(10), Duration.ofMillis(50), "the verification", () -> hasCompleted(Long.MAX_VALUE));
+        return blockIds.toLongArray();
     }
 
     /** The schedule and the clients of one event loop. */
@@ -111,32 +109,44 @@ public final class LightGenerator implements LoadGenerator {
             this.context = context;
         }
 
+        <T> T call(Callable<T> task) {
+            return context.eventLoop().submit(task).syncUninterruptibly().resultNow();
+        }
+
         void setRate(Mix newMix, double clientOperationsPerSecond) {
             mix = newMix;
             operationsPerSecond = clientOperationsPerSecond * clients.size();
             dueNanos = System.nanoTime();
+            clients.forEach(LightClient::discardWaitingOperations);
+        }
+
+        boolean hasCompleted(long endNanos) {
+            return (operationsPerSecond == 0 || dueNanos > endNanos)
+                    && clients.stream().allMatch(client -> client.hasCompleted(endNanos));
+        }
+
+        void checkTimeouts() {
+            long nowNanos = System.nanoTime();
+            clients.forEach(client -> client.checkTimeout(nowNanos));
         }
 
         void runTick() {
             RandomGenerator random = context.workload().getRandom();
             double changeShare = mix.getShare(true);
             long nowNanos = System.nanoTime();
-            int startedCount = 0;
-            while (operationsPerSecond > 0 && dueNanos <= nowNanos && startedCount < MAX_OPERATIONS_PER_TICK) {
-                LightClient client = clients.get(random.nextInt(clients.size()));
-                if (client.getOperationCount() < MAX_OPERATIONS_PER_CLIENT) {
-                    client.startOperation(mix.drawKind(random, random.nextDouble() < changeShare), dueNanos);
-                    startedCount++;
-                } else {
-                    context.recorder().recordSkipped();
-                }
+            int addedCount = 0;
+            for (;
+                    operationsPerSecond > 0 && dueNanos <= nowNanos && addedCount < MAX_OPERATIONS_PER_TICK;
+                    addedCount++) {
+                clients.get(random.nextInt(clients.size()))
+                        .addOperation(mix.drawKind(random, random.nextDouble() < changeShare), dueNanos);
                 dueNanos += context.workload().drawIntervalNanos(operationsPerSecond);
             }
             context.receipts().flush();
             context.eventLoop()
                     .schedule(
                             this::runTick,
-                            startedCount == MAX_OPERATIONS_PER_TICK ? 1 : TICK_MICROS,
+                            addedCount == MAX_OPERATIONS_PER_TICK ? 1 : TICK_MICROS,
                             TimeUnit.MICROSECONDS);
         }
     }

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.keelfs.bench.process.ChildGroup;
 import org.keelfs.cli.support.Polling;
@@ -18,48 +19,36 @@ public final class Load implements AutoCloseable {
     private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(30);
 
     private final LoadSpec spec;
-    private final ChildGroup<LoadGenerator> generators;
+    private double firstGeneratorWriteOutageSeconds;
+    private final List<ChildGroup<LoadGenerator>> groups = new ArrayList<>();
 
-    private Load(
-            LoadSpec spec,
-            Class<? extends LoadGenerator> type,
-            int jvmCount,
-            List<String> jvmOptions,
-            Path logDirectory)
-            throws IOException {
+    private Load(LoadSpec spec, Path logDirectory) throws IOException {
         this.spec = spec;
-        generators = new ChildGroup<>(
-                LoadGenerator.class, type.getName(), jvmCount, jvmOptions, logDirectory.resolve("load-" + spec.name()));
-        generators.runAll((generator, index) -> generator.initialize(
-                spec, spec.clientCount() * index / jvmCount, spec.clientCount() * (index + 1) / jvmCount));
+        int hadoopCount = spec.hadoopClientCount();
+        if (hadoopCount > 0) {
+            int jvmCount = Math.ceilDiv(hadoopCount, MAX_HADOOP_CLIENTS_PER_JVM);
+            startGroup(HadoopGenerator.class, 0, hadoopCount, jvmCount, 512 + 3 * hadoopCount / jvmCount, logDirectory);
+        }
+        if (spec.clientCount() > hadoopCount) {
+            int heapMegabytes = 512 + (hadoopCount > 0 ? 1 : 3) * spec.clientCount();
+            startGroup(LightGenerator.class, hadoopCount, spec.clientCount(), 1, heapMegabytes, logDirectory);
+        }
     }
 
-    /** Starts idle, unmodified Hadoop clients. */
+    /** Starts idle clients: unmodified Hadoop clients and, up to the total count, light clients that behave like them. */
     public static Load startHadoopClients(LoadSpec spec, Path logDirectory) throws IOException {
-        int jvmCount = Math.ceilDiv(spec.clientCount(), MAX_HADOOP_CLIENTS_PER_JVM);
-        int heapMegabytes = 512 + 3 * spec.clientCount() / jvmCount;
-        return new Load(
-                spec,
-                HadoopGenerator.class,
-                jvmCount,
-                List.of("-XX:+UseZGC", "-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m", "-Xss256k"),
-                logDirectory);
+        return new Load(spec, logDirectory);
     }
 
-    /** Starts idle clients of the light generator. */
+    /** Starts idle clients, all of them light. */
     public static Load startLightClients(LoadSpec spec, Path logDirectory) throws IOException {
-        int heapMegabytes = 512 + 4 * spec.clientCount();
-        return new Load(
-                spec,
-                LightGenerator.class,
-                1,
-                List.of("-XX:+UseZGC", "-Xms" + heapMegabytes / 2 + "m", "-Xmx" + heapMegabytes + "m"),
-                logDirectory);
+        return new Load(spec.withoutHadoopClients(), logDirectory);
     }
 
     /** Sets the mix and the total rate. */
     public void setRate(Mix mix, double operationsPerSecond) {
-        generators.runAll((generator, _) -> generator.setRate(mix, operationsPerSecond / spec.clientCount()));
+        groups.forEach(group ->
+                group.runAll((generator, _) -> generator.setRate(mix, operationsPerSecond / spec.clientCount())));
     }
 
     /** Waits until every operation that is due by now has ended. */
@@ -69,8 +58,7 @@ public final class Load implements AutoCloseable {
                 COMPLETION_TIMEOUT,
                 Duration.ofMillis(50),
                 "the clients to complete their operations",
-                () -> !generators
-                        .callAll((generator, _) -> generator.hasCompleted(nowNanos))
+                () -> !callGenerators((generator, _) -> generator.hasCompleted(nowNanos))
                         .contains(false));
     }
 
@@ -82,9 +70,14 @@ public final class Load implements AutoCloseable {
 
     /** Returns what ended since the previous call. */
     public LoadSummary takeSummary() {
-        return generators.callAll((generator, _) -> generator.takeSummary()).stream()
-                .reduce(LoadSummary::add)
-                .orElseThrow();
+        List<LoadSummary> summaries = callGenerators((generator, _) -> generator.takeSummary());
+        firstGeneratorWriteOutageSeconds = summaries.getFirst().getWriteOutageSeconds();
+        return summaries.stream().reduce(LoadSummary::add).orElseThrow();
+    }
+
+    /** Returns the write outage, in the last summary, of the first JVM of unmodified Hadoop clients alone. */
+    public double getHadoopWriteOutageSeconds() {
+        return firstGeneratorWriteOutageSeconds;
     }
 
     /**
@@ -95,14 +88,46 @@ public final class Load implements AutoCloseable {
     public LongSet verifyChanges() throws IOException {
         pause();
         LongSet blockIds = new LongOpenHashSet();
-        generators
-                .callAll((generator, _) -> generator.verifyChanges())
+        callGenerators((generator, _) -> generator.verifyChanges())
                 .forEach(ids -> blockIds.addAll(LongArrayList.wrap(ids)));
         return blockIds;
     }
 
     @Override
     public void close() {
-        generators.close();
+        groups.forEach(ChildGroup::close);
+    }
+
+    private void startGroup(
+            Class<? extends LoadGenerator> type,
+            int firstClient,
+            int endClient,
+            int jvmCount,
+            int heapMegabytes,
+            Path logDirectory)
+            throws IOException {
+        ChildGroup<LoadGenerator> group = new ChildGroup<>(
+                LoadGenerator.class,
+                type.getName(),
+                jvmCount,
+                List.of(
+                        "-XX:+UseZGC",
+                        "-Xms" + heapMegabytes / 2 + "m",
+                        "-Xmx" + heapMegabytes + "m",
+                        "-XX:+AlwaysPreTouch",
+                        "-Xss256k"),
+                logDirectory.resolve("load-" + spec.name() + "-" + type.getSimpleName()));
+        groups.add(group);
+        int clientCount = endClient - firstClient;
+        group.runAll((generator, index) -> generator.initialize(
+                spec,
+                firstClient + clientCount * index / jvmCount,
+                firstClient + clientCount * (index + 1) / jvmCount));
+    }
+
+    private <R> List<R> callGenerators(ChildGroup.ChildFunction<LoadGenerator, R> function) {
+        return groups.stream()
+                .flatMap(group -> group.callAll(function).stream())
+                .toList();
     }
 }

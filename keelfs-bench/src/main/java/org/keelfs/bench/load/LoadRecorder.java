@@ -10,7 +10,6 @@ final class LoadRecorder {
     private Histogram writeLatencies = new Histogram(3);
     private Histogram readLatencies = new Histogram(3);
     private Histogram callLatencies = new Histogram(3);
-    private long skippedCount;
     private long failureCount;
     private long wrongAnswerCount;
 
@@ -24,10 +23,6 @@ final class LoadRecorder {
         } else if (kind == OperationKind.OPEN) {
             readLatencies.recordValue(toMicros(latencyNanos));
         }
-    }
-
-    synchronized void recordSkipped() {
-        skippedCount++;
     }
 
     synchronized void recordProblem(String subject, Throwable problem) {
@@ -44,17 +39,10 @@ final class LoadRecorder {
     /** Returns what was recorded since the previous call. */
     synchronized LoadSummary takeSummary() {
         LoadSummary summary = new LoadSummary(
-                writeLatencies,
-                readLatencies,
-                callLatencies,
-                skippedCount,
-                failureCount,
-                wrongAnswerCount,
-                List.copyOf(problems));
+                writeLatencies, readLatencies, callLatencies, failureCount, wrongAnswerCount, List.copyOf(problems));
         writeLatencies = new Histogram(3);
         readLatencies = new Histogram(3);
         callLatencies = new Histogram(3);
-        skippedCount = 0;
         failureCount = 0;
         wrongAnswerCount = 0;
         problems.clear();

@@ -9,16 +9,18 @@ import org.keelfs.bench.fleet.FleetSpec;
  *
  * @param name distinguishes this load's paths from those of other loads on the same cluster
  * @param clientSettings the Hadoop configuration, including {@code fs.defaultFS}
- * @param activePort the RPC port of the active server, for the light generator, which does not fail over
- * @param readPercent the share of opens that also read and check data
+ * @param hadoopClientCount how many of the clients are unmodified Hadoop clients; the others are light clients
  * @param checksLocations whether a replica elsewhere than the dataset placed it is a violation
  */
 public record LoadSpec(
         String name,
         FleetSpec fleet,
         Map<String, String> clientSettings,
-        int activePort,
         int clientCount,
-        int readPercent,
+        int hadoopClientCount,
         boolean checksLocations)
-        implements Serializable {}
+        implements Serializable {
+    LoadSpec withoutHadoopClients() {
+        return new LoadSpec(name, fleet, clientSettings, clientCount, 0, checksLocations);
+    }
+}

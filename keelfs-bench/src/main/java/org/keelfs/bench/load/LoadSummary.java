@@ -12,14 +12,12 @@ import org.HdrHistogram.Histogram;
  * @param writeLatencies of create, write and close together
  * @param readLatencies of open, with the read that follows it
  * @param callLatencies of each call for the light generator, and of each operation for the Hadoop client
- * @param skippedCount the operations that the light generator did not send, because too many were outstanding
  * @param problems the first few failures and wrong answers
  */
 public record LoadSummary(
         Histogram writeLatencies,
         Histogram readLatencies,
         Histogram callLatencies,
-        long skippedCount,
         long failureCount,
         long wrongAnswerCount,
         List<String> problems)
@@ -31,7 +29,6 @@ public record LoadSummary(
                 addHistograms(writeLatencies, other.writeLatencies),
                 addHistograms(readLatencies, other.readLatencies),
                 addHistograms(callLatencies, other.callLatencies),
-                skippedCount + other.skippedCount,
                 failureCount + other.failureCount,
                 wrongAnswerCount + other.wrongAnswerCount,
                 Stream.concat(problems.stream(), other.problems.stream())
@@ -59,9 +56,8 @@ public record LoadSummary(
     public String toString() {
         return String.format(
                 Locale.ROOT,
-                "%d done, %d skipped, p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, longest write %.3f s, longest read %.3f s",
+                "%d done, p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, longest write %.3f s, longest read %.3f s",
                 callLatencies.getTotalCount(),
-                skippedCount,
                 getLatencyMillis(50),
                 getLatencyMillis(99),
                 getLatencyMillis(99.9),

@@ -24,7 +24,6 @@ public final class ChildJvm<T> implements AutoCloseable {
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError",
             "-XX:+UseCompactObjectHeaders",
-            "-XX:+UseTransparentHugePages",
             "-XX:-UsePerfData",
             "-Djava.net.preferIPv4Stack=true",
             "-Dio.netty.leakDetection.level=disabled",
