@@ -165,7 +165,12 @@ public final class KeelfsDeployment implements Deployment {
             case PAUSE -> cluster.pause(getServerName(activeIndex));
             case PLANNED ->
                 cluster.getAdminClient()
-                        .call(AdminOperation.FAILOVER, FailoverRequest.getDefaultInstance(), "benchmark");
+                        .call(
+                                AdminOperation.FAILOVER,
+                                FailoverRequest.newBuilder()
+                                        .setSuccessor(getServerName(1 - activeIndex))
+                                        .build(),
+                                "benchmark");
         }
         waitForServer(1 - activeIndex, "be active", status -> status.getRole() == Role.ACTIVE);
     }
