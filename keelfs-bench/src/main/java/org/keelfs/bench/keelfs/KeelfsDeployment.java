@@ -2,6 +2,7 @@ package org.keelfs.bench.keelfs;
 
 import com.google.protobuf.Empty;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,12 +21,14 @@ import org.keelfs.bench.process.Machine;
 import org.keelfs.bench.synthetic.KeelfsStorageHost;
 import org.keelfs.bench.synthetic.SyntheticStorageHost;
 import org.keelfs.cli.client.AdminException;
+import org.keelfs.cli.cluster.AotCache;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.cluster.NodeProcess;
 import org.keelfs.cli.cluster.PortRange;
 import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.demo.TrainCommand;
 import org.keelfs.cli.support.Polling;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.metadata.admin.AdminOperation;
@@ -55,6 +58,11 @@ public final class KeelfsDeployment implements Deployment {
     public KeelfsDeployment(BenchOptions options, Path runDirectory, Map<String, String> settings) throws IOException {
         dataset = options.getDatasetSpec();
         Path datasetDirectory = prepareDataset(options);
+        // Only bin/keelfs-bench sets the property. Tests run from class directories, which the JVM cannot cache.
+        if (Boolean.getBoolean("keelfs.bench.train") && !Files.exists(AotCache.getFile())) {
+            Progress.print("creating the metadata server's ahead-of-time cache");
+            TrainCommand.createCache();
+        }
         Map<String, String> allSettings = new HashMap<>(settings);
         // On one machine, the scrubbers of all nodes would only burn the processors that the servers need.
         allSettings.put(StorageNodeSettings.SCRUB_BANDWIDTH.name(), "1KB");
