@@ -32,9 +32,9 @@ final class DataClient implements Closeable {
     private @Nullable FSDataInputStream randomInput;
     private @Nullable FSDataOutputStream logOutput;
 
-    DataClient(Configuration configuration, int index, SplittableRandom random) throws IOException {
+    DataClient(Configuration configuration, Path directory, SplittableRandom random) throws IOException {
         this.fileSystem = FileSystem.newInstance(configuration);
-        this.directory = new Path("/stream/client-" + index);
+        this.directory = directory;
         this.random = random;
         random.nextBytes(pattern);
         System.arraycopy(pattern, 0, pattern, PATTERN_BYTES, TRANSFER_BYTES);

@@ -22,6 +22,16 @@ record DataCluster(Configuration clientConfiguration, List<ProcessHandle> storag
     private static final List<String> HDFS_JVM_OPTIONS =
             List.of("-Xmx1g", "-Xmn256m", "-XX:+UseParallelGC", "-XX:ParallelGCThreads=4");
 
+    /** Describes a cluster that someone else runs. */
+    static DataCluster connect(Path clientConfDirectory) throws IOException {
+        Configuration configuration = new Configuration();
+        for (String fileName : List.of("core-site.xml", "hdfs-site.xml")) {
+            configuration.addResource(
+                    clientConfDirectory.resolve(fileName).toRealPath().toUri().toURL());
+        }
+        return new DataCluster(configuration, List.of(), () -> {});
+    }
+
     static DataCluster startKeelfs(Path directory, int nodeCount, Map<String, String> settings) throws IOException {
         LocalCluster cluster = LocalCluster.start(
                 directory,

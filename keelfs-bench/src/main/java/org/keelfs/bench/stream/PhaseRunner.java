@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import org.apache.hadoop.fs.Path;
 
 /** Runs one operation on all clients at once, each in a closed loop on its own thread. */
 final class PhaseRunner implements Closeable {
@@ -32,7 +33,10 @@ final class PhaseRunner implements Closeable {
         this.cluster = cluster;
         SplittableRandom random = new SplittableRandom(seed);
         for (int index = 0; index < clientCount; index++) {
-            clients.add(new DataClient(cluster.clientConfiguration(), index, random.split()));
+            clients.add(new DataClient(
+                    cluster.clientConfiguration(),
+                    new Path("/stream/seed-" + seed + "/client-" + index),
+                    random.split()));
         }
     }
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.deployment.Progress;
 import org.keelfs.bench.deployment.Results;
 import org.keelfs.bench.deployment.RunOptions;
@@ -32,6 +33,13 @@ public final class StreamCommand implements Callable<Integer> {
 
     @Mixin
     private RunOptions options;
+
+    @Option(
+            names = "--client-conf",
+            paramLabel = "DIR",
+            description = "Uses the running cluster that the Hadoop configuration in DIR names, and leaves its files"
+                    + " under /stream/seed-N there. CPU and memory are then not reported.")
+    private @Nullable Path clientConfDirectory;
 
     @Option(names = "--nodes", paramLabel = "N", description = "The storage node count. Default: ${DEFAULT-VALUE}.")
     private int nodeCount = 3;
@@ -69,19 +77,25 @@ public final class StreamCommand implements Callable<Integer> {
                             + clientCount + ", " + fileMebibytes + " and " + phaseSeconds);
         }
         Results results = new Results(command.name(), options);
-        results.put("nodes", nodeCount);
+
         results.put("clients", clientCount);
         options.runInDirectory(results, runDirectory -> {
             try (DataCluster cluster = startCluster(runDirectory.resolve("cluster"));
                     PhaseRunner runner = new PhaseRunner(cluster, clientCount, options.getSeed())) {
                 runPhases(runner, results);
-                results.put("residentBytes", cluster.getPeakResidentBytes());
+                if (clientConfDirectory == null) {
+                    results.put("nodes", nodeCount);
+                    results.put("residentBytes", cluster.getPeakResidentBytes());
+                }
             }
         });
         return results.print(command.commandLine().getOut());
     }
 
     private DataCluster startCluster(Path directory) throws IOException {
+        if (clientConfDirectory != null) {
+            return DataCluster.connect(clientConfDirectory);
+        }
         return switch (options.getSystem()) {
             case KEELFS -> DataCluster.startKeelfs(directory, nodeCount, options.getSettings());
             case HDFS -> DataCluster.startHdfs(directory, nodeCount, options.getSettings());
@@ -119,18 +133,22 @@ public final class StreamCommand implements Callable<Integer> {
         return runner.runPhase(duration, operation);
     }
 
-    private static void putStream(Results results, String name, long fileBytes, Measurement measurement) {
+    private void putStream(Results results, String name, long fileBytes, Measurement measurement) {
         double gigabytes = measurement.latencies().getTotalCount() * fileBytes / 1e9;
         results.put(name + "MegabytesPerSecond", gigabytes * 1000 / measurement.seconds());
-        results.put(name + "CpuSecondsPerGigabyte", measurement.storageCpuSeconds() / gigabytes);
+        if (clientConfDirectory == null) {
+            results.put(name + "CpuSecondsPerGigabyte", measurement.storageCpuSeconds() / gigabytes);
+        }
         Progress.print("finished " + name);
     }
 
-    private static void putOperations(Results results, String name, Measurement measurement) {
+    private void putOperations(Results results, String name, Measurement measurement) {
         long operationCount = measurement.latencies().getTotalCount();
         results.put(name + "PerSecond", operationCount / measurement.seconds());
         results.put(name + "P99Millis", measurement.latencies().getValueAtPercentile(99) / 1e6);
-        results.put(name + "CpuMicros", measurement.storageCpuSeconds() * 1e6 / operationCount);
+        if (clientConfDirectory == null) {
+            results.put(name + "CpuMicros", measurement.storageCpuSeconds() * 1e6 / operationCount);
+        }
         Progress.print("finished " + name);
     }
 }

@@ -30,16 +30,16 @@ public final class StorageNodeCommand extends NodeCommand {
         RackFile.Entry entry = RackFile.getEntry(configuration, name);
         DiskReplicaStore store =
                 DiskReplicaStore.open(runtime, configuration, NodeSettings.getVolumes(configuration, name));
+        DataServices services = new DataServices(runtime, configuration);
         StorageNode node = StorageNode.start(
                 runtime,
                 configuration,
                 new NodeIdentity(name, entry.rack(), entry.address()),
                 store,
-                () -> 0,
+                services::getWriteCount,
                 runtime.getEventLoop("control"));
         BlockTokens tokens = new BlockTokens(ClusterSecret.load(configuration), runtime.getClock(), configuration);
-        DataServices.start(
-                runtime, configuration, entry.address(), new ReplicaAccess(store, tokens, node.getReadGate()));
+        services.listen(entry.address(), new ReplicaAccess(store, tokens, node.getReadGate()));
         return new StorageMonitor(node, store);
     }
 }

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** A blocking socket with a timeout. One thread may read while another writes; any thread may abort it. */
 final class DataSocket implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(DataSocket.class);
-    private static final int MAX_MESSAGE_BYTES = 256 << 10;
+    private static final int MAX_MESSAGE_BYTES = 64 << 10;
     private static final long NOT_BLOCKED = Long.MAX_VALUE;
 
     private final SocketChannel channel;

@@ -52,6 +52,11 @@ public final class DataTransferServer implements Closeable {
         Thread.ofPlatform().name("transfer-acceptor").daemon().start(this::acceptConnections);
     }
 
+    /** Returns the number of writes in progress, each of which holds one packet buffer. */
+    public int getWriteCount() {
+        return buffers.getAcquiredCount();
+    }
+
     /** Serves {@code replicas} on {@code address} until the result or this server is closed. */
     public Listener listen(InetSocketAddress address, ReplicaAccess replicas) throws IOException {
         TrustedNetworks trustedNetworks = TrustedNetworks.forListener(address, configuration);
@@ -148,13 +153,20 @@ public final class DataTransferServer implements Closeable {
             accepted.setOption(StandardSocketOptions.TCP_NODELAY, true);
             DataSocket socket = watchdog.watchChannel(accepted, DataConnection.REQUEST_TIMEOUT);
             sockets.add(socket);
-            threads.execute(() -> {
-                try {
-                    new DataConnection(context, socket, peer).serveRequests();
-                } finally {
-                    sockets.remove(socket);
-                }
-            });
+            try {
+                threads.execute(() -> {
+                    try {
+                        new DataConnection(context, socket, peer).serveRequests();
+                    } finally {
+                        sockets.remove(socket);
+                    }
+                });
+            } catch (OutOfMemoryError e) {
+                // The JVM reports the operating system's thread limit so. This thread must outlive it.
+                sockets.remove(socket);
+                socket.close();
+                throw new IOException("Cannot start a thread for " + peer, e);
+            }
         }
     }
 }

@@ -81,23 +81,24 @@ final class Trash {
         return entries;
     }
 
-    /** Deletes the expired entries, and further ones, oldest first, until {@code neededBytes} are freed. */
-    void purgeEntries(long neededBytes) throws IOException {
+    /** Deletes the expired entries, and further ones, oldest first, until {@code neededBytes} are freed. Returns the bytes freed. */
+    long purgeEntries(long neededBytes) throws IOException {
         long expiryMillis = clock.wallTimeMillis() - retentionMillis;
         synchronized (removalLock) {
             if (!beginPurge(expiryMillis, neededBytes)) {
-                return;
+                return 0;
             }
             long freedBytes = 0;
             for (Entry entry : listEntries()) {
                 if (entry.deletedAtMillis() > expiryMillis && freedBytes >= neededBytes) {
                     recordEntry(entry.deletedAtMillis(), 0);
-                    return;
+                    break;
                 }
                 freedBytes += disk.getSize(entry.file());
                 disk.delete(entry.file());
                 releaseEntry(entry);
             }
+            return freedBytes;
         }
     }
 

@@ -156,8 +156,10 @@ final class Volume {
         }
         Disk.Space space = disk.getSpace(layout.root());
         long reservedBytes = Math.min(maxReservedBytes, space.capacityBytes() / 10);
-        trash.purgeEntries(2 * reservedBytes - space.availableBytes());
-        long usableBytes = Math.max(0, disk.getSpace(layout.root()).availableBytes() - reservedBytes);
+        if (trash.purgeEntries(2 * reservedBytes - space.availableBytes()) > 0) {
+            space = disk.getSpace(layout.root());
+        }
+        long usableBytes = Math.max(0, space.availableBytes() - reservedBytes);
         inventory.updateSpace(index, space.capacityBytes(), usableBytes + trash.getUsedBytes(), usableBytes == 0);
         return usableBytes;
     }
