@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +67,24 @@ class FailoverTest {
         assertThat(pendingWrite).isDone();
         assertThat(first.getReloadCount()).isZero();
         assertThat(first.getJournal().getActiveServerIndex()).hasValue(1);
+    }
+
+    @Test
+    void repeatedHandoversUnderLoadNeverWaitForTick() {
+        simulation.getNetwork().setDelay(Duration.ofNanos(50_000), Duration.ofMillis(1));
+        RandomGenerator random = simulation.createRandom();
+        for (int handover = 0; handover < 200; handover++) {
+            ModelServer active = cluster.getServer(handover % 2);
+            for (int remaining = random.nextInt(30); remaining > 0; remaining--) {
+                var _ = cluster.startWrite(active);
+                simulation.runFor(Duration.ofNanos(random.nextInt(2_000_000)));
+            }
+
+            active.getJournal().resign(1 - handover % 2);
+            simulation.runUntil(cluster.getServer(1 - handover % 2)::isActive, ONE_TICK);
+        }
+
+        assertThat(cluster.history.getPromotionCount()).isEqualTo(201);
     }
 
     @Test

@@ -227,7 +227,11 @@ public final class JournalClient implements Journal {
     private final class Standby implements Role {
         @Override
         public void onReport(NodeLink link) {
-            tailer.resume();
+            if (links.hasSeenRestore()) {
+                requireReload("the journal was restored from a backup at epoch " + links.getRestoreEpoch());
+            } else {
+                tailer.resume();
+            }
         }
 
         @Override

@@ -25,6 +25,7 @@ public final class NodeLinks {
     private @Nullable Cancellable ticker;
     private boolean closed;
     private long restoreEpoch;
+    private long lowestVoterRestoreEpoch = Long.MAX_VALUE;
 
     public NodeLinks(
             Network network, EventLoop eventLoop, Configuration configuration, MarkTable marks, LinkObserver observer) {
@@ -87,8 +88,16 @@ public final class NodeLinks {
         return restoreEpoch;
     }
 
+    /** Returns whether the journal that these links first reached has since been replaced by a restored one. */
+    public boolean hasSeenRestore() {
+        return lowestVoterRestoreEpoch < restoreEpoch;
+    }
+
     void absorbReport(NodeReport report) {
         restoreEpoch = Math.max(restoreEpoch, report.getRestoreEpoch());
+        if (report.getVoting()) {
+            lowestVoterRestoreEpoch = Math.min(lowestVoterRestoreEpoch, restoreEpoch);
+        }
         marks.merge(report.getMarks());
     }
 

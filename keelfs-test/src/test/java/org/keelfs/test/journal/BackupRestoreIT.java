@@ -49,12 +49,12 @@ class BackupRestoreIT {
         cluster.runSuccessfully("backup", "create", backup);
         var laterFile = cluster.writeFiles(4);
         cluster.closedFiles.subList(6, 10).clear();
-        cluster.nodes.stop();
         assertFails("is not empty", "backup", "restore", backup);
         replaceJournalDisks("journal-0", "journal-1", "journal-2");
 
         cluster.runSuccessfully("backup", "restore", backup);
-        startAllNodes();
+        // The metadata servers were left running by mistake, and must drop their newer state.
+        cluster.nodes.restart("journal-0", "journal-1", "journal-2");
 
         await().atMost(TIMEOUT).ignoreExceptions().until(() -> getStatus().getFutureReplicas() == 12);
         assertThat(getStatus().getFutureBytes()).isEqualTo(12 * 3000);

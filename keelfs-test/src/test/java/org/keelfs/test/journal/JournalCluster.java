@@ -22,6 +22,10 @@ import org.keelfs.cli.cluster.LocalCluster;
 final class JournalCluster implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(90);
 
+    static final ClusterSpec SPEC = ClusterSpec.DEFAULT
+            .withStorageNodes(3, 3)
+            .withSettings(Map.of("journal.segment-size", "4KiB", "safemode.grace-period", "100ms"));
+
     record CommandResult(int exitCode, String output) {}
 
     final LocalCluster nodes;
@@ -30,11 +34,7 @@ final class JournalCluster implements AutoCloseable {
     private int fileCount;
 
     JournalCluster(java.nio.file.Path directory) throws IOException {
-        nodes = LocalCluster.start(
-                directory,
-                ClusterSpec.DEFAULT
-                        .withStorageNodes(3, 3)
-                        .withSettings(Map.of("journal.segment-size", "4KiB", "safemode.grace-period", "100ms")));
+        nodes = LocalCluster.start(directory, SPEC);
         fileSystem = nodes.createFileSystem();
     }
 
