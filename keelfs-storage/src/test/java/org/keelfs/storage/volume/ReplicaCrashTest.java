@@ -1,6 +1,7 @@
 package org.keelfs.storage.volume;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -61,6 +62,21 @@ final class ReplicaCrashTest {
             fixture.restartStore();
             checkReplica(powerLoss ? savedLength : writtenLength);
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("getSeeds")
+    void neverRevivesTruncatedBytesWhenPowerFailsDuringAppendSetup(long seed) throws IOException {
+        fixture = new StoreFixture(seed, 1);
+        fixture.writeFinalized(BLOCK_ID, 1, StoreFixture.createBytes(seed, 2000));
+        fixture.store.fenceReplica(BLOCK_ID, 2);
+        fixture.store.finalizeRecovery(BLOCK_ID, 2, 700);
+        fixture.node.losePowerAfterDiskOperations((int) (seed % 7));
+
+        assertThatThrownBy(() -> fixture.store.resumeReplica(BLOCK_ID, 2, 3, 700, 700))
+                .isInstanceOf(ProcessEndedError.class);
+        fixture.restartStore();
+        assertThat(fixture.readBlock(BLOCK_ID)).hasSize(700);
     }
 
     /** Writes a block to the same directory of each volume, which makes the store create spare files there. */
