@@ -14,6 +14,7 @@ import org.keelfs.core.BlockId;
 import org.keelfs.metadata.block.BlockListener;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.ReceiptListener;
+import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.safemode.SafeModeStatus;
 import org.keelfs.metadata.table.TableMemory;
 
@@ -61,6 +62,13 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
             setAwaitedNodes(blockId, memberNodeIndexes, cluster.nowNanos());
         } else {
             setWitnessedCount(blockId, 0);
+            // A snapshot that is still to come includes the replica, but an earlier one may not.
+            setAwaitedNodes(
+                    blockId,
+                    Arrays.stream(memberNodeIndexes)
+                            .filter(this::hasReportedVolume)
+                            .toArray(),
+                    cluster.nowNanos());
         }
     }
 
@@ -149,6 +157,15 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
     /** A record that is replayed during startup can be old, and its block repaired on a node that has not reported. */
     private boolean isWitnessing() {
         return cluster.safeMode().getStartupPhase() == SafeModeStatus.StartupPhase.FINISHED;
+    }
+
+    private boolean hasReportedVolume(int nodeIndex) {
+        return cluster.roster()
+                .getNode(nodeIndex)
+                .volumeIndexes()
+                .intStream()
+                .anyMatch(volumeIndex ->
+                        cluster.accounting().getReportState(volumeIndex) != VolumeAccounting.ReportState.UNREPORTED);
     }
 
     private int[] setAwaitedNodes(long blockId, int[] candidates, long sinceNanos) {

@@ -14,6 +14,7 @@ import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.membership.MembershipSettings;
+import org.keelfs.metadata.safemode.SafeModeSettings;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
@@ -153,6 +154,24 @@ class RepairGateTest {
         cluster.simulation.getNetwork().heal();
         cluster.runSeconds(15);
         cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void standbyThatIsStillInSafeModeAwaitsReceiptsToo() throws IOException {
+        ScriptedCluster slow = new ScriptedCluster(1, 4, Map.of(SafeModeSettings.GRACE_PERIOD.name(), "4s"));
+        slow.runSeconds(5);
+        slow.failOver();
+        slow.runSeconds(2);
+        OpenFile file = slow.createFile("/file", 3, 0, 1, 2);
+        slow.simulation.getNetwork().isolate(slow.getStorageNode(0));
+        slow.finishFile(file, file.members(), BLOCK_LENGTH);
+        slow.runSeconds(10);
+
+        slow.failOver();
+        slow.runSeconds(20);
+
+        assertThat(slow.getStatus().getSafeMode()).isFalse();
+        slow.assertOrderCounts(0, 0);
     }
 
     @Test
