@@ -68,6 +68,9 @@ final class Endpoint<O extends MessageLite, I extends MessageLite> implements Co
 
     @Override
     public void send(O message) {
+        if (peer != null) {
+            network.getSendObserver().onMessage(getNode(), peer.getNode(), message);
+        }
         if (!closed) {
             enqueue(Kind.DATA, message);
         }
@@ -226,7 +229,7 @@ final class Endpoint<O extends MessageLite, I extends MessageLite> implements Co
                 throw new ProtocolViolationException(
                         "a message of " + message.getSerializedSize() + " bytes exceeds " + maxMessageBytes);
             }
-            network.getObserver().onDelivery(source, getNode(), message);
+            network.getObserver().onMessage(source, getNode(), message);
             handler.onMessage(message);
         } catch (ProtocolViolationException e) {
             if (!detached) {

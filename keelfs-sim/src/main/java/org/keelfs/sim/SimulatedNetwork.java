@@ -32,10 +32,11 @@ public final class SimulatedNetwork {
 
     private DelayRange delay = new DelayRange(50_000, 2_000_000);
     private MessageObserver observer = (_, _, _) -> {};
+    private MessageObserver sendObserver = (_, _, _) -> {};
 
-    /** Sees each message just before its handler does. */
+    /** Sees messages between nodes. */
     public interface MessageObserver {
-        void onDelivery(SimulatedNode source, SimulatedNode target, Object message);
+        void onMessage(SimulatedNode source, SimulatedNode target, Object message);
     }
 
     SimulatedNetwork(Simulation simulation, RandomGenerator random) {
@@ -48,8 +49,14 @@ public final class SimulatedNetwork {
         delay = new DelayRange(min, max);
     }
 
+    /** Sets what sees each message just before its handler does. */
     public void setMessageObserver(MessageObserver observer) {
         this.observer = observer;
+    }
+
+    /** Sets what sees each message that is sent on an accepted connection, even if it is closed by then. */
+    public void setSendObserver(MessageObserver observer) {
+        sendObserver = observer;
     }
 
     /** Blocks one direction: {@code source} still hears {@code target}, but no new connection succeeds. */
@@ -142,6 +149,10 @@ public final class SimulatedNetwork {
 
     RandomGenerator getRandom() {
         return random;
+    }
+
+    MessageObserver getSendObserver() {
+        return sendObserver;
     }
 
     MessageObserver getObserver() {

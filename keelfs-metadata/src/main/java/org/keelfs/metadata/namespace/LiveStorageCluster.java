@@ -106,6 +106,11 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
+    public int countReconnectingNodes() {
+        return liveness.countReconnectingNodes();
+    }
+
+    @Override
     public int[] getCurrentNodes(long blockId) {
         return locations.getCurrentNodes(blockId);
     }

@@ -31,6 +31,9 @@ import org.keelfs.metadata.retry.CallOutcome;
 final class PipelineCalls {
     private static final int[] NO_NODES = {};
 
+    /** Fewer disconnected nodes are more likely to have failed, and a usable pipeline does not wait for them. */
+    private static final int MASS_RECONNECT_NODE_COUNT = 3;
+
     private final DirectoryTree tree;
     private final InodeTable inodes;
     private final FileBlocks blocks;
@@ -65,6 +68,7 @@ final class PipelineCalls {
         int[] excludedNodes = locator.findNodes(request.excludedNodes());
         int[] members = cluster.chooseTargets(
                 inodes.getReplication(file), inodes.getBlockSize(file), NO_NODES, excludedNodes, lease.getClientHost());
+        checkNotReconnecting(lease, members.length, inodes.getReplication(file));
         if (members.length < lease.getMinReplicaCount()) {
             throw new ClientException(
                     excludedNodes.length == 0 && cluster.hasUnaccountedVolume() ? ErrorKind.RETRIABLE : ErrorKind.IO,
@@ -125,6 +129,7 @@ final class PipelineCalls {
                 lease.getClientHost());
         int[] pipeline = IntStream.concat(Arrays.stream(existingNodes), Arrays.stream(newNodes))
                 .toArray();
+        checkNotReconnecting(lease, pipeline.length, existingNodes.length + request.additionalCount());
         return locator.locateForWriting(lease, request.block(), -1, pipeline);
     }
 
@@ -210,6 +215,19 @@ final class PipelineCalls {
         return previous.blockId() != openBlockId
                 && openBlockIndex > 0
                 && blocks.isVersionOf(previous, blocks.getBlockAt(file, openBlockIndex - 1));
+    }
+
+    /**
+     * Makes the client wait instead of failing or writing short, if its pipeline lacks nodes only because they are
+     * reconnecting, as all are after this server was paused.
+     */
+    private void checkNotReconnecting(Lease lease, int nodeCount, int expectedNodeCount) throws ClientException {
+        if (nodeCount < expectedNodeCount) {
+            int reconnectingCount = cluster.countReconnectingNodes();
+            if (reconnectingCount >= (nodeCount < lease.getMinReplicaCount() ? 1 : MASS_RECONNECT_NODE_COUNT)) {
+                throw new ClientException(ErrorKind.RETRIABLE, reconnectingCount + " storage nodes are reconnecting");
+            }
+        }
     }
 
     private Lease requireWriterOfBlock(long blockId, String clientName) throws ClientException {

@@ -26,6 +26,9 @@ public interface StorageCluster {
 
     boolean isSilent(int nodeIndex);
 
+    /** Returns the number of nodes that get no blocks now, but have not been away long enough to be called silent. */
+    int countReconnectingNodes();
+
     /** Returns the nodes with a current replica of a closed block (I7), in a new array. */
     int[] getCurrentNodes(long blockId);
 

@@ -29,6 +29,7 @@ final class FakeStorageCluster implements StorageCluster {
     final List<Integer> verifiedNodes = new ArrayList<>();
     boolean safeMode;
     boolean unaccountedVolume;
+    int reconnectingNodeCount;
 
     /** The holders of every block that is not in {@link #nodesByBlock}. */
     int[] defaultNodes = {0, 1, 2};
@@ -56,6 +57,11 @@ final class FakeStorageCluster implements StorageCluster {
     @Override
     public boolean isSilent(int nodeIndex) {
         return silentNodes.contains(nodeIndex);
+    }
+
+    @Override
+    public int countReconnectingNodes() {
+        return reconnectingNodeCount;
     }
 
     @Override

@@ -111,6 +111,17 @@ class WriteCallsTest extends NamespaceFixture {
     }
 
     @Test
+    void waitsForReconnectingNodesInsteadOfFailingOrWritingShort() {
+        call(createRequest("/f", false));
+        AddBlock leavingTwoNodes = new AddBlock("/f", 0, WRITER, null, List.of("0", "1", "2", "3"));
+        cluster.reconnectingNodeCount = 3;
+        assertRefused(RETRIABLE, leavingTwoNodes);
+        cluster.reconnectingNodeCount = 1;
+        assertRefused(RETRIABLE, new AddBlock("/f", 0, WRITER, null, List.of("0", "1", "2", "3", "4")));
+        assertThat(call(leavingTwoNodes).nodes()).hasSize(2);
+    }
+
+    @Test
     void neverCutsSavedBytesOffAReopenedBlock() {
         BlockVersion block = writeFile("/f", 700);
         assertThat(call(new Append("/f", WRITER, false)).lastBlock().block()).isEqualTo(block);

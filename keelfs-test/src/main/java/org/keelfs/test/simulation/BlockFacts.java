@@ -4,8 +4,10 @@ import static org.keelfs.test.simulation.Violations.check;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** What the committed log, the clients and the fault injector establish about one block. */
@@ -20,10 +22,11 @@ final class BlockFacts {
     /** The bytes that must survive every fault: those that a client has synced or that the log has closed. */
     long savedLength;
 
-    /** The bytes that must survive unless a holder loses power or a disk. */
+    /** The bytes that must survive if any pipeline member keeps its unsynced data and is not declared lost. */
     long flushedLength;
 
-    boolean lostUnsyncedBytes;
+    /** The nodes that have lost power or a disk, or have been declared lost, since the block was created. */
+    final Set<String> unreliableNodes = new HashSet<>();
 
     /** Whether an injected fault has destroyed a replica. */
     boolean damaged;
@@ -51,10 +54,6 @@ final class BlockFacts {
         return contentVersions.getLast();
     }
 
-    long getDurableLength() {
-        return lostUnsyncedBytes ? savedLength : Math.max(savedLength, flushedLength);
-    }
-
     /** Returns whether the promises no longer cover the block: it lost a disk, and its replication tolerates no loss. */
     boolean isOutsideFaultModel() {
         return damaged && lowestReplication < 3;
@@ -70,13 +69,14 @@ final class BlockFacts {
     }
 
     /** Records that the log has closed the block at {@code length}, or dropped it from its file if that is 0. */
-    void endWriter(long length) {
+    void endWriter(long length, List<String> members) {
+        long expectedLength = unreliableNodes.containsAll(members) ? savedLength : flushedLength;
         check(
-                length >= getDurableLength() || isOutsideFaultModel(),
+                length >= expectedLength || isOutsideFaultModel(),
                 "P1: block %d was closed at %d bytes, but %d were acknowledged",
                 blockId,
                 length,
-                getDurableLength());
+                expectedLength);
         finalLengthsByWriter.put(writer, length);
         savedLength = length;
         flushedLength = length;
@@ -87,7 +87,7 @@ final class BlockFacts {
         Long finalLength = finalLengthsByWriter.get(clientName);
         if (finalLength != null) {
             check(
-                    length <= finalLength || (lostUnsyncedBytes && !synced) || isOutsideFaultModel(),
+                    length <= finalLength || (!unreliableNodes.isEmpty() && !synced) || isOutsideFaultModel(),
                     "P1: block %d acknowledged %d bytes, but was closed at %d",
                     blockId,
                     length,

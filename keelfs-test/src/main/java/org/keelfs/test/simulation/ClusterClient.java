@@ -45,6 +45,10 @@ final class ClusterClient {
 
     <R> CompletableFuture<R> call(ClientRequest<R> request) {
         int callId = nextCallId++;
+        if (random.nextInt(8) == 0) {
+            // Like a new client, which may reach a deposed server first.
+            serverIndex = random.nextInt(cluster.serverMachines.size());
+        }
         CallIdentity identity = CallIdentity.newBuilder()
                 .setClientIdLow(clientId)
                 .setCallId(callId)

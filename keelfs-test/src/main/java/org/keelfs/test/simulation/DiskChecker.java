@@ -73,7 +73,7 @@ final class DiskChecker {
     /** Records that an injected fault has destroyed the node's replica, or may have. */
     void noteDamage(SimulatedNode node, BlockFacts facts) {
         facts.damaged = true;
-        facts.lostUnsyncedBytes = true;
+        facts.unreliableNodes.add(node.getName());
         facts.neededRepair = true;
         getHolding(new Key(node, facts.blockId)).syncedData = new byte[0];
         changedKeys.add(new Key(node, facts.blockId));
@@ -190,7 +190,8 @@ final class DiskChecker {
         rescanDisk(node);
         changedKeys.stream()
                 .filter(key -> key.node() == node)
-                .forEach(key -> reference.getFacts(key.blockId()).lostUnsyncedBytes = true);
+                .forEach(
+                        key -> reference.getFacts(key.blockId()).unreliableNodes.add(node.getName()));
     }
 
     private void checkChange(Key key) {

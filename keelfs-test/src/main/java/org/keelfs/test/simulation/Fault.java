@@ -16,7 +16,12 @@ enum Fault {
     ISOLATION_FROM_JOURNAL,
     ISOLATION_FROM_SERVERS,
     ONE_WAY_PARTITION,
+    /** The active cannot reach some storage nodes, and is then replaced. */
     DELAYED_ORDERS,
+    /** The active cannot reach some journal nodes, and is then replaced. */
+    DELAYED_APPENDS,
+    /** Several storage nodes fail at once, in different ways, and their writers' leases end meanwhile. */
+    STORAGE_OUTAGE,
     CONNECTION_RESET,
     SLOW_DISK,
     CLOCK_JUMP,
@@ -26,6 +31,8 @@ enum Fault {
     EMPTY_STORAGE_DISK,
     OLD_STORAGE_DISK,
     EMPTY_JOURNAL_DISK,
+    /** A journal node loses its disk while one peer lags, and the peer that does not is then cut off. */
+    EMPTY_JOURNAL_DISK_WITH_LAGGING_PEER,
     OLD_JOURNAL_DISK,
     CORRUPT_JOURNAL_DISK,
     EMPTY_SERVER_DISK,

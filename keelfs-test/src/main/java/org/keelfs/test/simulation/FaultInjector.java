@@ -98,10 +98,11 @@ final class FaultInjector {
 
     private List<SimulatedNode> getCandidates(Fault fault) {
         return switch (fault) {
-            case CRASH_ACTIVE_SERVER, PAUSE_ACTIVE_SERVER, ISOLATION_FROM_JOURNAL, DELAYED_ORDERS ->
+            case CRASH_ACTIVE_SERVER, PAUSE_ACTIVE_SERVER, ISOLATION_FROM_JOURNAL, DELAYED_ORDERS, DELAYED_APPENDS ->
                 List.of(cluster.guessActiveServer());
             case EMPTY_SERVER_DISK, CORRUPT_SERVER_DISK, PLANNED_FAILOVER -> cluster.serverMachines;
-            case EMPTY_JOURNAL_DISK, OLD_JOURNAL_DISK, CORRUPT_JOURNAL_DISK -> cluster.journalMachines;
+            case EMPTY_JOURNAL_DISK, EMPTY_JOURNAL_DISK_WITH_LAGGING_PEER, OLD_JOURNAL_DISK, CORRUPT_JOURNAL_DISK ->
+                cluster.journalMachines;
             case ISOLATION_FROM_SERVERS,
                     FAILED_VOLUME,
                     CORRUPT_REPLICA,
@@ -139,15 +140,9 @@ final class FaultInjector {
                 SimulatedNode target = choose(simulation.getNodes());
                 yield applyUntilEnd(() -> network.block(node, target), () -> network.unblock(node, target));
             }
-            case DELAYED_ORDERS -> {
-                for (SimulatedNode target : cluster.storageMachines) {
-                    if (random.nextBoolean()) {
-                        applyUntilEnd(() -> network.block(node, target), () -> network.unblock(node, target));
-                    }
-                }
-                scheduleEnd(() -> operator.requestFailover(choose(cluster.serverMachines)));
-                yield true;
-            }
+            case DELAYED_ORDERS -> delayMessagesAcrossFailover(node, cluster.storageMachines);
+            case DELAYED_APPENDS -> delayMessagesAcrossFailover(node, cluster.journalMachines);
+            case STORAGE_OUTAGE -> failStorageNodes();
             case CONNECTION_RESET ->
                 applyUntilEnd(() -> network.resetConnections(node), network::resetRandomConnection);
             case SLOW_DISK ->
@@ -163,10 +158,8 @@ final class FaultInjector {
                 storageDamage.mayDamageNode(node) && stopNodes(List.of(node), storageDamage::replaceDisk);
             case OLD_STORAGE_DISK ->
                 storageDamage.mayRestoreOldDisk(node) && stopNodes(List.of(node), storageDamage::restoreOldDisk);
-            case EMPTY_JOURNAL_DISK ->
-                emptiedJournalMachines.size() < cluster.journalMachines.size() / 2
-                        && emptiedJournalMachines.add(node)
-                        && stopNodes(List.of(node), FaultInjector::eraseDisk);
+            case EMPTY_JOURNAL_DISK -> eraseJournalDisk(node);
+            case EMPTY_JOURNAL_DISK_WITH_LAGGING_PEER -> eraseJournalDiskWithLaggingPeer(node);
             case OLD_JOURNAL_DISK -> {
                 SimulatedDisk.Snapshot oldDisk =
                         oldJournalDisks.put(node, node.getDisk().createSnapshot());
@@ -186,6 +179,45 @@ final class FaultInjector {
                 applyUntilEnd(() -> cutLinks(node, cluster.serverMachines), () -> operator.declareNodeLost(node));
             case MANUAL_SAFE_MODE -> applyUntilEnd(operator::enterSafeMode, operator::leaveManualSafeMode);
         };
+    }
+
+    private boolean delayMessagesAcrossFailover(SimulatedNode server, List<SimulatedNode> targets) {
+        for (SimulatedNode target : targets) {
+            if (random.nextBoolean()) {
+                applyUntilEnd(() -> network.block(server, target), () -> network.unblock(server, target));
+            }
+        }
+        scheduleEnd(
+                random.nextBoolean()
+                        ? () -> operator.requestFailover(choose(cluster.serverMachines))
+                        : () -> applyFault(Fault.PAUSE, server));
+        return true;
+    }
+
+    private boolean failStorageNodes() {
+        List<Fault> kinds =
+                List.of(Fault.CRASH, Fault.POWER_LOSS, Fault.ISOLATION, Fault.PAUSE, Fault.CONNECTION_RESET);
+        cluster.storageMachines.forEach(node -> applyFault(choose(kinds), node));
+        return true;
+    }
+
+    private boolean eraseJournalDisk(SimulatedNode node) {
+        return emptiedJournalMachines.size() < cluster.journalMachines.size() / 2
+                && emptiedJournalMachines.add(node)
+                && stopNodes(List.of(node), FaultInjector::eraseDisk);
+    }
+
+    private boolean eraseJournalDiskWithLaggingPeer(SimulatedNode node) {
+        List<SimulatedNode> peers =
+                cluster.journalMachines.stream().filter(peer -> peer != node).toList();
+        List<SimulatedNode> laggingPeers = peers.subList(0, peers.size() / 2);
+        laggingPeers.forEach(SimulatedNode::crash);
+        simulation.runFor(Duration.ofMillis(random.nextInt(500)));
+        boolean erased = eraseJournalDisk(node);
+        peers.subList(peers.size() / 2, peers.size()).forEach(peer -> applyFault(Fault.ISOLATION, peer));
+        applyFault(Fault.CRASH, cluster.guessActiveServer());
+        laggingPeers.forEach(cluster::startNode);
+        return erased;
     }
 
     private boolean stopNodes(List<SimulatedNode> nodes, Consumer<SimulatedNode> stop) {

@@ -22,15 +22,17 @@ final class OrderFenceChecker {
         obeyedEpochs.remove(node);
     }
 
-    void observeMessage(SimulatedNode source, SimulatedNode target, Object message) {
-        if (message instanceof Order order) {
-            OrderId id = new OrderId(source, target, order.getSequenceNumber());
-            // A result does not name its epoch, so an order is not checked if an earlier one with its id is unanswered.
-            arrivals.merge(
-                    id,
-                    new Arrival(order, obeyedEpochs.getOrDefault(target, 0L)),
-                    (_, _) -> new Arrival(Order.getDefaultInstance(), 0));
-        } else if (message instanceof OrderResult result) {
+    void observeOrder(SimulatedNode server, SimulatedNode node, Order order) {
+        // A result does not name its epoch, so an order is not checked if an earlier one with its id is unanswered.
+        arrivals.merge(
+                new OrderId(server, node, order.getSequenceNumber()),
+                new Arrival(order, obeyedEpochs.getOrDefault(node, 0L)),
+                (_, _) -> new Arrival(Order.getDefaultInstance(), 0));
+    }
+
+    /** Results are seen as they are sent, because a deposed server has usually closed its connection. */
+    void observeSentMessage(SimulatedNode source, SimulatedNode target, Object message) {
+        if (message instanceof OrderResult result) {
             Arrival arrival = arrivals.remove(new OrderId(target, source, result.getSequenceNumber()));
             if (arrival != null && result.getOutcome() == Outcome.OUTCOME_DONE) {
                 long epoch = arrival.order().getEpoch();

@@ -27,15 +27,15 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "values[values.length - links.getMajority()]",
                     "values[values.length - 1]"),
             new PlantedBug(
-                    "A journal node accepts an old epoch",
-                    "journal.node.LogService",
-                    "append.getEpoch() < replica.getPromisedEpoch()",
-                    "false"),
+                    "An election adopts any log",
+                    "journal.client.Election",
+                    "Positions.max(bestPosition, promise.getLast())",
+                    "promise.getLast()"),
             new PlantedBug(
                     "A journal node votes with an empty or old disk",
                     "journal.node.LogReplica",
-                    "state.setRecovering(true);",
-                    ""),
+                    "!state.getRecovering() && !hasUncommittedDamage()",
+                    "true"),
             new PlantedBug(
                     "Replies do not wait for the commit",
                     "metadata.server.CommitGate",

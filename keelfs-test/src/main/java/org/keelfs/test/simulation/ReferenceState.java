@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -80,6 +81,13 @@ final class ReferenceState {
         return getViewsSince(path, recordCount).getFirst();
     }
 
+    /** Returns the names of an open block's pipeline members. */
+    List<String> getMembers(long blockId) {
+        return Arrays.stream(state.blocks().getMembers(blockId))
+                .mapToObj(index -> state.roster().getNode(index).name())
+                .toList();
+    }
+
     BlockVersion getVersion(long blockId) {
         return new BlockVersion(
                 blockId, state.blocks().getStamp(blockId), state.blocks().getLength(blockId));
@@ -107,12 +115,18 @@ final class ReferenceState {
             facts.contentVersions.set(0, truncatedContent);
             facts.neededRepair |=
                     edit.getTruncate().getMembersCount() < state.blocks().getReplication(facts.blockId);
-            facts.endWriter(state.blocks().getLength(facts.blockId));
+            facts.endWriter(state.blocks().getLength(facts.blockId), List.of());
         }
         if (edit.hasSetReplication() || edit.hasTruncate()) {
             getLiveBlocks()
                     .forEach(facts -> facts.lowestReplication =
                             Math.min(facts.lowestReplication, state.blocks().getReplication(facts.blockId)));
+        }
+        for (int volumeIndex : record.getRoster().getLost().getVolumeIndexesList()) {
+            String nodeName = state.roster()
+                    .getNode(state.roster().getNodeIndexOfVolume(volumeIndex))
+                    .name();
+            getLiveBlocks().forEach(facts -> facts.unreliableNodes.add(nodeName));
         }
         if (record.hasNamespace()) {
             viewsByPath.forEach(this::updateViews);
@@ -145,7 +159,7 @@ final class ReferenceState {
     private void closeOpenBlock(int inode, long length) {
         long blockId = state.namespace().getFileBlocks().getLastBlock(inode);
         if (blockId != BlockTable.NO_BLOCK && state.blocks().isOpen(blockId)) {
-            getFacts(blockId).endWriter(length);
+            getFacts(blockId).endWriter(length, getMembers(blockId));
         }
     }
 

@@ -58,6 +58,7 @@ public final class Scenario {
         faults = new FaultInjector(
                 cluster, new StorageDamage(cluster, reference, disks, orderFences, workload), operator);
         simulation.getNetwork().setMessageObserver(this::observeMessage);
+        simulation.getNetwork().setSendObserver(orderFences::observeSentMessage);
         simulation.addInvariant(disks::checkStep);
     }
 
@@ -200,10 +201,11 @@ public final class Scenario {
     private void observeMessage(SimulatedNode source, SimulatedNode target, Object message) {
         LOG.trace("From {}: {} {}", source, message.getClass().getSimpleName(), message);
         log.observeMessage(source, message);
-        orderFences.observeMessage(source, target, message);
+
         if (message instanceof Order order) {
             LOG.debug("From {}: {}", source, order);
             disks.observeOrder(target, order);
+            orderFences.observeOrder(source, target, order);
             counts.merge("order " + order.getKindCase(), 1L, Long::sum);
         }
     }

@@ -2,7 +2,6 @@ package org.keelfs.test.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,9 +108,7 @@ final class StorageDamage {
         }
         BlockTable blocks = reference.state.blocks();
         Stream<SimulatedNode> holders = blocks.isOpen(facts.blockId)
-                ? Arrays.stream(blocks.getMembers(facts.blockId))
-                        .mapToObj(index -> cluster.simulation.getNode(
-                                reference.state.roster().getNode(index).name()))
+                ? reference.getMembers(facts.blockId).stream().map(cluster.simulation::getNode)
                 : disks.findCurrentHolders(facts).stream();
         return holders.anyMatch(holder -> holder != node);
     }

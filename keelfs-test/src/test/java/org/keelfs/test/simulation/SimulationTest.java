@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -43,6 +46,13 @@ class SimulationTest {
                         .map(fault -> "fault " + fault)
                         .toList())
                 .contains("edit LOST", "edit FINISH_RECOVERY", "order COPY", "order CONFIRM", "order DELETE");
+    }
+
+    @Test
+    void plantedBugsStillMatchTheSource() throws IOException {
+        for (PlantedBug bug : PlantedBug.ALL) {
+            assertThat(bug.editSource(Path.of(".."))).isNotEqualTo(Files.readString(bug.getSourceFile(Path.of(".."))));
+        }
     }
 
     @Test
