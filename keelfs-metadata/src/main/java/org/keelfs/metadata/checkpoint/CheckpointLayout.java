@@ -3,11 +3,15 @@ package org.keelfs.metadata.checkpoint;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.stream.Stream;
 import org.keelfs.journal.checkpoint.Checkpoint;
+import org.keelfs.metadata.checkpoint.CheckpointImage.BaseChunk;
 import org.keelfs.metadata.checkpoint.proto.CheckpointManifest;
 import org.keelfs.metadata.checkpoint.proto.CheckpointSections;
 import org.keelfs.metadata.table.RowTable;
@@ -37,45 +41,69 @@ public final class CheckpointLayout {
         return chunkBytes;
     }
 
-    ByteString createManifest() {
-        CheckpointManifest.Builder manifest =
-                CheckpointManifest.newBuilder().setFormatVersion(FORMAT_VERSION).setChunkBytes(chunkBytes);
-        for (RowTable table : tables) {
-            manifest.addTablesBuilder()
-                    .setName(table.getName())
-                    .setRowBytes(table.getRowBytes())
-                    .setChunkCount(table.getChunkCount());
+    Checkpoint createCheckpoint(long transactionId, CheckpointImage image) {
+        CheckpointManifest.Builder manifest = CheckpointManifest.newBuilder()
+                .setFormatVersion(FORMAT_VERSION)
+                .setChunkBytes(chunkBytes)
+                .setSequenceNumber(image.sequenceNumber());
+        List<String> keys = new ArrayList<>();
+        for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
+            List<BaseChunk> chunks = image.chunksByTable().get(tableIndex);
+            CheckpointManifest.Table.Builder stored = manifest.addTablesBuilder()
+                    .setName(tables.get(tableIndex).getName())
+                    .setRowBytes(tables.get(tableIndex).getRowBytes())
+                    .setChunkCount(chunks.size());
+            for (BaseChunk chunk : chunks) {
+                keys.add(chunk.key());
+                stored.addLayerCounts(chunk.layerCount());
+            }
         }
-        return manifest.build().toByteString();
+        for (List<String> layer : image.layers()) {
+            keys.addAll(layer);
+            manifest.addLayerChunkCounts(layer.size());
+        }
+        keys.addAll(image.sectionKeys());
+        return new Checkpoint(transactionId, manifest.build().toByteString(), keys);
     }
 
     /**
-     * Returns the chunk keys of each table, followed by those of the sections.
+     * Interprets a checkpoint's manifest and keys.
      *
      * @throws IOException if the checkpoint does not have this layout
      */
-    public List<List<String>> splitChunkKeys(Checkpoint checkpoint) throws IOException {
+    public CheckpointImage parseImage(Checkpoint checkpoint) throws IOException {
         CheckpointManifest manifest = CheckpointManifest.parseFrom(checkpoint.manifest());
         requireEqual("format version", manifest.getFormatVersion(), FORMAT_VERSION);
         requireEqual("chunk size", manifest.getChunkBytes(), chunkBytes);
         requireEqual("table count", manifest.getTablesCount(), tables.size());
-        List<List<String>> keyLists = new ArrayList<>();
-        List<String> remainingKeys = checkpoint.chunkKeys();
+        Queue<String> keys = new ArrayDeque<>(checkpoint.chunkKeys());
+        List<List<BaseChunk>> chunksByTable = new ArrayList<>();
         for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
-            RowTable table = tables.get(tableIndex);
-            CheckpointManifest.Table stored = manifest.getTables(tableIndex);
-            requireEqual("table name", stored.getName(), table.getName());
-            requireEqual("row size in table " + table.getName(), stored.getRowBytes(), table.getRowBytes());
-            int chunkCount = stored.getChunkCount();
-            long maxChunkCount = table.getReadOnlySegment().byteSize() / chunkBytes;
-            if (chunkCount < 0 || chunkCount > Math.min(remainingKeys.size(), maxChunkCount)) {
-                throw new IOException("checkpoint has invalid chunk count " + chunkCount + " in " + table.getName());
-            }
-            keyLists.add(remainingKeys.subList(0, chunkCount));
-            remainingKeys = remainingKeys.subList(chunkCount, remainingKeys.size());
+            chunksByTable.add(parseTable(
+                    tables.get(tableIndex), manifest.getTables(tableIndex), manifest.getLayerChunkCountsCount(), keys));
         }
-        keyLists.add(remainingKeys);
-        return keyLists;
+        List<List<String>> layers = new ArrayList<>();
+        for (int chunkCount : manifest.getLayerChunkCountsList()) {
+            requireInRange("chunk count in a layer", chunkCount, keys.size());
+            layers.add(Stream.generate(keys::remove).limit(chunkCount).toList());
+        }
+        return new CheckpointImage(manifest.getSequenceNumber(), chunksByTable, layers, List.copyOf(keys));
+    }
+
+    private List<BaseChunk> parseTable(
+            RowTable table, CheckpointManifest.Table stored, int totalLayerCount, Queue<String> keys)
+            throws IOException {
+        requireEqual("table name", stored.getName(), table.getName());
+        requireEqual("row size in table " + table.getName(), stored.getRowBytes(), table.getRowBytes());
+        long maxChunkCount = Math.min(keys.size(), table.getReadOnlySegment().byteSize() / chunkBytes);
+        requireInRange("chunk count in table " + table.getName(), stored.getChunkCount(), maxChunkCount);
+        List<BaseChunk> chunks = new ArrayList<>();
+        for (int index = 0; index < stored.getChunkCount(); index++) {
+            int layerCount = index < stored.getLayerCountsCount() ? stored.getLayerCounts(index) : 0;
+            requireInRange("layer count", layerCount, totalLayerCount);
+            chunks.add(new BaseChunk(keys.remove(), layerCount));
+        }
+        return chunks;
     }
 
     CheckpointSections saveSections() {
@@ -98,6 +126,12 @@ public final class CheckpointLayout {
                 throw new InvalidProtocolBufferException("checkpoint has no section " + component.getName());
             }
             component.loadSection(contents);
+        }
+    }
+
+    private static void requireInRange(String property, int actual, long max) throws IOException {
+        if (actual < 0 || actual > max) {
+            throw new IOException("checkpoint has " + property + " " + actual + ", expected 0 to " + max);
         }
     }
 

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.keelfs.core.runtime.NodeRuntime;
-import org.keelfs.journal.checkpoint.Checkpoint;
-import org.keelfs.journal.checkpoint.CheckpointClient;
+import org.keelfs.metadata.checkpoint.CheckpointImage.BaseChunk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,32 +21,54 @@ final class CheckpointLoader {
     private final NodeRuntime runtime;
     private final CheckpointLayout layout;
     private final ChunkCache cache;
-    private final CheckpointClient client;
+    private final Function<String, CompletableFuture<ByteString>> chunkFetcher;
     private final Executor workers;
 
-    CheckpointLoader(NodeRuntime runtime, CheckpointLayout layout, ChunkCache cache, CheckpointClient client) {
+    CheckpointLoader(
+            NodeRuntime runtime,
+            CheckpointLayout layout,
+            ChunkCache cache,
+            Function<String, CompletableFuture<ByteString>> chunkFetcher) {
         this.runtime = runtime;
         this.layout = layout;
         this.cache = cache;
-        this.client = client;
+        this.chunkFetcher = chunkFetcher;
         workers = runtime.getWorkerPool("checkpoint-load", 8);
     }
 
     /** Fills the tables, and completes on a worker with the serialized sections. */
-    CompletableFuture<ByteString> loadChunks(Checkpoint checkpoint, List<List<String>> keyLists) {
+    CompletableFuture<ByteString> loadImage(CheckpointImage image) {
         int chunkBytes = layout.getChunkBytes();
+        List<MemorySegment> tables = new ArrayList<>();
+        List<String> keys = new ArrayList<>();
         List<MemorySegment> targets = new ArrayList<>();
-        for (int tableIndex = 0; tableIndex < layout.getTables().size(); tableIndex++) {
-            MemorySegment contents = layout.getTables()
-                    .get(tableIndex)
-                    .prepareLoad(keyLists.get(tableIndex).size());
-            for (long position = 0; position < contents.byteSize(); position += chunkBytes) {
-                targets.add(contents.asSlice(position, chunkBytes));
+        for (List<BaseChunk> chunks : image.chunksByTable()) {
+            MemorySegment contents = layout.getTables().get(tables.size()).prepareLoad(chunks.size());
+            tables.add(contents);
+            for (int index = 0; index < chunks.size(); index++) {
+                keys.add(chunks.get(index).key());
+                targets.add(contents.asSlice((long) index * chunkBytes, chunkBytes));
             }
         }
-        return CompletableFuture.supplyAsync(() -> loadTables(checkpoint.chunkKeys(), targets), workers)
-                .thenCompose(loading -> loading)
-                .thenComposeAsync(_ -> readSections(keyLists.getLast()), workers);
+        CompletableFuture<?> loading = CompletableFuture.supplyAsync(() -> loadTables(keys, targets), workers)
+                .thenCompose(fetching -> fetching);
+        for (int index = 0; index < image.layers().size(); index++) {
+            int layerIndex = index;
+            loading = loading.thenComposeAsync(_ -> loadLayer(image, layerIndex, tables), workers);
+        }
+        return loading.thenComposeAsync(_ -> readSections(image.sectionKeys()), workers);
+    }
+
+    /** A layer has each line once, so its chunks can be applied in any order. */
+    private CompletableFuture<Void> loadLayer(CheckpointImage image, int layerIndex, List<MemorySegment> tables) {
+        List<String> keys = image.layers().get(layerIndex);
+        CompletableFuture<?>[] loads = new CompletableFuture<?>[keys.size()];
+        runtime.runParallel(
+                loads.length,
+                index -> loads[index] = readChunk(keys.get(index))
+                        .thenAccept(contents -> LayerChunks.applyChunk(
+                                contents.asReadOnlyByteBuffer(), image, layerIndex, tables, layout.getChunkBytes())));
+        return CompletableFuture.allOf(loads);
     }
 
     private CompletableFuture<Void> loadTables(List<String> keys, List<MemorySegment> targets) {
@@ -86,7 +108,8 @@ final class CheckpointLoader {
 
     /** Fetches and verifies a chunk, and completes on a worker. */
     CompletableFuture<ByteString> fetchChunk(String key) {
-        return client.fetchChunk(key)
+        return chunkFetcher
+                .apply(key)
                 .thenApplyAsync(
                         contents -> {
                             if (!ChunkKeys.matches(key, contents.asReadOnlyByteBuffer())) {

@@ -7,7 +7,7 @@ import org.keelfs.core.config.ConfigKey;
 public final class CheckpointSettings {
     public static final ConfigKey<Long> INTERVAL_RECORDS = ConfigKey.ofLong(
             "checkpoint.interval-records",
-            400_000,
+            100_000,
             1,
             1_000_000_000,
             "A standby writes a checkpoint after this many edit records, and the active after twice as many.");

@@ -2,7 +2,6 @@ package org.keelfs.metadata.checkpoint;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +12,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -35,7 +33,10 @@ public final class CheckpointStore implements AutoCloseable {
     private final CheckpointLoader loader;
     private final Executor writerThread;
     private final long chunkIntervalNanos;
-    private final List<List<@Nullable String>> keysByTable = new ArrayList<>();
+
+    /** The state at the load or the last snapshot, which the next snapshot builds on. */
+    private CheckpointImage previousImage = CheckpointImage.EMPTY;
+
     private volatile boolean closed;
 
     public CheckpointStore(
@@ -50,11 +51,10 @@ public final class CheckpointStore implements AutoCloseable {
         this.cache = cache;
         this.client = client;
         layout = new CheckpointLayout(components);
-        loader = new CheckpointLoader(runtime, layout, cache, client);
+        loader = new CheckpointLoader(runtime, layout, cache, client::fetchChunk);
         writerThread = runtime.getWorkerPool("checkpoint-write", 1);
         chunkIntervalNanos =
                 layout.getChunkBytes() * 1_000_000_000L / configuration.get(CheckpointSettings.CACHE_BANDWIDTH);
-        layout.getTables().forEach(_ -> keysByTable.add(new ArrayList<>()));
     }
 
     /** Returns the stored checkpoints, newest first, once a majority of journal nodes have answered. */
@@ -64,16 +64,12 @@ public final class CheckpointStore implements AutoCloseable {
 
     /** Loads {@code checkpoint} into state that is still empty. After a failure the state must be discarded. */
     public CompletableFuture<?> load(Checkpoint checkpoint) {
-        List<List<String>> keyLists;
         try {
-            keyLists = layout.splitChunkKeys(checkpoint);
+            previousImage = layout.parseImage(checkpoint);
         } catch (IOException e) {
             return completeOnApplyThread(CompletableFuture.failedFuture(e));
         }
-        for (int tableIndex = 0; tableIndex < keysByTable.size(); tableIndex++) {
-            keysByTable.get(tableIndex).addAll(keyLists.get(tableIndex));
-        }
-        return completeOnApplyThread(loader.loadChunks(checkpoint, keyLists))
+        return completeOnApplyThread(loader.loadImage(previousImage))
                 .thenApply(sections -> callUnchecked(() -> {
                     layout.loadSections(sections);
                     return true;
@@ -87,13 +83,18 @@ public final class CheckpointStore implements AutoCloseable {
      * @param committed completes when that transaction is known to be committed; nothing is stored before
      */
     public CompletableFuture<?> write(long transactionId, CompletableFuture<?> committed) {
-        StateSnapshot snapshot = new StateSnapshot(layout, transactionId, keysByTable);
-        return completeOnApplyThread(repeatThrottled(() -> runOnWriter(() -> snapshot.writeNextChunk(cache)))
+        StateSnapshot snapshot = new StateSnapshot(layout, cache, previousImage);
+        // The snapshot has taken the record of changed lines, so if it fails the next one must write everything.
+        previousImage = CheckpointImage.EMPTY;
+        return completeOnApplyThread(repeatThrottled(() -> runOnWriter(snapshot::writeNextChunk))
                 .whenComplete((_, _) -> snapshot.close())
-                .thenCompose(_ -> committed)
+                .thenCompose(_ -> {
+                    previousImage = snapshot.getImage();
+                    return committed;
+                })
                 .thenCompose(_ -> {
                     requireOpen();
-                    return client.write(snapshot.toCheckpoint(), cache::read);
+                    return client.write(layout.createCheckpoint(transactionId, snapshot.getImage()), cache::read);
                 }));
     }
 

@@ -15,10 +15,12 @@ final class ChunkKeys {
 
     private ChunkKeys() {}
 
-    static String computeKey(byte[] contents) {
+    static String computeKey(ByteBuffer contents) {
         try {
-            byte[] hash = MessageDigest.getInstance("SHA-256").digest(contents);
-            return HexFormat.of().formatHex(hash, 0, HASH_BYTES) + "-" + computeChecksum(ByteBuffer.wrap(contents));
+            MessageDigest digest = MessageDigest.getInstance("SHA-256");
+            digest.update(contents.duplicate());
+            return HexFormat.of().formatHex(digest.digest(), 0, HASH_BYTES) + "-"
+                    + computeChecksum(contents.duplicate());
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("SHA-256 is unavailable", e);
         }

@@ -1,14 +1,14 @@
 package org.keelfs.metadata.checkpoint;
 
+import static org.keelfs.metadata.table.RowTable.LINE_BYTES;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import org.keelfs.journal.checkpoint.Checkpoint;
+import org.keelfs.metadata.checkpoint.CheckpointImage.BaseChunk;
 import org.keelfs.metadata.checkpoint.proto.CheckpointSections;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableSnapshot;
@@ -16,82 +16,149 @@ import org.keelfs.metadata.table.TableSnapshot;
 /**
  * The whole durable state at one transaction, on its way into the chunk cache. It is opened and closed on the apply
  * thread, and written by one worker at a time in between.
+ *
+ * <p>Changes are scattered, so most go into a new layer. Each snapshot also rewrites a rotating share of the changed base
+ * chunks, which bounds the number of layers without any snapshot having to write everything.
  */
 final class StateSnapshot {
-    private final CheckpointLayout layout;
-    private final long transactionId;
-    private final ByteString manifest;
-    private final CheckpointSections sections;
-    private final List<TableSnapshot> tableSnapshots = new ArrayList<>();
-    private final List<List<@Nullable String>> keysByTable;
-    private final List<String> chunkKeys = new ArrayList<>();
-    private int tableIndex;
-    private int chunkIndex;
+    /** A changed base chunk is rewritten within this many snapshots. */
+    private static final int ROTATION_LENGTH = 8;
 
-    /**
-     * Opens a snapshot.
-     *
-     * @param keysByTable the key of each chunk at the previous snapshot, or null where it is unknown; updated in place
-     */
-    StateSnapshot(CheckpointLayout layout, long transactionId, List<List<@Nullable String>> keysByTable) {
+    /** A base chunk is rewritten at once if more than one line in this many has changed. */
+    private static final int DENSE_CHANGE_DIVISOR = 4;
+
+    private final CheckpointLayout layout;
+    private final ChunkCache cache;
+    private final CheckpointImage previous;
+    private final CheckpointSections sections;
+    private final List<TableSnapshot> tableSnapshots;
+    private final List<List<BaseChunk>> chunksByTable = new ArrayList<>();
+    private final List<String> layerKeys = new ArrayList<>();
+    private final List<String> sectionKeys = new ArrayList<>();
+    private final byte[] chunkContents;
+    private final ByteBuffer layerEntries;
+    private boolean previousLayersCached;
+    private int writtenChunkCount;
+
+    /** Opens a snapshot. {@code previous} is the state at the previous one or at the load, or empty if that is unknown. */
+    StateSnapshot(CheckpointLayout layout, ChunkCache cache, CheckpointImage previous) {
         this.layout = layout;
-        this.transactionId = transactionId;
-        this.keysByTable = keysByTable;
-        manifest = layout.createManifest();
+        this.cache = cache;
+        this.previous = previous;
         sections = layout.saveSections();
-        for (RowTable table : layout.getTables()) {
-            List<@Nullable String> keys = keysByTable.get(tableSnapshots.size());
-            TableSnapshot snapshot = table.openSnapshot();
-            keys.addAll(Collections.nCopies(snapshot.getChunkCount() - keys.size(), null));
-            for (int index = 0; index < keys.size(); index++) {
-                if (snapshot.isChanged(index)) {
-                    keys.set(index, null);
-                }
-            }
-            tableSnapshots.add(snapshot);
-        }
+        tableSnapshots = layout.getTables().stream().map(RowTable::openSnapshot).toList();
+        chunkContents = new byte[layout.getChunkBytes()];
+        layerEntries = ByteBuffer.allocate(layout.getChunkBytes());
     }
 
-    /** Writes the next chunk that the cache lacks, and returns false once the cache holds the whole snapshot. */
-    boolean writeNextChunk(ChunkCache cache) throws IOException {
-        for (; tableIndex < tableSnapshots.size(); tableIndex++, chunkIndex = 0) {
+    /** Writes about one chunk that the cache lacks, and returns false once the cache holds the whole snapshot. */
+    boolean writeNextChunk() throws IOException {
+        if (chunksByTable.isEmpty()) {
+            previousLayersCached = arePreviousLayersCached();
+            tableSnapshots.forEach(_ -> chunksByTable.add(new ArrayList<>()));
+        }
+        int initialWrittenChunkCount = writtenChunkCount;
+        for (int tableIndex = 0; tableIndex < tableSnapshots.size(); tableIndex++) {
             TableSnapshot snapshot = tableSnapshots.get(tableIndex);
-            List<@Nullable String> keys = keysByTable.get(tableIndex);
-            while (chunkIndex < keys.size()) {
-                String key = keys.get(chunkIndex);
-                boolean cached = key != null && cache.contains(key);
-                if (!cached) {
-                    key = writeChunk(cache, snapshot.readChunk(chunkIndex));
-                    keys.set(chunkIndex, key);
-                }
-                chunkKeys.add(Objects.requireNonNull(key));
-                snapshot.releaseChunk(chunkIndex++);
-                if (!cached) {
+            List<BaseChunk> chunks = chunksByTable.get(tableIndex);
+            while (chunks.size() < snapshot.getChunkCount()) {
+                int chunkIndex = chunks.size();
+                chunks.add(saveTableChunk(tableIndex, chunkIndex));
+                snapshot.releaseChunk(chunkIndex);
+                if (writtenChunkCount > initialWrittenChunkCount) {
                     return true;
                 }
             }
         }
+        flushLayerEntries();
         ByteString serialized = sections.toByteString();
         for (int position = 0; position < serialized.size(); position += layout.getChunkBytes()) {
             int endPosition = Math.min(serialized.size(), position + layout.getChunkBytes());
-            chunkKeys.add(writeChunk(
-                    cache, serialized.substring(position, endPosition).toByteArray()));
+            sectionKeys.add(
+                    writeChunk(serialized.substring(position, endPosition).asReadOnlyByteBuffer()));
         }
         return false;
     }
 
-    Checkpoint toCheckpoint() {
-        return new Checkpoint(transactionId, manifest, chunkKeys);
+    /** Returns the image of the completely written snapshot. */
+    CheckpointImage getImage() {
+        List<List<String>> layers = new ArrayList<>(previous.layers());
+        layers.add(layerKeys);
+        int usedLayerCount = chunksByTable.stream()
+                .flatMap(List::stream)
+                .mapToInt(BaseChunk::layerCount)
+                .max()
+                .orElse(0);
+        return new CheckpointImage(
+                previous.sequenceNumber() + 1,
+                chunksByTable,
+                layers.subList(layers.size() - usedLayerCount, layers.size()),
+                sectionKeys);
     }
 
     void close() {
         layout.getTables().forEach(RowTable::closeSnapshot);
     }
 
-    private static String writeChunk(ChunkCache cache, byte[] contents) throws IOException {
+    private BaseChunk saveTableChunk(int tableIndex, int chunkIndex) throws IOException {
+        TableSnapshot snapshot = tableSnapshots.get(tableIndex);
+        List<BaseChunk> previousChunks = previous.getBaseChunks(tableIndex);
+        if (chunkIndex < previousChunks.size() && isCached(previousChunks.get(chunkIndex))) {
+            BaseChunk base = previousChunks.get(chunkIndex);
+            BitSet changedLines = snapshot.getChangedLines(chunkIndex);
+            if (base.layerCount() == 0 && changedLines.isEmpty()) {
+                return base;
+            }
+            boolean due = Math.floorMod(chunkIndex + previous.sequenceNumber(), ROTATION_LENGTH) == 0;
+            if (!due && changedLines.cardinality() * DENSE_CHANGE_DIVISOR <= chunkContents.length / LINE_BYTES) {
+                addLayerEntries(tableIndex, chunkIndex, changedLines);
+                return new BaseChunk(base.key(), base.layerCount() + 1);
+            }
+        }
+        snapshot.readChunk(chunkIndex, chunkContents);
+        return new BaseChunk(writeChunk(ByteBuffer.wrap(chunkContents)), 0);
+    }
+
+    private void addLayerEntries(int tableIndex, int chunkIndex, BitSet changedLines) throws IOException {
+        if (!changedLines.isEmpty()) {
+            tableSnapshots.get(tableIndex).readChunk(chunkIndex, chunkContents);
+        }
+        for (int line = changedLines.nextSetBit(0); line >= 0; line = changedLines.nextSetBit(line + 1)) {
+            if (layerEntries.remaining() < LayerChunks.ENTRY_BYTES) {
+                flushLayerEntries();
+            }
+            int offset = line * LINE_BYTES;
+            long position = (long) chunkIndex * chunkContents.length + offset;
+            LayerChunks.putEntry(layerEntries, tableIndex, position, chunkContents, offset);
+        }
+    }
+
+    private void flushLayerEntries() throws IOException {
+        if (layerEntries.position() > 0) {
+            layerKeys.add(writeChunk(layerEntries.flip()));
+            layerEntries.clear();
+        }
+    }
+
+    /** The cache follows the newest checkpoint, which another server may have written from other chunks. */
+    private boolean isCached(BaseChunk chunk) throws IOException {
+        return (chunk.layerCount() == 0 || previousLayersCached) && cache.contains(chunk.key());
+    }
+
+    private boolean arePreviousLayersCached() throws IOException {
+        for (String key : previous.layers().stream().flatMap(List::stream).toList()) {
+            if (!cache.contains(key)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private String writeChunk(ByteBuffer contents) throws IOException {
         String key = ChunkKeys.computeKey(contents);
         if (!cache.contains(key)) {
-            cache.write(key, ByteBuffer.wrap(contents));
+            cache.write(key, contents);
+            writtenChunkCount++;
         }
         return key;
     }

@@ -4,7 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.BitSet;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * chunk up to the last one written is part of a checkpoint, so allocate rows from the start of the table.
  */
 public final class RowTable {
+    /** The unit in which changes are tracked. */
+    public static final int LINE_BYTES = 128;
+
     static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
     private static final ValueLayout.OfShort SHORT = ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(LITTLE_ENDIAN);
@@ -26,8 +29,8 @@ public final class RowTable {
     private final MemorySegment segment;
     private final MemorySegment readOnlySegment;
 
-    /** For each chunk, whether it was written since the last snapshot was opened. */
-    private final boolean[] dirtyChunks;
+    /** For each chunk, a bit for each line written since the last snapshot was opened, or null if there is none. */
+    private final long[] @Nullable [] changedLines;
 
     private int chunkCount;
     private @Nullable TableSnapshot snapshot;
@@ -46,7 +49,7 @@ public final class RowTable {
         segment = memory.reserve(Math.ceilDiv(maxRowCount * rowBytes, chunkBytes) * chunkBytes);
         readOnlySegment = segment.asReadOnly();
         rowCapacity = Math.min(maxRowCount, segment.byteSize() / rowBytes);
-        dirtyChunks = new boolean[Math.toIntExact(Math.ceilDiv(segment.byteSize(), chunkBytes))];
+        changedLines = new long[Math.toIntExact(Math.ceilDiv(segment.byteSize(), chunkBytes))][];
     }
 
     public String getName() {
@@ -139,12 +142,8 @@ public final class RowTable {
         if (snapshot != null) {
             throw new IllegalStateException("table " + name + " already has an open snapshot");
         }
-        BitSet changedChunks = new BitSet(chunkCount);
-        for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
-            changedChunks.set(chunkIndex, dirtyChunks[chunkIndex]);
-            dirtyChunks[chunkIndex] = false;
-        }
-        snapshot = new TableSnapshot(readOnlySegment, chunkShift, chunkCount, changedChunks);
+        snapshot = new TableSnapshot(readOnlySegment, chunkShift, Arrays.copyOf(changedLines, chunkCount));
+        Arrays.fill(changedLines, 0, chunkCount, null);
         return snapshot;
     }
 
@@ -155,12 +154,19 @@ public final class RowTable {
 
     private long prepareWrite(long row, int offset, long byteCount) {
         long position = row * rowBytes + offset;
-        int firstChunk = (int) (position >>> chunkShift);
-        int lastChunk = (int) ((position + byteCount - 1) >> chunkShift);
-        for (int chunkIndex = firstChunk; chunkIndex <= lastChunk; chunkIndex++) {
-            dirtyChunks[chunkIndex] = true;
+        for (long linePosition = position & -LINE_BYTES;
+                linePosition < position + byteCount;
+                linePosition += LINE_BYTES) {
+            int chunkIndex = (int) (linePosition >>> chunkShift);
+            long[] words = changedLines[chunkIndex];
+            if (words == null) {
+                words = new long[Math.ceilDiv(getChunkBytes() / LINE_BYTES, Long.SIZE)];
+                changedLines[chunkIndex] = words;
+                chunkCount = Math.max(chunkCount, chunkIndex + 1);
+            }
+            int lineIndex = ((int) linePosition & (getChunkBytes() - 1)) / LINE_BYTES;
+            words[lineIndex / Long.SIZE] |= 1L << lineIndex;
         }
-        chunkCount = Math.max(chunkCount, lastChunk + 1);
         if (snapshot != null) {
             snapshot.preserve(position, byteCount);
         }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's contents at one moment, readable from any thread while the table changes.
@@ -15,15 +16,16 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 public final class TableSnapshot {
     private final MemorySegment liveSegment;
     private final int chunkShift;
-    private final BitSet changedChunks;
+    private final long[] @Nullable [] changedLines;
 
     /** Pairs of position and old value, guarded by the list's monitor; null once the chunk is released. */
     private final AtomicReferenceArray<LongArrayList> undoLogs;
 
-    TableSnapshot(MemorySegment liveSegment, int chunkShift, int chunkCount, BitSet changedChunks) {
+    TableSnapshot(MemorySegment liveSegment, int chunkShift, long[] @Nullable [] changedLines) {
         this.liveSegment = liveSegment;
         this.chunkShift = chunkShift;
-        this.changedChunks = changedChunks;
+        this.changedLines = changedLines;
+        int chunkCount = changedLines.length;
         undoLogs = new AtomicReferenceArray<>(chunkCount);
         for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
             undoLogs.setPlain(chunkIndex, new LongArrayList());
@@ -34,15 +36,15 @@ public final class TableSnapshot {
         return undoLogs.length();
     }
 
-    /** Returns whether the chunk was written between the previous snapshot (or the load) and this one. */
-    public boolean isChanged(int chunkIndex) {
-        return changedChunks.get(chunkIndex);
+    /** Returns the chunk's lines that were written between the previous snapshot (or the load) and this one. */
+    public BitSet getChangedLines(int chunkIndex) {
+        long[] words = changedLines[chunkIndex];
+        return words == null ? new BitSet(0) : BitSet.valueOf(words);
     }
 
-    /** Returns a copy of a chunk that has not been released. */
-    public byte[] readChunk(int chunkIndex) {
+    /** Copies a chunk that has not been released to {@code contents}, which has the size of a chunk. */
+    public void readChunk(int chunkIndex, byte[] contents) {
         long chunkPosition = (long) chunkIndex << chunkShift;
-        byte[] contents = new byte[1 << chunkShift];
         MemorySegment copy = MemorySegment.ofArray(contents);
         MemorySegment.copy(liveSegment, chunkPosition, copy, 0, contents.length);
         LongArrayList undoLog = undoLogs.get(chunkIndex);
@@ -51,7 +53,6 @@ public final class TableSnapshot {
                 copy.set(RowTable.LONG, undoLog.getLong(index) - chunkPosition, undoLog.getLong(index + 1));
             }
         }
-        return contents;
     }
 
     /** Stops preserving a chunk that will not be read again. */

@@ -25,11 +25,13 @@ class RowTableTest {
                 TableSnapshot snapshot = table.openSnapshot();
                 CompletableFuture<Void> writing = CompletableFuture.runAsync(() -> writeRandomly(table, random));
                 byte[] actual = new byte[expected.length];
+                byte[] chunk = new byte[chunkBytes];
                 boolean writerFinished;
                 do {
                     writerFinished = writing.isDone();
                     for (int index = 0; index < snapshot.getChunkCount(); index++) {
-                        System.arraycopy(snapshot.readChunk(index), 0, actual, index * chunkBytes, chunkBytes);
+                        snapshot.readChunk(index, chunk);
+                        System.arraycopy(chunk, 0, actual, index * chunkBytes, chunkBytes);
                     }
                     assertThat(Arrays.mismatch(actual, expected)).isEqualTo(-1);
                 } while (!writerFinished);
@@ -40,7 +42,7 @@ class RowTableTest {
     }
 
     @Test
-    void reportsExactlyTheChunksWrittenSinceThePreviousSnapshot() {
+    void reportsExactlyTheLinesWrittenSinceThePreviousSnapshot() {
         RowTable table = new RowTable(new HeapTableMemory(1 << 16), "test", 1, 1 << 16);
         int chunkBytes = table.getChunkBytes();
         table.putByte(3L * chunkBytes, 0, (byte) 1);
@@ -51,10 +53,10 @@ class RowTableTest {
         TableSnapshot snapshot = table.openSnapshot();
 
         assertThat(snapshot.getChunkCount()).isEqualTo(4);
-        assertThat(new boolean[] {
-                    snapshot.isChanged(0), snapshot.isChanged(1), snapshot.isChanged(2), snapshot.isChanged(3)
-                })
-                .containsExactly(false, true, true, false);
+        assertThat(snapshot.getChangedLines(0).stream()).isEmpty();
+        assertThat(snapshot.getChangedLines(1).stream()).containsExactly(chunkBytes / RowTable.LINE_BYTES - 1);
+        assertThat(snapshot.getChangedLines(2).stream()).containsExactly(0);
+        assertThat(snapshot.getChangedLines(3).stream()).isEmpty();
     }
 
     @Test

@@ -57,8 +57,7 @@ final class CheckpointTarget implements FuzzTarget {
                 case FILE -> Envelope.decode(Path.of("input"), contents, StoredCheckpoint.parser());
                 case MANIFEST ->
                     new CheckpointLayout(components)
-                            .splitChunkKeys(
-                                    new Checkpoint(1, ByteString.copyFrom(contents), stored.getChunkKeysList()));
+                            .parseImage(new Checkpoint(1, ByteString.copyFrom(contents), stored.getChunkKeysList()));
                 default -> loadSection(components.get(part - FIRST_SECTION), contents);
             }
         } catch (IOException e) {

@@ -1,0 +1,143 @@
+package org.keelfs.metadata.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.checkpoint.Checkpoint;
+import org.keelfs.metadata.table.HeapTableMemory;
+import org.keelfs.metadata.table.RowTable;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.Simulation;
+
+/** Writes snapshots to a chunk cache, and loads them from it into new tables. */
+class StateSnapshotTest {
+    private static final int TABLE_BYTES = 256 << 10;
+    private static final Path DIRECTORY = Path.of("/data");
+
+    private record TwoTables(List<RowTable> tables) implements DurableState {
+        TwoTables() {
+            this(List.of(
+                    new RowTable(new HeapTableMemory(TABLE_BYTES), "first", 1, TABLE_BYTES),
+                    new RowTable(new HeapTableMemory(TABLE_BYTES), "second", 1, TABLE_BYTES)));
+        }
+
+        @Override
+        public String getName() {
+            return "tables";
+        }
+
+        @Override
+        public List<RowTable> getTables() {
+            return tables;
+        }
+
+        @Override
+        public ByteString saveSection() {
+            return ByteString.EMPTY;
+        }
+
+        @Override
+        public void loadSection(ByteString section) {
+            assertThat(section.isEmpty()).isTrue();
+        }
+    }
+
+    private Simulation simulation;
+    private SimulatedNode machine;
+    private NodeRuntime runtime;
+    private RandomGenerator random;
+    private ChunkCache cache;
+    private TwoTables state = new TwoTables();
+    private CheckpointImage image = CheckpointImage.EMPTY;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void everySnapshotLoadsExactlyAcrossRestartsAndLostCacheFiles(long seed) throws IOException {
+        startMachine(seed);
+        int maxLayerCount = 0;
+        for (int round = 1; round <= 60; round++) {
+            writeRandomly(random.nextInt(10) == 0 ? 2000 : 60, TABLE_BYTES * round / 60);
+            Checkpoint checkpoint = writeSnapshot();
+            maxLayerCount = Math.max(maxLayerCount, image.layers().size());
+            TwoTables loaded = load(checkpoint);
+            for (int index = 0; index < 2; index++) {
+                assertThat(loaded.tables()
+                                .get(index)
+                                .getReadOnlySegment()
+                                .mismatch(state.tables().get(index).getReadOnlySegment()))
+                        .as("first difference in round %d", round)
+                        .isEqualTo(-1);
+            }
+            if (random.nextInt(4) == 0) {
+                state = loaded;
+            }
+            if (random.nextInt(8) == 0) {
+                List<Path> files = machine.getDisk().findFiles(DIRECTORY);
+                machine.getDisk().delete(files.get(random.nextInt(files.size())));
+            }
+        }
+        assertThat(maxLayerCount).isBetween(4, 7);
+    }
+
+    @Test
+    void scatteredChangesRewriteASmallShareOfTheChunks() throws IOException {
+        startMachine(1);
+        writeRandomly(5000, TABLE_BYTES);
+        Set<String> knownKeys = new HashSet<>(writeSnapshot().chunkKeys());
+        int chunkCount = knownKeys.size();
+        for (int round = 0; round < 20; round++) {
+            writeRandomly(200, TABLE_BYTES);
+            assertThat(writeSnapshot().chunkKeys().stream()
+                            .filter(knownKeys::add)
+                            .count())
+                    .isLessThan(chunkCount / 4);
+        }
+    }
+
+    private void startMachine(long seed) throws IOException {
+        simulation = new Simulation(seed);
+        machine = simulation.getNode("server");
+        runtime = machine.start();
+        random = simulation.createRandom();
+        cache = new ChunkCache(runtime.getDisk(), DIRECTORY);
+    }
+
+    private void writeRandomly(int writeCount, int byteCount) {
+        for (int count = 0; count < writeCount; count++) {
+            state.tables().get(random.nextInt(2)).putLong(random.nextInt(byteCount - 8), 0, random.nextLong());
+        }
+    }
+
+    private Checkpoint writeSnapshot() throws IOException {
+        CheckpointLayout layout = new CheckpointLayout(List.of(state));
+        StateSnapshot snapshot = new StateSnapshot(layout, cache, image);
+        boolean hasNext = true;
+        while (hasNext) {
+            hasNext = snapshot.writeNextChunk();
+        }
+        snapshot.close();
+        Checkpoint checkpoint = layout.createCheckpoint(1, snapshot.getImage());
+        image = layout.parseImage(checkpoint);
+        return checkpoint;
+    }
+
+    private TwoTables load(Checkpoint checkpoint) throws IOException {
+        TwoTables loaded = new TwoTables();
+        CheckpointLayout layout = new CheckpointLayout(List.of(loaded));
+        CheckpointLoader loader = new CheckpointLoader(
+                runtime, layout, cache, key -> CompletableFuture.failedFuture(new IOException("no chunk " + key)));
+        layout.loadSections(simulation.awaitResult(loader.loadImage(layout.parseImage(checkpoint))));
+        return loaded;
+    }
+}
