@@ -102,7 +102,7 @@ final class CompleteCalls {
         for (long blockId = blocks.getBlockAt(file, lease.getFirstWrittenBlockIndex());
                 blockId != 0 && blockId != openBlockId;
                 blockId = blocks.getNextBlock(blockId)) {
-            if (cluster.getCurrentNodes(blockId).length < lease.getMinReplicaCount()) {
+            if (cluster.getCurrentNodes(blockId).length < lease.getLowestMinReplicaCount()) {
                 return false;
             }
         }

@@ -70,7 +70,14 @@ final class FileEdits {
             blocks.closeOpenBlock(file, edit.getPreviousLength());
             blocks.appendOpenBlock(file, toArray(edit.getMembersList()));
         });
-        setSavedBlockLength(file, 0);
+        Lease lease = getLease(file);
+        int minReplicaCount = blocks.getMinReplicaCount(file);
+        if (lease.getSavedBlockLength() != 0 || lease.getMinReplicaCount() != minReplicaCount) {
+            leases.putLease(lease.toBuilder()
+                    .setSavedBlockLength(0)
+                    .setMinReplicaCount(minReplicaCount)
+                    .build());
+        }
         return blocks.getLastBlock(file);
     }
 
@@ -84,7 +91,9 @@ final class FileEdits {
 
     void updatePipeline(UpdatePipelineEdit edit) {
         commitPipeline(edit.getInode(), edit.getGeneration(), edit.getLastLength(), edit.getMembersList());
-        setSavedBlockLength(edit.getInode(), edit.getLastLength());
+        leases.putLease(getLease(edit.getInode()).toBuilder()
+                .setSavedBlockLength(edit.getLastLength())
+                .build());
     }
 
     void close(CloseEdit edit, long timeMillis) {
@@ -134,8 +143,10 @@ final class FileEdits {
         Lease lease = leases.findLease(file);
         int minReplicaCount = blocks.getMinReplicaCount(file);
         if (lease != null && lease.getMinReplicaCount() > minReplicaCount) {
-            leases.putLease(
-                    lease.toBuilder().setMinReplicaCount(minReplicaCount).build());
+            leases.putLease(lease.toBuilder()
+                    .setMinReplicaCount(minReplicaCount)
+                    .setLowestMinReplicaCount(minReplicaCount)
+                    .build());
         }
     }
 
@@ -165,14 +176,8 @@ final class FileEdits {
                 .setClientName(clientName)
                 .setClientHost(clientHost)
                 .setFirstWrittenBlockIndex(inodes.getBlockCount(file))
-                .setMinReplicaCount(blocks.getMinReplicaCount(file));
-    }
-
-    private void setSavedBlockLength(int file, long length) {
-        Lease lease = getLease(file);
-        if (lease.getSavedBlockLength() != length) {
-            leases.putLease(lease.toBuilder().setSavedBlockLength(length).build());
-        }
+                .setMinReplicaCount(blocks.getMinReplicaCount(file))
+                .setLowestMinReplicaCount(blocks.getMinReplicaCount(file));
     }
 
     private Lease getLease(int file) {

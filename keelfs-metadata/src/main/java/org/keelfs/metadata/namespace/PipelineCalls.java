@@ -68,11 +68,12 @@ final class PipelineCalls {
         int[] excludedNodes = locator.findNodes(request.excludedNodes());
         int[] members = cluster.chooseTargets(
                 inodes.getReplication(file), inodes.getBlockSize(file), NO_NODES, excludedNodes, lease.getClientHost());
-        checkNotReconnecting(lease, members.length, inodes.getReplication(file));
-        if (members.length < lease.getMinReplicaCount()) {
+        int minReplicaCount = blocks.getMinReplicaCount(file);
+        checkNotReconnecting(members.length, minReplicaCount, inodes.getReplication(file));
+        if (members.length < minReplicaCount) {
             throw new ClientException(
                     excludedNodes.length == 0 && cluster.hasUnaccountedVolume() ? ErrorKind.RETRIABLE : ErrorKind.IO,
-                    "A block of " + tree.getPath(file) + " needs " + lease.getMinReplicaCount()
+                    "A block of " + tree.getPath(file) + " needs " + minReplicaCount
                             + " storage nodes, but only " + members.length + " can take it, with "
                             + excludedNodes.length + " excluded by the client");
         }
@@ -81,7 +82,7 @@ final class PipelineCalls {
                 .setPreviousLength(previousLength)
                 .addAllMembers(IntList.of(members));
         edits.appendCallEdit(call, NamespaceEdit.newBuilder().setAddBlock(edit));
-        return locateOpenBlock(lease);
+        return locateOpenBlock(leaseManager.requireLease(file, request.clientName()));
     }
 
     LocatedBlock createReply(AddBlock request, CallOutcome outcome) throws ClientException {
@@ -129,7 +130,8 @@ final class PipelineCalls {
                 lease.getClientHost());
         int[] pipeline = IntStream.concat(Arrays.stream(existingNodes), Arrays.stream(newNodes))
                 .toArray();
-        checkNotReconnecting(lease, pipeline.length, existingNodes.length + request.additionalCount());
+        checkNotReconnecting(
+                pipeline.length, lease.getMinReplicaCount(), existingNodes.length + request.additionalCount());
         return locator.locateForWriting(lease, request.block(), -1, pipeline);
     }
 
@@ -221,10 +223,10 @@ final class PipelineCalls {
      * Makes the client wait instead of failing or writing short, if its pipeline lacks nodes only because they are
      * reconnecting, as all are after this server was paused.
      */
-    private void checkNotReconnecting(Lease lease, int nodeCount, int expectedNodeCount) throws ClientException {
+    private void checkNotReconnecting(int nodeCount, int minNodeCount, int expectedNodeCount) throws ClientException {
         if (nodeCount < expectedNodeCount) {
             int reconnectingCount = cluster.countReconnectingNodes();
-            if (reconnectingCount >= (nodeCount < lease.getMinReplicaCount() ? 1 : MASS_RECONNECT_NODE_COUNT)) {
+            if (reconnectingCount >= (nodeCount < minNodeCount ? 1 : MASS_RECONNECT_NODE_COUNT)) {
                 throw new ClientException(ErrorKind.RETRIABLE, reconnectingCount + " storage nodes are reconnecting");
             }
         }

@@ -69,6 +69,19 @@ class WriteCallsTest extends NamespaceFixture {
     }
 
     @Test
+    void raisesTheMinimumForBlocksAddedAfterReplicationWasRaised() {
+        cluster.defaultNodes = new int[] {0};
+        call(new Create("/f", 0644, WRITER, true, false, true, 1, BLOCK_SIZE));
+        BlockVersion first = withLength(addBlock("/f", null), BLOCK_SIZE);
+        call(new SetReplication("/f", 3));
+        assertRefused(IO, new AddBlock("/f", 0, WRITER, first, List.of("0", "1", "2", "3", "4")));
+        BlockVersion second = withLength(addBlock("/f", first), 10);
+        assertRefused(IO, new Complete("/f", 0, WRITER, second));
+        cluster.nodesByBlock.put(second.blockId(), new int[] {0, 1});
+        assertThat(call(new Complete("/f", 0, WRITER, second))).isTrue();
+    }
+
+    @Test
     void recognizesRepeatsFromTheirArguments() {
         BlockVersion first = startFile("/f");
         assertThat(addBlock("/f", null)).isEqualTo(first);
