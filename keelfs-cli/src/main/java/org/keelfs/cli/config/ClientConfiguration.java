@@ -30,6 +30,12 @@ public final class ClientConfiguration {
 
     static final List<ConfigKey<?>> KEYS = List.of(RPC_TIMEOUT, DATA_TIMEOUT);
 
+    /**
+     * Hadoop's write timeout also limits a whole flush or close, so it must outlast the timeout that detects a silent
+     * first pipeline member, and the recovery after that.
+     */
+    private static final Duration PIPELINE_RECOVERY_TIME = Duration.ofSeconds(30);
+
     /** About ten minutes of retries. */
     private static final String MAX_ATTEMPTS = "12000";
 
@@ -89,7 +95,9 @@ public final class ClientConfiguration {
         // Safe here, because the server refuses a pipeline with fewer than the minimum number of replicas.
         properties.put("dfs.client.block.write.replace-datanode-on-failure.best-effort", "true");
         properties.put("dfs.client.socket-timeout", formatMillis(configuration.get(DATA_TIMEOUT)));
-        properties.put("dfs.datanode.socket.write.timeout", formatMillis(configuration.get(DATA_TIMEOUT)));
+        properties.put(
+                "dfs.datanode.socket.write.timeout",
+                formatMillis(configuration.get(DATA_TIMEOUT).plus(PIPELINE_RECOVERY_TIME)));
         properties.put(
                 "dfs.blocksize", configuration.get(NameNodeSettings.BLOCK_SIZE).toString());
         properties.put(

@@ -9,6 +9,7 @@ import static org.keelfs.test.pipeline.PipelineCluster.writeRange;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -126,22 +127,27 @@ class MemberFailureIT {
         finishFile(output, FLUSHED_LENGTH);
     }
 
-    @Test
-    void dropsPausedMemberAndNoOther() throws IOException {
-        DFSOutputStream output = createFlushedFile();
-        List<String> members = cluster.getNodeNames(output.getPipeline());
-        cluster.processes.pause(members.getLast());
+    /** The client itself times out the first member; the member before it times out any other. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void dropsPausedMemberAndNoOther(int memberIndex) throws IOException {
+        DFSOutputStream output = cluster.createFile(path, Map.of("client.data-timeout", "2s"));
+        writeRange(output, 0, FLUSHED_LENGTH);
+        output.hflush();
+        List<String> otherMembers = new ArrayList<>(cluster.getNodeNames(output.getPipeline()));
+        String pausedMember = otherMembers.remove(memberIndex);
+        cluster.processes.pause(pausedMember);
         try {
-            writeRange(output, FLUSHED_LENGTH, 900_000);
+            writeRange(output, FLUSHED_LENGTH, 120_000);
             output.hsync();
         } finally {
-            cluster.processes.resume(members.getLast());
+            cluster.processes.resume(pausedMember);
         }
 
         assertThat(cluster.getNodeNames(output.getPipeline()))
-                .containsAll(members.subList(0, 2))
-                .doesNotContain(members.getLast());
-        finishFile(output, 900_000);
+                .containsAll(otherMembers)
+                .doesNotContain(pausedMember);
+        finishFile(output, 120_000);
     }
 
     /** HDFS-13840. */

@@ -37,6 +37,7 @@ import org.apache.hadoop.hdfs.server.datanode.CachingStrategy;
 import org.awaitility.core.ConditionFactory;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
+import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.config.RackFile;
 
@@ -91,7 +92,7 @@ final class PipelineCluster implements AutoCloseable {
         return "/file-" + fileCount.incrementAndGet();
     }
 
-    DFSClient createWriter() throws IOException {
+    private DFSClient createWriter(Map<String, String> settings) throws IOException {
         ClientProtocol server = observer.getNamenode();
         ClientProtocol hookedServer = (ClientProtocol) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
@@ -111,16 +112,26 @@ final class PipelineCluster implements AutoCloseable {
                         throw e.getCause();
                     }
                 });
-        writers.add(new DFSClient(null, hookedServer, configuration, null));
+        writers.add(new DFSClient(
+                null,
+                hookedServer,
+                ClientConfiguration.createHadoopConfiguration(
+                        processes.getConfiguration().with(settings)),
+                null));
         return writers.getLast();
     }
 
     DFSOutputStream createFile(String path) throws IOException {
-        return (DFSOutputStream) createWriter().create(path, false, (short) 3, BLOCK_BYTES);
+        return createFile(path, Map.of());
+    }
+
+    /** Creates a file with the client configuration that the cluster generates under {@code settings}. */
+    DFSOutputStream createFile(String path, Map<String, String> settings) throws IOException {
+        return (DFSOutputStream) createWriter(settings).create(path, false, (short) 3, BLOCK_BYTES);
     }
 
     DFSOutputStream appendFile(String path) throws IOException {
-        return (DFSOutputStream) createWriter()
+        return (DFSOutputStream) createWriter(Map.of())
                 .append(path, 4096, EnumSet.of(CreateFlag.APPEND), null, null)
                 .getWrappedStream();
     }
