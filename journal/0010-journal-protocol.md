@@ -35,7 +35,7 @@ loop, 150-byte records, one run. A bare `fdatasync` took 0.14 ms (p99 0.40 ms).
 
 The roofline for a write is the read round plus one sync, 0.34 ms. We guessed we would be within 0.1 ms of it and are
 0.25 to 0.35 ms above. We did not separate the two thread handoffs in the node from three nodes syncing one disk. A second
-run at load average 31 had the same medians at the first three loads, and p99 values 3 to 5 times higher.
+run at load average 31 had similar medians at the first three loads, and p99 values 3 to 5 times higher.
 
 Time from the fault until the new active's first record is committed, five times each, in a real cluster with no data, on
 the same machine at load average 56 to 67:
