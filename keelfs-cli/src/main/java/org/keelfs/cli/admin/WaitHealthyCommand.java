@@ -66,6 +66,7 @@ final class WaitHealthyCommand extends AdminSubcommand {
     private static boolean isPending(StorageNodeStatus node) {
         return switch (node.getState()) {
             case LOST, DECOMMISSIONED -> false;
+            case REPORTING, DEGRADED -> true;
             default -> node.getAwaited() || !node.getLive();
         };
     }

@@ -102,7 +102,7 @@ public final class StatusText {
                                         Text.formatBytes(repair.getMissingBytes()),
                                         Text.formatCount(repair.getActiveCopyCount()))
                         : "nothing is copied or deleted in safe mode"));
-        if (repair.hasHeldForMillis() || repair.getOperatorRequired()) {
+        if (repair.getHeldForMillis() > 0 || repair.getOperatorRequired()) {
             String heldBlocks = counted
                     ? "holds back %s blocks (%s) and "
                             .formatted(

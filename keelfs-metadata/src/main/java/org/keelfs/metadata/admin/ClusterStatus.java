@@ -16,6 +16,7 @@ import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.NodeHeartbeat;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.proto.ManualSafeModeChange;
 import org.keelfs.metadata.proto.ServiceState;
@@ -173,13 +174,14 @@ public final class ClusterStatus {
 
     private StorageNodeStatus describeNode(RosterNode node) {
         boolean live = liveness.isResponsive(node.index());
-        boolean awaited = !accounting.isNodeAccounted(node.index());
+        boolean awaited = !accounting.isNodeAccounted(node.index())
+                || roster.streamVolumes(node).anyMatch(RosterVolume::isAbsent);
         StorageNodeStatus.Builder status = StorageNodeStatus.newBuilder()
                 .setName(node.name())
                 .setRack(node.rack())
                 .setHost(node.address().host())
                 .setPort(node.address().port())
-                .setState(classifyNode(node, live, awaited))
+                .setState(classifyNode(node, live))
                 .setLive(live)
                 .setAwaited(awaited);
         NodeHeartbeat heartbeat = liveness.findHeartbeat(node.index());
@@ -196,7 +198,7 @@ public final class ClusterStatus {
         return status.build();
     }
 
-    private StorageNodeStatus.State classifyNode(RosterNode node, boolean live, boolean awaited) {
+    private StorageNodeStatus.State classifyNode(RosterNode node, boolean live) {
         if (node.serviceState() == ServiceState.DECOMMISSIONED) {
             return StorageNodeStatus.State.DECOMMISSIONED;
         }
@@ -212,13 +214,16 @@ public final class ClusterStatus {
         if (node.serviceState() == ServiceState.DRAINING) {
             return StorageNodeStatus.State.DRAINING;
         }
-        if (!awaited) {
+        List<RosterVolume> pendingVolumes = roster.streamVolumes(node)
+                .filter(volume -> !volume.isLost()
+                        && accounting.getReportState(volume.index()) != VolumeAccounting.ReportState.STREAMING)
+                .toList();
+        if (pendingVolumes.isEmpty()) {
             return StorageNodeStatus.State.IN_SERVICE;
         }
         NodeHeartbeat heartbeat = liveness.findHeartbeat(node.index());
         boolean volumeMissing = heartbeat != null
-                && roster.streamVolumes(node)
-                        .anyMatch(volume -> !volume.isLost() && !heartbeat.hasWorkingVolume(volume.id()));
+                && pendingVolumes.stream().anyMatch(volume -> !heartbeat.hasWorkingVolume(volume.id()));
         return volumeMissing ? StorageNodeStatus.State.DEGRADED : StorageNodeStatus.State.REPORTING;
     }
 }

@@ -174,6 +174,27 @@ class OperatorCommandsIT {
     }
 
     @Test
+    void clusterIsNotHealthyWhileVolumeIsMissing() throws IOException {
+        Path volume =
+                NodeSettings.getVolumes(cluster.getConfiguration(), "storage-1").getLast();
+        Path unmounted = volume.resolveSibling("unmounted");
+        cluster.kill("storage-1");
+        Files.move(volume, unmounted);
+        cluster.restart("storage-1");
+        await().atMost(PROCESS_TIMEOUT)
+                .until(() -> runSuccessfully(cluster, "admin", "nodes").output().contains("DEGRADED"));
+
+        CommandResult result = run(cluster, "admin", "wait-healthy", "--timeout", "0s");
+        assertThat(result.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+        assertThat(result.errors()).contains("awaits storage-1");
+
+        cluster.kill("storage-1");
+        Files.move(unmounted, volume);
+        cluster.restart("storage-1");
+        runSuccessfully(cluster, "admin", "wait-healthy", "--timeout", "2m");
+    }
+
+    @Test
     void failoverIsRefusedWithoutReadyStandby() throws IOException {
         String active = cluster.getActiveServerName();
         cluster.kill(active.equals("metadata-0") ? "metadata-1" : "metadata-0");
