@@ -71,6 +71,9 @@ public final class DirectoryTree {
 
     /** Makes an unlinked inode the child {@code name} of {@code directory}, which has no such child. */
     public void linkInode(int inode, int directory, byte[] name) {
+        if (!inodes.isDirectory(directory) || isWithin(directory, inode)) {
+            throw new IllegalStateException("inode " + directory + " is not a directory outside of inode " + inode);
+        }
         inodes.setParent(inode, directory);
         inodes.setName(inode, name);
         nameIndex.addRow(inode);

@@ -2,6 +2,7 @@ package org.keelfs.metadata.namespace.tree;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.keelfs.metadata.namespace.tree.DirectoryTree.ROOT;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -17,6 +18,14 @@ import org.keelfs.metadata.table.NativeTableMemory;
 import org.keelfs.metadata.table.TableMemory;
 
 class DirectoryTreeTest {
+    @Test
+    void refusesLinkThatWouldFormCycle() {
+        DirectoryTree tree = createTree(new HeapTableMemory(1 << 20));
+        int directory = tree.createInode(true);
+
+        assertThatIllegalStateException().isThrownBy(() -> tree.linkInode(directory, directory, new byte[] {'a'}));
+    }
+
     @Test
     void agreesWithSortedMapUnderRandomLinksAndDeletes() {
         DirectoryTree tree = createTree(new HeapTableMemory(1 << 20));
