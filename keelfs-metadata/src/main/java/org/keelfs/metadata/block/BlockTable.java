@@ -36,6 +36,7 @@ public final class BlockTable implements DurableState {
     /** What only an open block has. */
     private record Pipeline(long lastIssuedStamp, int[] memberNodeIndexes) {}
 
+    private final TableMemory memory;
     private final BlockRows rows;
     private final ReplicaMap replicaMap;
     private final StampCounter stamps = new StampCounter();
@@ -52,6 +53,7 @@ public final class BlockTable implements DurableState {
     private long expectedBlockCount;
 
     public BlockTable(TableMemory memory) {
+        this.memory = memory;
         rows = new BlockRows(memory);
         replicaMap = new ReplicaMap(memory, rows);
     }
@@ -309,6 +311,10 @@ public final class BlockTable implements DurableState {
             pipelinesBySlot.put(
                     BlockId.getSlot(block.getBlockId()), new Pipeline(block.getLastIssuedStamp(), memberNodeIndexes));
         }
+    }
+
+    TableMemory getMemory() {
+        return memory;
     }
 
     BlockRows getRows() {

@@ -15,7 +15,6 @@ import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.HeartbeatReply;
 import org.keelfs.core.report.proto.LogPosition;
-import org.keelfs.core.report.proto.VolumeStatus;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -81,7 +80,7 @@ public final class HeartbeatServer implements AutoCloseable {
         replyTemplate = template;
     }
 
-    /** Sets what runs, on the heartbeat thread, when a connection brings a new node, address or volume. */
+    /** Sets what runs, on the heartbeat thread, when a heartbeat brings a new node, address or volume. */
     void setRegistrationListener(Runnable newListener) {
         registrationListener = newListener;
     }
@@ -131,10 +130,18 @@ public final class HeartbeatServer implements AutoCloseable {
         }
     }
 
-    private static List<String> getVolumeIds(Heartbeat heartbeat) {
-        return heartbeat.getVolumesList().stream()
-                .map(VolumeStatus::getVolumeId)
-                .toList();
+    private static boolean hasSameRegistration(Heartbeat first, Heartbeat second) {
+        boolean same = first.getNamespaceId() == second.getNamespaceId()
+                && first.getRack().equals(second.getRack())
+                && first.getHost().equals(second.getHost())
+                && first.getPort() == second.getPort()
+                && first.getVolumesCount() == second.getVolumesCount();
+        for (int index = 0; same && index < first.getVolumesCount(); index++) {
+            same = first.getVolumes(index)
+                    .getVolumeId()
+                    .equals(second.getVolumes(index).getVolumeId());
+        }
+        return same;
     }
 
     private final class Handler implements ConnectionHandler<Heartbeat> {
@@ -160,11 +167,13 @@ public final class HeartbeatServer implements AutoCloseable {
             if (heartbeat.getNamespaceId() != 0) {
                 recordPosition(heartbeat);
             }
+            NodeHeartbeat previous = liveness.findHeartbeat(heartbeat.getNodeName());
             liveness.recordHeartbeat(heartbeat);
             connection.send(replyTemplate.toBuilder()
                     .setSequence(heartbeat.getSequence())
                     .build());
-            if (lastHeartbeat == null || !getVolumeIds(heartbeat).equals(getVolumeIds(lastHeartbeat))) {
+            // Not this connection's previous heartbeat: a delayed one from the node's former process may lie between.
+            if (previous == null || !hasSameRegistration(previous.message(), heartbeat)) {
                 registrationListener.run();
             }
             lastHeartbeat = heartbeat;

@@ -36,7 +36,12 @@ public final class Liveness {
 
     /** Returns null if this server has not heard from the node. */
     public @Nullable NodeHeartbeat findHeartbeat(int nodeIndex) {
-        return heartbeatsByName.get(roster.getNode(nodeIndex).name());
+        return findHeartbeat(roster.getNode(nodeIndex).name());
+    }
+
+    @Nullable
+    NodeHeartbeat findHeartbeat(String nodeName) {
+        return heartbeatsByName.get(nodeName);
     }
 
     /** Returns whether this server has listened for the silence timeout without hearing from the node. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.net.Listener;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.report.ReplicaBatch;
 import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.NodeReportMessage;
 import org.keelfs.core.report.proto.ReportHello;
@@ -49,6 +51,8 @@ public final class ReportServer implements AutoCloseable {
     private final Executor workerPool;
     private final Cancellable purgeTimer;
     private final Map<String, NodeReportStream> streamsByName = new ConcurrentSkipListMap<>();
+
+    private final AtomicBoolean warmUpStarted = new AtomicBoolean();
 
     private Listener listener = () -> {};
     private volatile boolean loaded;
@@ -128,6 +132,15 @@ public final class ReportServer implements AutoCloseable {
         listener.close();
     }
 
+    /** A full chunk that arrives during loading means a large file system, and time to prepare for its reports. */
+    private void warmUpIfLarge(NodeReportMessage message) {
+        if (!loaded
+                && message.getSnapshotChunk().getReplicaCount() == ReplicaBatch.CAPACITY
+                && warmUpStarted.compareAndSet(false, true)) {
+            context.updater().startWarmUp(workerPool);
+        }
+    }
+
     private void purgeUnfinishedReturns() {
         for (RosterNode node : roster.getNodes()) {
             if (liveness.isSilent(node.index())) {
@@ -166,6 +179,7 @@ public final class ReportServer implements AutoCloseable {
         public void onMessage(NodeReportMessage message) {
             NodeReportStream target = stream;
             if (target != null) {
+                warmUpIfLarge(message);
                 target.getExecutor().execute(() -> target.receiveMessage(connection, message));
                 return;
             }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.report.BlockCluster;
@@ -190,6 +191,23 @@ class RosterMonitorTest {
         runFor(ofSeconds(25));
 
         assertThat(server.getHolders(blockId)).isEmpty();
+    }
+
+    @Test
+    void registersNewRackAlthoughDelayedHeartbeatOfFormerProcessFollows() {
+        BlockServer server = cluster.active;
+        int nodeIndex = server.getNodeIndex(node);
+        Heartbeat delayedHeartbeat = server.liveness.findHeartbeat(nodeIndex).message();
+        node.rack = "rack-new";
+        node.restart();
+        node.startHeartbeats(server);
+        cluster.simulation.runUntil(() ->
+                server.liveness.findHeartbeat(nodeIndex).message().getRack().equals("rack-new"));
+
+        server.liveness.recordHeartbeat(delayedHeartbeat);
+        runFor(MARGIN);
+
+        assertThat(server.roster.getNode(nodeIndex).rack()).isEqualTo("rack-new");
     }
 
     private void setServiceState(ServiceState state, Duration window) {

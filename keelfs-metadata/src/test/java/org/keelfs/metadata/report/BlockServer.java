@@ -68,7 +68,8 @@ public final class BlockServer implements EditLog {
         this.machine = machine;
         this.journal = journal;
         runtime = machine.start();
-        configuration = Configuration.of(settings);
+        // A scripted node does not wait for acknowledgements.
+        configuration = Configuration.of(settings).with(ReportServerSettings.CHUNK_WINDOW, 256);
         applyLoop = runtime.getEventLoop("apply");
         liveness = new Liveness(configuration, roster);
         safeMode = new SafeMode(configuration, runtime.getClock(), applyLoop, blocks, locations);

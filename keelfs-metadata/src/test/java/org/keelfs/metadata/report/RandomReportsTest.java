@@ -32,7 +32,7 @@ class RandomReportsTest {
     @ParameterizedTest
     @MethodSource("getSeeds")
     void mapEqualsInventoriesAndCoverageEqualsRecount(long seed) {
-        cluster = new BlockCluster(seed, NODE_COUNT, 2, Map.of("report.chunk-window", "256"));
+        cluster = new BlockCluster(seed, NODE_COUNT, 2, Map.of());
         random = cluster.simulation.createRandom();
         BlockServer server = cluster.active;
         blockIds.add(server.writeBlock());

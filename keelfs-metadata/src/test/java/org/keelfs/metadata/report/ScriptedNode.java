@@ -26,10 +26,10 @@ public final class ScriptedNode {
     public static final int VOLUME_COUNT = 2;
 
     public final SimulatedNode machine;
+    public String rack;
     public long namespaceId;
     public String lastRefusal = "";
 
-    private final String rack;
     private final List<Map<Long, ReplicaChange>> inventories = Stream.<Map<Long, ReplicaChange>>generate(TreeMap::new)
             .limit(VOLUME_COUNT)
             .toList();

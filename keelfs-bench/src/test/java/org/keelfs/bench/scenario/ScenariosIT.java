@@ -1,0 +1,48 @@
+package org.keelfs.bench.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelfs.bench.KeelfsBench;
+
+/** Small forms of the scenarios, with real metadata server and journal node processes. */
+class ScenariosIT {
+    @TempDir
+    Path workDirectory;
+
+    @Test
+    void reportStormMakesNoNodeSilentAndCopiesNothing() {
+        assertThat(runScenario("report-storm --clients 10 --rate 100 --warm-up 2"))
+                .contains("\"restartSilentNodeCount\":0,", "\"pauseSilentNodeCount\":0,", "\"copyOrderCount\":0,");
+    }
+
+    @Test
+    void lateRackCausesNoOrderEvenWithoutGracePeriod() {
+        assertThat(runScenario("late-rack --set safemode.grace-period=0"))
+                .contains("\"copiesAfterFailover\":0,", "\"datasetDeleteCount\":0,");
+    }
+
+    @Test
+    void staleReplicasAreNeverReadAndAloneDeleted() {
+        assertThat(runScenario("stale-replicas")).contains("\"copyOrderCount\":0,", "\"deleteOrderCount\":100,");
+    }
+
+    /** Returns the output of a run without a violation or a needless order. */
+    private String runScenario(String commandLine) {
+        StringWriter output = new StringWriter();
+        String[] arguments = Stream.concat(
+                        Stream.of(commandLine.split(" ")),
+                        Stream.of("--blocks", "20000", "--nodes", "30", "--work-dir", workDirectory.toString()))
+                .toArray(String[]::new);
+
+        int exitCode = KeelfsBench.run(new PrintWriter(output, true), new PrintWriter(output, true), arguments);
+
+        assertThat(exitCode).as(output.toString()).isZero();
+        return output.toString();
+    }
+}

@@ -1,0 +1,86 @@
+package org.keelfs.metadata.block;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
+import org.keelfs.core.BlockId;
+import org.keelfs.core.report.ReplicaBatch;
+import org.keelfs.core.report.ReplicaDigest;
+import org.keelfs.core.report.SnapshotChunkCodec;
+import org.keelfs.core.report.proto.ReplicaStatus;
+import org.keelfs.core.report.proto.SnapshotChunk;
+import org.keelfs.metadata.table.TableMemory;
+
+/**
+ * Applies generated snapshots to a scratch table, so that the JIT compiler has compiled that code before the first real
+ * one. Until it has, all report threads write to the same profiling counters, and together are slower than one
+ * (journal/0033). The snapshots take every branch, because a branch that was never taken is compiled as a deoptimization.
+ */
+final class ReportWarmUp {
+    private static final int BLOCK_COUNT = 300;
+    private static final int ROUND_COUNT = 400;
+    private static final int OVERFLOW_INTERVAL = 50;
+
+    /** Two threads, so that a lock is sometimes contended. */
+    private static final int THREAD_COUNT = 2;
+
+    private final BlockTable blocks;
+    private final ReplicaUpdater updater;
+    private final long[] blockIds;
+
+    private ReportWarmUp(TableMemory memory) {
+        blocks = new BlockTable(memory);
+        updater = new ReplicaUpdater(blocks, new ReplicaLocations(blocks, volumeIndex -> volumeIndex));
+        blockIds = LongStream.generate(() -> blocks.allocate(1, 3, BlockTable.NO_BLOCK, new int[0]))
+                .limit(BLOCK_COUNT)
+                .toArray();
+        LongStream.of(blockIds).skip(1).forEach(blockId -> blocks.close(blockId, blocks.getStamp(blockId), blockId));
+    }
+
+    static void start(Executor pool, TableMemory memory) {
+        pool.execute(() -> {
+            ReportWarmUp warmUp = new ReportWarmUp(memory);
+            for (int thread = 0; thread < THREAD_COUNT; thread++) {
+                pool.execute(warmUp::runRounds);
+            }
+        });
+    }
+
+    private void runRounds() {
+        SnapshotChunk chunk = createChunk();
+        ReplicaBatch batch = new ReplicaBatch();
+        LongSet noBlockIds = new LongOpenHashSet();
+        LongSet skippedBlockIds = LongOpenHashSet.of(blockIds[BLOCK_COUNT - 1]);
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            // Three volumes fill the words, each then reports again, and now and then a fourth overflows them.
+            for (int index = 0; index < 2 * ReplicaMap.INLINE_COUNT; index++) {
+                int volumeIndex = round % OVERFLOW_INTERVAL == 0 ? index : index % ReplicaMap.INLINE_COUNT;
+                SnapshotChunkCodec.decode(chunk, batch);
+                updater.applyBatch(volumeIndex, batch, index == 0 ? skippedBlockIds : noBlockIds, new ReplicaDigest());
+            }
+            clearReplicas();
+        }
+    }
+
+    /** One block is open, and one entry each has another status, stamp, length and id than its row. */
+    private SnapshotChunk createChunk() {
+        ReplicaBatch batch = new ReplicaBatch();
+        for (int index = 0; index < BLOCK_COUNT; index++) {
+            long blockId = blockIds[index];
+            batch.add(
+                    index == 4 ? BlockId.of(BlockId.getSlot(blockId), 1) : blockId,
+                    blocks.getStamp(blockId) + (index == 2 ? BLOCK_COUNT : 0),
+                    blocks.getLength(blockId) + (index == 3 ? 1 : 0),
+                    index == 1 ? ReplicaStatus.REPLICA_STATUS_UNFINALIZED : ReplicaStatus.REPLICA_STATUS_FINALIZED);
+        }
+        return SnapshotChunkCodec.encode("", batch);
+    }
+
+    private void clearReplicas() {
+        for (long blockId : blockIds) {
+            blocks.getReplicaMap().lock(BlockId.getSlot(blockId));
+            blocks.getReplicaMap().unlock(BlockId.getSlot(blockId), 0);
+        }
+    }
+}
