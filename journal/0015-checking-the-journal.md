@@ -35,5 +35,9 @@ million states.
 
 Instrumenting every class took Jazzer 32 s a JVM, 22 s of it in generated protobuf code. Each target now names its packages.
 The RPC and report targets run a simulated cluster behind the parser, because the costly failure is an argument that parses
-and then halts the server. 200,000 inputs for each of the seven targets found nothing. For edit records and checkpoint sections
-that says little: they are checksummed and written by the servers, so any exception counts as a refusal.
+and then halts the server. 200,000 inputs for each of the seven targets found nothing, and neither did a million client calls, report
+streams or checkpoint parts.
+
+Longer runs on edit records found two. After 615,000 inputs, a create whose parent was a free inode made that inode its own
+parent, and the apply thread looped forever. After 2.3 million, unlinking an inode that was in no directory overflowed the
+stack. No server writes such records, but a bug that did should stop at a clear error, as both now do.

@@ -69,6 +69,9 @@ final class ChildOrder {
     }
 
     private int removeNode(int root, int child, byte[] name) {
+        if (root == 0) {
+            throw new IllegalStateException("inode " + child + " is not among its parent's children");
+        }
         if (root == child) {
             return mergeSubtrees(inodes.getSibling(child, SMALLER), inodes.getSibling(child, LARGER));
         }

@@ -19,6 +19,13 @@ import org.keelfs.metadata.table.TableMemory;
 
 class DirectoryTreeTest {
     @Test
+    void refusesToUnlinkRowZero() {
+        DirectoryTree tree = createTree(new HeapTableMemory(1 << 20));
+
+        assertThatIllegalStateException().isThrownBy(() -> tree.unlinkInode(0));
+    }
+
+    @Test
     void refusesLinkThatWouldFormCycle() {
         DirectoryTree tree = createTree(new HeapTableMemory(1 << 20));
         int directory = tree.createInode(true);
