@@ -65,8 +65,8 @@ public final class LateRackCommand extends MeasurementCommand {
                 ScenarioClient client = new ScenarioClient(deployment, dataset)) {
             Scenario scenario = new Scenario(deployment, results);
             deployment.startAll();
-            restartWithoutRack(scenario);
             long startNanos = System.nanoTime();
+            restartWithoutRack(scenario);
             Path rackPath = new Path(dataset.getFilePath(rackLoss.sourcelessFile()));
             checkServiceWithoutRack(scenario, client, rackPath, "AfterSafeMode");
             deployment.failOver(Fault.KILL);

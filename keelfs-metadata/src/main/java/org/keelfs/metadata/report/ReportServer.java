@@ -72,7 +72,7 @@ public final class ReportServer implements AutoCloseable {
         this.roster = roster;
         this.liveness = liveness;
         // The remaining processors are for heartbeats, replay, the network and the compiler.
-        int workerCount = Math.ceilDiv(runtime.getProcessorCount(), 2);
+        int workerCount = Math.ceilDiv(3 * runtime.getProcessorCount(), 4);
         workerPool = skipWhenClosed(runtime.getWorkerPool("report", workerCount));
         this.scanner = scanner;
         scanThread = skipWhenClosed(runtime.getWorkerPool("report-scan", 1));
