@@ -38,6 +38,7 @@ The RPC and report targets run a simulated cluster behind the parser, because th
 and then halts the server. 200,000 inputs for each of the seven targets found nothing, and neither did a million client calls, report
 streams or checkpoint parts.
 
-Longer runs on edit records found two. After 615,000 inputs, a create whose parent was a free inode made that inode its own
+Longer runs on edit records found three. After 615,000 inputs, a create whose parent was a free inode made that inode its own
 parent, and the apply thread looped forever. After 2.3 million, unlinking an inode that was in no directory overflowed the
-stack. No server writes such records, but a bug that did should stop at a clear error, as both now do.
+stack. Then an override with a huge incarnation exhausted the heap. No server writes such records, but a bug that did should
+stop at a clear error, as all three now do.

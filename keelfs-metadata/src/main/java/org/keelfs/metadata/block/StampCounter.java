@@ -48,6 +48,10 @@ public final class StampCounter {
 
     /** Ends the current incarnation at its last stamp. Called while an edit record is applied. */
     public void startIncarnation(int incarnation) {
+        if (incarnation <= getIncarnation() || incarnation > MAX_INCARNATION) {
+            throw new IllegalArgumentException("incarnation must be from " + (getIncarnation() + 1) + " to "
+                    + MAX_INCARNATION + ", got " + incarnation);
+        }
         long[] newFinalStamps = Arrays.copyOf(finalStamps, incarnation);
         newFinalStamps[getIncarnation()] = lastStamp;
         finalStamps = newFinalStamps;
