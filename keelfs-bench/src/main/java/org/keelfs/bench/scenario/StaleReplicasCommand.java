@@ -77,6 +77,7 @@ public final class StaleReplicasCommand extends MeasurementCommand {
             Set<String> holders = Arrays.stream(
                             client.locateFirstBlock(isolatedFile.path()).getLocations())
                     .map(DatanodeInfo::getDatanodeUuid)
+                    .filter(name -> !name.equals(FleetSpec.getNodeName(AWAY_NODE)))
                     .collect(Collectors.toSet());
 
             reportAwayNodeFirst(scenario, client, files);

@@ -118,21 +118,37 @@ public final class RosterMonitor implements AutoCloseable {
 
     private void scheduleRegistration() {
         if (registrationScheduled.compareAndSet(false, true)) {
-            applyLoop.schedule(REGISTRATION_DELAY, this::registerNodes);
+            applyLoop.schedule(
+                    REGISTRATION_DELAY,
+                    () -> runtime.getWorkerPool("registration", 1).execute(this::findUnregisteredNodes));
         }
     }
 
-    private void registerNodes() {
+    /** Compares every volume with the roster, which takes too long for the apply thread. */
+    private void findUnregisteredNodes() {
         registrationScheduled.set(false);
-        if (closed) {
-            return;
-        }
         List<Heartbeat> unregistered = liveness.getHeartbeats().stream()
                 .map(NodeHeartbeat::message)
                 .filter(this::needsRegistration)
                 .sorted(Comparator.comparing(Heartbeat::getNodeName))
                 .toList();
-        for (Heartbeat heartbeat : unregistered) {
+        if (!unregistered.isEmpty()) {
+            applyLoop.execute(() -> {
+                // A heartbeat that came meanwhile may have been compared with the roster as it was before.
+                if (registerNodes(unregistered)) {
+                    scheduleRegistration();
+                }
+            });
+        }
+    }
+
+    /** Returns whether the roster has changed. */
+    private boolean registerNodes(List<Heartbeat> heartbeats) {
+        long transactionId = editLog.getLastAppliedTransactionId();
+        for (Heartbeat heartbeat : heartbeats) {
+            if (closed || !needsRegistration(heartbeat)) {
+                continue;
+            }
             if (roster.getVolumeCount() + heartbeat.getVolumesCount() > ReplicaUpdater.MAX_VOLUME_COUNT) {
                 LOGGER.error(
                         "Cannot register {}: the roster has {} volumes",
@@ -151,6 +167,7 @@ public final class RosterMonitor implements AutoCloseable {
                                     .map(VolumeStatus::getVolumeId)
                                     .toList())));
         }
+        return editLog.getLastAppliedTransactionId() > transactionId;
     }
 
     private boolean needsRegistration(Heartbeat heartbeat) {
