@@ -38,6 +38,10 @@ three receipts shared a rack. Every member is now awaited.
 guess that the snapshots would contain them. A snapshot that is older than the block does not. Such a standby now awaits
 the members that have already reported.
 
+**A third**, in one seed of 12,000: a standby took the active's trim for a loss, because a survivor had not reported to it.
+A server cannot tell a trim from a vanished file, so a plain removal now lowers the count instead of raising it. A
+vanished file is repaired as a proven deficit.
+
 ## Checked by removing them
 
 Each edit was made alone, and the 42 scripted simulations of repair and recovery were run.

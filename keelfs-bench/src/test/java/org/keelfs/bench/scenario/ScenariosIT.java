@@ -32,12 +32,22 @@ class ScenariosIT {
         assertThat(runScenario("stale-replicas")).contains("\"copyOrderCount\":0,", "\"deleteOrderCount\":100,");
     }
 
-    /** Returns the output of a run without a violation or a needless order. */
+    @Test
+    void lostNodeIsRepairedWithOneCopyForEachReplica() {
+        assertThat(runCommand("repair --nodes 5 --block-size 4096 --bandwidth 100kB"))
+                .containsPattern("\"lostReplicas\":([1-9][0-9]*),.*\"copyOrderCount\":\\1,");
+    }
+
     private String runScenario(String commandLine) {
-        StringWriter output = new StringWriter();
+        return runCommand(commandLine + " --blocks 20000 --nodes 30");
+    }
+
+    /** Returns the output of a run without a violation or a needless order. */
+    private String runCommand(String commandLine) {
+StringWriter output = new StringWriter();
         String[] arguments = Stream.concat(
                         Stream.of(commandLine.split(" ")),
-                        Stream.of("--blocks", "20000", "--nodes", "30", "--work-dir", workDirectory.toString()))
+                        Stream.of("--work-dir", workDirectory.toString()))
                 .toArray(String[]::new);
 
         int exitCode = KeelfsBench.run(new PrintWriter(output, true), new PrintWriter(output, true), arguments);

@@ -12,8 +12,14 @@ public interface BlockListener {
     default void onBlockDeleted(long blockId) {}
 
     /**
-     * Called on any thread, after a current replica has left the map or turned corrupt: its volume failed or was
-     * declared lost, its node removed it, or a new snapshot lacks it.
+     * Called on any thread, after a current replica has turned corrupt or stale, or has left the map because its
+     * volume failed or was declared lost.
      */
     default void onCurrentReplicaLost(long blockId, int volumeIndex) {}
+
+    /**
+     * Called on any thread, after a node has removed a current replica or a new snapshot lacks it. The cause can be a
+     * delete order of any server.
+     */
+    default void onCurrentReplicaRemoved(long blockId) {}
 }

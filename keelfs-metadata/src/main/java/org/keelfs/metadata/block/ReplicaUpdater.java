@@ -87,7 +87,21 @@ public final class ReplicaUpdater {
             replica.addTo(volumeDigest);
         }
         int slot = locations.getMapSlot(replica.blockId());
-        replaceAndUnlock(slot, map.lock(slot), replica, volumeDigest);
+        if (replaceAndUnlock(slot, map.lock(slot), replica, volumeDigest)) {
+            if (replica.status() == ReplicaStatus.REPLICA_STATUS_REMOVED) {
+                blocks.getListeners().forEach(listener -> listener.onCurrentReplicaRemoved(replica.blockId()));
+            } else {
+                notifyLoss(replica);
+            }
+        }
+    }
+
+    /** Applies {@code removal} for a volume that has failed or is declared lost. */
+    public void applyLoss(Replica removal, ReplicaDigest volumeDigest) {
+        int slot = locations.getMapSlot(removal.blockId());
+        if (replaceAndUnlock(slot, map.lock(slot), removal, volumeDigest)) {
+            notifyLoss(removal);
+        }
     }
 
     /** Returns the number of newly covered blocks that the caller has to count. */
@@ -109,11 +123,15 @@ public final class ReplicaUpdater {
                 return word == 0 ? 1 : 0;
             }
         }
-        replaceAndUnlock(slot, word, createReplica(volumeIndex, batch, index), volumeDigest);
+        Replica replica = createReplica(volumeIndex, batch, index);
+        if (replaceAndUnlock(slot, word, replica, volumeDigest)) {
+            notifyLoss(replica);
+        }
         return 0;
     }
 
-    private void replaceAndUnlock(int slot, long word, Replica replica, ReplicaDigest volumeDigest) {
+    /** Returns whether a current replica has gone. */
+private boolean replaceAndUnlock(int slot, long word, Replica replica, ReplicaDigest volumeDigest) {
         List<Replica> replicas = map.readReplicas(slot, word);
         boolean removed = replica.status() == ReplicaStatus.REPLICA_STATUS_REMOVED;
         boolean lost = false;
@@ -132,11 +150,11 @@ public final class ReplicaUpdater {
             recordStamp(replica.stamp());
         }
         map.writeReplicasAndUnlock(slot, replicas, map.isCovered(slot, word));
-        if (lost) {
-            for (BlockListener listener : blocks.getListeners()) {
-                listener.onCurrentReplicaLost(replica.blockId(), replica.volumeIndex());
-            }
-        }
+        return lost;
+    }
+
+    private void notifyLoss(Replica replica) {
+        for (BlockListener listener : blocks.getListeners()) { listener.onCurrentReplicaLost(replica.blockId(), replica.volumeIndex()); }
     }
 
     /** An unknown stamp is no loss: it is how an append looks to a standby that has not replayed it yet. */

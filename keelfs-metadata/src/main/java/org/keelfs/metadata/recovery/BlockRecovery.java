@@ -1,5 +1,6 @@
 package org.keelfs.metadata.recovery;
 
+import org.keelfs.metadata.placement.BlockPlacement;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.function.Consumer;
@@ -14,9 +15,11 @@ public final class BlockRecovery implements AutoCloseable {
     private final EventLoop applyLoop;
     private final OrderSender orderSender;
     private final MemberStates memberStates;
+private final BlockPlacement placement;
     private final Long2ObjectMap<RecoveryAttempt> attemptsByBlockId = new Long2ObjectOpenHashMap<>();
 
-    public BlockRecovery(EventLoop applyLoop, OrderSender orderSender, MemberStates memberStates) {
+    public BlockRecovery(EventLoop applyLoop, OrderSender orderSender, MemberStates memberStates, BlockPlacement placement) {
+this.placement = placement;
         this.applyLoop = applyLoop;
         this.orderSender = orderSender;
         this.memberStates = memberStates;
@@ -29,7 +32,7 @@ public final class BlockRecovery implements AutoCloseable {
      */
     public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
         cancelRecovery(request.blockId());
-        RecoveryAttempt attempt = new RecoveryAttempt(applyLoop, orderSender, memberStates, request, outcome -> {
+        RecoveryAttempt attempt = new RecoveryAttempt(applyLoop, orderSender, memberStates, placement, request, outcome -> {
             attemptsByBlockId.remove(request.blockId());
             callback.accept(outcome);
         });

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.recovery;
 
+import org.keelfs.metadata.placement.BlockPlacement;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One run of block recovery: fences the pipeline members, finalizes the longest replicas under the recovery stamp, and
- * copies them to other members if they are fewer than the minimum replica count.
+ * copies them to other nodes if they are fewer than the minimum replica count.
  *
  * <p>A byte is acknowledged only when every member has it, and all replicas from the committed stamp on are prefixes of
  * one byte sequence. So one undamaged replica on a member that has not restarted contains every acknowledged byte.
@@ -39,6 +40,7 @@ final class RecoveryAttempt {
     private final EventLoop applyLoop;
     private final OrderSender orderSender;
     private final MemberStates memberStates;
+private final BlockPlacement placement;
     private final RecoveryRequest request;
     private final Consumer<RecoveryOutcome> callback;
     private final List<Member> members;
@@ -49,13 +51,13 @@ final class RecoveryAttempt {
     RecoveryAttempt(
             EventLoop applyLoop,
             OrderSender orderSender,
-            MemberStates memberStates,
-            RecoveryRequest request,
+            MemberStates memberStates, BlockPlacement placement, RecoveryRequest request,
             Consumer<RecoveryOutcome> callback) {
         this.applyLoop = applyLoop;
         this.orderSender = orderSender;
         this.memberStates = memberStates;
-        this.request = request;
+        this.placement = placement;
+this.request = request;
         this.callback = callback;
         members = Arrays.stream(request.members()).mapToObj(Member::new).toList();
     }
@@ -123,10 +125,12 @@ final class RecoveryAttempt {
                 && member.getLength() >= request.minimumLength();
     }
 
-    private boolean isAwaited(Member member) {
+    private boolean isAwaited(Member member) { return !member.hasAnswered() && !isReplicaLost(member); }
+
+private boolean isReplicaLost(Member member) {
         boolean volumeIsLost = member.result.getOutcome() == Outcome.OUTCOME_VOLUME_UNAVAILABLE
                 && memberStates.isAccountedFor().test(member.nodeIndex);
-        return !member.hasAnswered() && !volumeIsLost && !memberStates.isLost().test(member.nodeIndex);
+        return volumeIsLost || memberStates.isLost().test(member.nodeIndex);
     }
 
     private void finalizeReplicas(Stream<Member> longest, long length) {
@@ -140,30 +144,51 @@ final class RecoveryAttempt {
                     if (finalizedNodes.length == 0) {
                         finish(new RecoveryOutcome.Failed(
                                 "no pipeline member finalized its replica at length " + length));
-                    } else if (!cancelled) {
-                        copyToShorterMembers(version, finalizedNodes);
+                    } else { reachMinimumCount(version, new IntArrayList(finalizedNodes));
                     }
                 });
     }
 
-    /** Committing the recovery stamp makes the shorter replicas stale, which must not leave saved bytes on one disk. */
-    private void copyToShorterMembers(ReplicaVersion version, int[] finalizedNodes) {
-        IntList holders = new IntArrayList(finalizedNodes);
-        int[] targets = members.stream()
+    /**
+     * Committing the recovery stamp makes every other replica stale, which must not leave saved bytes on one disk. So the
+     * result is copied up to the minimum count: to other members first, and then to nodes outside the pipeline.
+     */
+    private void reachMinimumCount(ReplicaVersion version, IntList holders) {
+        int missingCount = Math.max(0, request.minimumReplicaCount() - holders.size());
+        int[] answeredMembers = members.stream()
                 .filter(member -> member.hasAnswered() && !holders.contains(member.nodeIndex))
-                .limit(Math.max(0, request.minimumReplicaCount() - finalizedNodes.length))
+                .limit(missingCount)
                 .mapToInt(member -> member.nodeIndex)
                 .toArray();
+        copyReplica(version, holders, answeredMembers, () -> {
+            int spareCount = Math.max(0, request.minimumReplicaCount() - holders.size());
+            int[] spareNodes = placement.chooseTargets(spareCount, version.getLength(), "", holders.toIntArray(), request.members());
+            copyReplica(version, holders, spareNodes, () -> {
+                boolean hasAlternative = spareNodes.length > 0
+                        || members.stream().anyMatch(member -> !holders.contains(member.nodeIndex) && !isReplicaLost(member));
+                finish(holders.size() < request.minimumReplicaCount() && hasAlternative
+                        ? new RecoveryOutcome.Failed("only " + holders.size() + " of the required " + request.minimumReplicaCount()
+                                + " nodes have the recovered replica")
+                        : new RecoveryOutcome.Recovered(version.getLength(), holders.toIntArray()));
+            });
+        });
+    }
+
+    /** Adds those of {@code targets} that have received the replica to {@code holders}, and then runs {@code next}. */
+    private void copyReplica(ReplicaVersion version, IntList holders, int[] targets, Runnable next) {
+        if (cancelled) {
+            return;
+        }
         if (targets.length == 0) {
-            finish(new RecoveryOutcome.Recovered(version.getLength(), finalizedNodes));
+            next.run();
             return;
         }
         OrderGroup.sendToAll(
                 targets,
-                (nodeIndex, onResult) -> orderSender.sendCopyOrder(nodeIndex, finalizedNodes[0], version, onResult),
+                (nodeIndex, onResult) -> orderSender.sendCopyOrder(nodeIndex, holders.getInt(0), version, onResult),
                 copiedNodes -> {
                     holders.addAll(IntList.of(copiedNodes));
-                    finish(new RecoveryOutcome.Recovered(version.getLength(), holders.toIntArray()));
+                    next.run();
                 });
     }
 

@@ -7,7 +7,7 @@ package org.keelfs.metadata.recovery;
  * @param recoveryStamp a stamp issued for this attempt, whose record has been appended
  * @param minimumLength the bytes known to have been acknowledged; shorter replicas are ignored
  * @param members the roster indexes of the pipeline members
- * @param minimumReplicaCount the replica count to reach if enough members answer
+ * @param minimumReplicaCount the replica count to reach, unless the other members are lost and no node can take a copy
  */
 public record RecoveryRequest(
         long blockId,

@@ -29,7 +29,7 @@ import org.keelfs.metadata.table.TableMemory;
  * <p>An <b>awaited node</b> has probably stored a replica whose receipt has not arrived. Nothing is copied on its account
  * (I8).
  *
- * <p>{@link #getWitnessedCount} and {@link #onCurrentReplicaLost} are thread-safe; the rest runs on the apply thread.
+ * <p>{@link #getWitnessedCount} and the two calls about current replicas are thread-safe; the rest runs on the apply thread.
  */
 public final class RepairEvidence implements BlockListener, ReceiptListener, AutoCloseable {
     private static final int MAX_WITNESSED_COUNT = 255;
@@ -93,6 +93,16 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
         int remainingCount = cluster.locations().getCurrentNodes(blockId).length;
         if (cluster.isClosed(blockId) && remainingCount < blocks.getReplication(blockId)) {
             setWitnessedCount(blockId, Math.max(getWitnessedCount(blockId), remainingCount + 1));
+            lossWitnessed.setRelease(true);
+        }
+    }
+
+    /** A trim proves that the block had its target, possibly on a node that this server has not heard from. */
+    @Override
+    public void onCurrentReplicaRemoved(long blockId) {
+        int remainingCount = cluster.locations().getCurrentNodes(blockId).length;
+        if (cluster.isClosed(blockId) && remainingCount < blocks.getReplication(blockId)) {
+            setWitnessedCount(blockId, Math.min(getWitnessedCount(blockId), remainingCount));
             lossWitnessed.setRelease(true);
         }
     }

@@ -168,10 +168,12 @@ final class VolumeReport {
         LongSet unmarkedBlockIds = new LongOpenHashSet(mappedBlockIds);
         marks.removeMarkedBlocks(unmarkedBlockIds, BATCH.get());
         for (long blockId : unmarkedBlockIds.toLongArray()) {
-            context.updater()
-                    .applyChange(
-                            new Replica(volumeIndex, blockId, 0, 0, ReplicaStatus.REPLICA_STATUS_REMOVED),
-                            mappedDigest);
+            Replica removal = new Replica(volumeIndex, blockId, 0, 0, ReplicaStatus.REPLICA_STATUS_REMOVED);
+            if (phase == Phase.PURGING) {
+                context.updater().applyLoss(removal, mappedDigest);
+            } else {
+                context.updater().applyChange(removal, mappedDigest);
+            }
         }
         if (phase == Phase.SWEEPING) {
             completeSnapshot();

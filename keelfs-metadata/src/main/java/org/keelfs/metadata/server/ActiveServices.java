@@ -68,7 +68,7 @@ public final class ActiveServices implements AutoCloseable {
                 runtime, applyLoop, context.configuration(), editLog, state.roster(), liveness, stamps);
         placement = new BlockPlacement(runtime, state.roster(), liveness, accounting);
         recovery = new BlockRecovery(
-                applyLoop, orders, new MemberStates(state.roster()::isLost, accounting::isNodeAccounted));
+                applyLoop, orders, new MemberStates(state.roster()::isLost, accounting::isNodeAccounted), placement);
         ClusterView view = standing.getClusterView();
         repair = new RepairManager(
                 view, context.configuration(), standing.getRepairEvidence(), placement, orders, editLog);

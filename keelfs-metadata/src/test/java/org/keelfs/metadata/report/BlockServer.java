@@ -47,7 +47,7 @@ public final class BlockServer implements EditLog {
     public final SafeMode safeMode;
     public final ReportServer reportServer;
 
-    /** The blocks for which {@link BlockListener#onCurrentReplicaLost} was called. */
+    /** The blocks of which a current replica was lost or removed. */
     public final LongList witnessedLosses = new LongArrayList();
 
     public RosterMonitor monitor;
@@ -80,8 +80,10 @@ public final class BlockServer implements EditLog {
         blocks.addListener(new BlockListener() {
             @Override
             public void onCurrentReplicaLost(long blockId, int volumeIndex) {
-                witnessedLosses.add(blockId);
-            }
+                witnessedLosses.add(blockId); }
+
+@Override
+public void onCurrentReplicaRemoved(long blockId) { witnessedLosses.add(blockId); }
         });
         try {
             heartbeatServer.listen(machine.getAddress());

@@ -132,6 +132,27 @@ class BlockRecoveryTest {
         cluster.runSeconds(3);
 
         assertClosedWithLength(1400);
+        cluster.assertReplicas(blockId, 2, 1400);
+    }
+
+    @Test
+    void doesNotCommitASingleReplicaWhileOtherMembersCanReturn() throws IOException {
+        for (ReplicaWriter writer : writeReplicas(1400, 1400, 1400)) {
+            writer.sync();
+        }
+        cluster.getStorageNode(1).crash();
+        cluster.getStorageNode(2).crash();
+        startRecovery();
+        cluster.simulation.runUntil(() -> !cluster.getOrders(Order.KindCase.COPY).isEmpty());
+
+        cluster.corruptReplica(cluster.getStorageNode(0), blockId);
+        cluster.runSeconds(10);
+        assertThat(isClosed()).isFalse();
+
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(15);
+        assertClosedWithLength(1400);
+        cluster.assertReplicas(blockId, 3, 1400);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
@@ -172,6 +173,25 @@ class RepairGateTest {
 
         assertThat(slow.getStatus().getSafeMode()).isFalse();
         slow.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void standbyDoesNotTakeATrimForALoss() throws IOException {
+        // Node 2 is alone in its rack among the holders, so it survives the trim.
+        long blockId = cluster.writeFile("/file", 4, 0, 3, 1, 2);
+        cluster.failOver();
+        SimulatedNode active = cluster.awaitActiveServer();
+        SimulatedNode standby = cluster.nodes.serverMachines.get(1 - cluster.nodes.serverMachines.indexOf(active));
+        cluster.simulation.getNetwork().partition(List.of(standby), List.of(cluster.getStorageNode(2)));
+        cluster.runSeconds(5);
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+        cluster.runSeconds(5);
+
+        active.crash();
+        cluster.runSeconds(20);
+
+        cluster.assertOrderCounts(0, 1);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
     }
 
     @Test
