@@ -90,7 +90,7 @@ public final class RepairCommand extends MeasurementCommand {
             files.writeAll();
             long lostReplicaCount = files.countReplicasAt(findLostNode(cluster));
             results.put("lostReplicas", lostReplicaCount);
-            measureRepair(cluster, files, lostReplicaCount * dataset.blockSize(), results);
+            measureRepair(cluster, files, lostReplicaCount, results);
 
             OrderTotals orders = OrderTotals.readLogs(cluster);
             results.put("copyOrderCount", orders.copyCount());
@@ -101,14 +101,18 @@ public final class RepairCommand extends MeasurementCommand {
         }
     }
 
-    private static void measureRepair(LocalCluster cluster, StoredFiles files, long missingBytes, Results results)
+    private static void measureRepair(LocalCluster cluster, StoredFiles files, long lostReplicaCount, Results results)
             throws IOException {
         Configuration configuration = cluster.getConfiguration();
         int remainingNodeCount = cluster.getNodeNames(NodeKind.STORAGE_NODE).size() - 1;
         long bytesPerSecond = configuration.get(OrderSettings.REPAIR_BANDWIDTH) * remainingNodeCount;
+        long blockSize = files.dataset().blockSize();
+        long missingBytes = lostReplicaCount * blockSize;
+        long minChargedBytes = RepairManager.computeMinChargedBytes(configuration.get(OrderSettings.REPAIR_BANDWIDTH));
         Duration statedTime = configuration
                 .get(MembershipSettings.ABSENCE_TIMEOUT)
-                .plus(RepairManager.computeRepairTime(missingBytes, bytesPerSecond));
+                .plus(RepairManager.computeRepairTime(
+                        lostReplicaCount * Math.max(blockSize, minChargedBytes), bytesPerSecond));
         Duration timeout = statedTime.plus(OVERRUN_TIMEOUT);
 
         Progress.print("killing " + LOST_NODE);

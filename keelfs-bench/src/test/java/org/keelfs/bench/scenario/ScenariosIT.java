@@ -44,10 +44,9 @@ class ScenariosIT {
 
     /** Returns the output of a run without a violation or a needless order. */
     private String runCommand(String commandLine) {
-StringWriter output = new StringWriter();
+        StringWriter output = new StringWriter();
         String[] arguments = Stream.concat(
-                        Stream.of(commandLine.split(" ")),
-                        Stream.of("--work-dir", workDirectory.toString()))
+                        Stream.of(commandLine.split(" ")), Stream.of("--work-dir", workDirectory.toString()))
                 .toArray(String[]::new);
 
         int exitCode = KeelfsBench.run(new PrintWriter(output, true), new PrintWriter(output, true), arguments);

@@ -65,9 +65,8 @@ public final class RepairReports {
             Optional<Duration> heldFor =
                     timesUntilLoss.stream().flatMap(Optional::stream).max(Comparator.naturalOrder());
             heldFor.ifPresent(time -> progress.setHeldForMillis(time.toMillis()));
-            long missingBytes = census.getMissingBytes() + census.getHeldBytes();
-            if (missingBytes > 0) {
-                progress.setDeadlineMillis(repair.computeRepairTime(missingBytes)
+            if (census.getChargedBytes() > 0) {
+                progress.setDeadlineMillis(repair.computeRepairTime(census.getChargedBytes())
                         .plus(heldFor.orElse(Duration.ZERO))
                         .toMillis());
             }

@@ -131,7 +131,7 @@ public final class ReplicaUpdater {
     }
 
     /** Returns whether a current replica has gone. */
-private boolean replaceAndUnlock(int slot, long word, Replica replica, ReplicaDigest volumeDigest) {
+    private boolean replaceAndUnlock(int slot, long word, Replica replica, ReplicaDigest volumeDigest) {
         List<Replica> replicas = map.readReplicas(slot, word);
         boolean removed = replica.status() == ReplicaStatus.REPLICA_STATUS_REMOVED;
         boolean lost = false;
@@ -154,7 +154,9 @@ private boolean replaceAndUnlock(int slot, long word, Replica replica, ReplicaDi
     }
 
     private void notifyLoss(Replica replica) {
-        for (BlockListener listener : blocks.getListeners()) { listener.onCurrentReplicaLost(replica.blockId(), replica.volumeIndex()); }
+        for (BlockListener listener : blocks.getListeners()) {
+            listener.onCurrentReplicaLost(replica.blockId(), replica.volumeIndex());
+        }
     }
 
     /** An unknown stamp is no loss: it is how an append looks to a standby that has not replayed it yet. */

@@ -1,11 +1,11 @@
 package org.keelfs.metadata.recovery;
 
-import org.keelfs.metadata.placement.BlockPlacement;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.function.Consumer;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.metadata.order.OrderSender;
+import org.keelfs.metadata.placement.BlockPlacement;
 
 /**
  * Recovers the open blocks of writers that have gone, with at most one attempt per block. Active server only; every
@@ -15,11 +15,12 @@ public final class BlockRecovery implements AutoCloseable {
     private final EventLoop applyLoop;
     private final OrderSender orderSender;
     private final MemberStates memberStates;
-private final BlockPlacement placement;
+    private final BlockPlacement placement;
     private final Long2ObjectMap<RecoveryAttempt> attemptsByBlockId = new Long2ObjectOpenHashMap<>();
 
-    public BlockRecovery(EventLoop applyLoop, OrderSender orderSender, MemberStates memberStates, BlockPlacement placement) {
-this.placement = placement;
+    public BlockRecovery(
+            EventLoop applyLoop, OrderSender orderSender, MemberStates memberStates, BlockPlacement placement) {
+        this.placement = placement;
         this.applyLoop = applyLoop;
         this.orderSender = orderSender;
         this.memberStates = memberStates;
@@ -32,10 +33,11 @@ this.placement = placement;
      */
     public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
         cancelRecovery(request.blockId());
-        RecoveryAttempt attempt = new RecoveryAttempt(applyLoop, orderSender, memberStates, placement, request, outcome -> {
-            attemptsByBlockId.remove(request.blockId());
-            callback.accept(outcome);
-        });
+        RecoveryAttempt attempt =
+                new RecoveryAttempt(applyLoop, orderSender, memberStates, placement, request, outcome -> {
+                    attemptsByBlockId.remove(request.blockId());
+                    callback.accept(outcome);
+                });
         attemptsByBlockId.put(request.blockId(), attempt);
         attempt.start();
     }

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.recovery;
 
-import org.keelfs.metadata.placement.BlockPlacement;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
+import org.keelfs.metadata.placement.BlockPlacement;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +40,7 @@ final class RecoveryAttempt {
     private final EventLoop applyLoop;
     private final OrderSender orderSender;
     private final MemberStates memberStates;
-private final BlockPlacement placement;
+    private final BlockPlacement placement;
     private final RecoveryRequest request;
     private final Consumer<RecoveryOutcome> callback;
     private final List<Member> members;
@@ -51,13 +51,15 @@ private final BlockPlacement placement;
     RecoveryAttempt(
             EventLoop applyLoop,
             OrderSender orderSender,
-            MemberStates memberStates, BlockPlacement placement, RecoveryRequest request,
+            MemberStates memberStates,
+            BlockPlacement placement,
+            RecoveryRequest request,
             Consumer<RecoveryOutcome> callback) {
         this.applyLoop = applyLoop;
         this.orderSender = orderSender;
         this.memberStates = memberStates;
         this.placement = placement;
-this.request = request;
+        this.request = request;
         this.callback = callback;
         members = Arrays.stream(request.members()).mapToObj(Member::new).toList();
     }
@@ -125,9 +127,11 @@ this.request = request;
                 && member.getLength() >= request.minimumLength();
     }
 
-    private boolean isAwaited(Member member) { return !member.hasAnswered() && !isReplicaLost(member); }
+    private boolean isAwaited(Member member) {
+        return !member.hasAnswered() && !isReplicaLost(member);
+    }
 
-private boolean isReplicaLost(Member member) {
+    private boolean isReplicaLost(Member member) {
         boolean volumeIsLost = member.result.getOutcome() == Outcome.OUTCOME_VOLUME_UNAVAILABLE
                 && memberStates.isAccountedFor().test(member.nodeIndex);
         return volumeIsLost || memberStates.isLost().test(member.nodeIndex);
@@ -144,7 +148,8 @@ private boolean isReplicaLost(Member member) {
                     if (finalizedNodes.length == 0) {
                         finish(new RecoveryOutcome.Failed(
                                 "no pipeline member finalized its replica at length " + length));
-                    } else { reachMinimumCount(version, new IntArrayList(finalizedNodes));
+                    } else {
+                        reachMinimumCount(version, new IntArrayList(finalizedNodes));
                     }
                 });
     }
@@ -162,14 +167,17 @@ private boolean isReplicaLost(Member member) {
                 .toArray();
         copyReplica(version, holders, answeredMembers, () -> {
             int spareCount = Math.max(0, request.minimumReplicaCount() - holders.size());
-            int[] spareNodes = placement.chooseTargets(spareCount, version.getLength(), "", holders.toIntArray(), request.members());
+            int[] spareNodes = placement.chooseTargets(
+                    spareCount, version.getLength(), "", holders.toIntArray(), request.members());
             copyReplica(version, holders, spareNodes, () -> {
                 boolean hasAlternative = spareNodes.length > 0
-                        || members.stream().anyMatch(member -> !holders.contains(member.nodeIndex) && !isReplicaLost(member));
-                finish(holders.size() < request.minimumReplicaCount() && hasAlternative
-                        ? new RecoveryOutcome.Failed("only " + holders.size() + " of the required " + request.minimumReplicaCount()
-                                + " nodes have the recovered replica")
-                        : new RecoveryOutcome.Recovered(version.getLength(), holders.toIntArray()));
+                        || members.stream()
+                                .anyMatch(member -> !holders.contains(member.nodeIndex) && !isReplicaLost(member));
+                finish(
+                        holders.size() < request.minimumReplicaCount() && hasAlternative
+                                ? new RecoveryOutcome.Failed("only " + holders.size() + " of the required "
+                                        + request.minimumReplicaCount() + " nodes have the recovered replica")
+                                : new RecoveryOutcome.Recovered(version.getLength(), holders.toIntArray()));
             });
         });
     }

@@ -15,6 +15,7 @@ public final class BlockCensus {
 
     private final int maxCandidateCount;
     private final int maxUnreadableCount;
+    private final long minChargedBytes;
     private final Map<Urgency, LongList> candidatesByUrgency = new EnumMap<>(Urgency.class);
     private final LongList unreadableBlockIds = new LongArrayList();
     private final BitSet neededLeavingNodes = new BitSet();
@@ -23,11 +24,13 @@ public final class BlockCensus {
     private long missingBytes;
     private long heldBlockCount;
     private long heldBytes;
+    private long chargedBytes;
     private long cleanupBlockCount;
     private long unreadableBlockCount;
     private long lostBlockCount;
 
-    BlockCensus(int maxCandidateCount, int maxUnreadableCount) {
+    BlockCensus(int maxCandidateCount, int maxUnreadableCount, long minChargedBytes) {
+        this.minChargedBytes = minChargedBytes;
         this.maxCandidateCount = maxCandidateCount;
         this.maxUnreadableCount = maxUnreadableCount;
     }
@@ -53,6 +56,11 @@ public final class BlockCensus {
 
     public long getHeldBytes() {
         return heldBytes;
+    }
+
+    /** Returns the missing and the held bytes as the stated time counts them, with small replicas rounded up. */
+    public long getChargedBytes() {
+        return chargedBytes;
     }
 
     /** Returns the number of blocks that have their target, and need another rack or have replicas to delete. */
@@ -112,8 +120,9 @@ public final class BlockCensus {
         block.getLeavingNodes().forEach(neededLeavingNodes::set);
         if (block.getReplicaCount() == 0 && counts.unaccountedNodeCount() == 0) {
             lostBlockCount++;
-        } else if (shortfallIfAbsentAreLost > deficit) {
-            heldBlockCount++;
+        } else {
+            chargedBytes += shortfallIfAbsentAreLost * Math.max(length, minChargedBytes);
+            heldBlockCount += shortfallIfAbsentAreLost > deficit ? 1 : 0;
             heldBytes += (shortfallIfAbsentAreLost - deficit) * length;
         }
         if (block.getReplicaCount() == block.getAbsentCount() && unreadableBlockCount++ < maxUnreadableCount) {
@@ -132,6 +141,7 @@ public final class BlockCensus {
         missingBytes += part.missingBytes;
         heldBlockCount += part.heldBlockCount;
         heldBytes += part.heldBytes;
+        chargedBytes += part.chargedBytes;
         cleanupBlockCount += part.cleanupBlockCount;
         unreadableBlockCount += part.unreadableBlockCount;
         lostBlockCount += part.lostBlockCount;

@@ -33,6 +33,9 @@ public final class RepairManager implements AutoCloseable {
     /** Catches what has no event, such as space that became free. */
     private static final long IDLE_CENSUS_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
 
+    /** A copy costs a connection and syncs however small it is, so the stated time allows for this rate per node. */
+    private static final int MAX_CHARGED_COPIES_PER_SECOND = 25;
+
     private static final double DEADLINE_TRANSFER_FACTOR = 1.25;
     private static final Duration DEADLINE_SLACK = Duration.ofSeconds(10);
 
@@ -47,7 +50,7 @@ public final class RepairManager implements AutoCloseable {
     private final DrainMonitor drainMonitor;
     private final Events events = new Events();
     private final Cancellable tickTimer;
-    private BlockCensus lastCensus = new BlockCensus(0, 0);
+    private BlockCensus lastCensus = new BlockCensus(0, 0, 0);
     private long censusEndNanos;
     private long censusDurationNanos;
     private boolean censusRunning;
@@ -67,7 +70,7 @@ public final class RepairManager implements AutoCloseable {
         bytesPerSecondPerNode = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
         queue = new RepairQueue(
                 cluster, evidence, placement, orders, configuration.get(RepairSettings.COPIES_PER_NODE));
-        scanner = new CensusScanner(cluster, evidence);
+        scanner = new CensusScanner(cluster, evidence, computeMinChargedBytes(bytesPerSecondPerNode));
         receiptAuditor = new ReceiptAuditor(cluster, evidence, orders, queue::nominateBlock);
         obsoleteReplicaDeleter = new ObsoleteReplicaDeleter(cluster, orders);
         drainMonitor = new DrainMonitor(cluster, editLog);
@@ -101,6 +104,11 @@ public final class RepairManager implements AutoCloseable {
     public static Duration computeRepairTime(long missingBytes, long bytesPerSecond) {
         return DEADLINE_SLACK.plusMillis(
                 (long) (DEADLINE_TRANSFER_FACTOR * 1000 * (double) missingBytes / (double) bytesPerSecond));
+    }
+
+    /** Returns the bytes that a smaller replica counts as in the stated time. */
+    public static long computeMinChargedBytes(long bytesPerSecondPerNode) {
+        return bytesPerSecondPerNode / MAX_CHARGED_COPIES_PER_SECOND;
     }
 
     /** Takes a new census, also in safe mode, in which {@code presumedAbsentVolumes} count as absent. {@code callback} runs on the apply thread unless the epoch ends first. */

@@ -130,7 +130,7 @@ final class NodeReportStream {
         }
     }
 
-    /** Forgets what a lost volume has reported since, because its node fell silent before its return was journaled. */
+    /** Forgets what a lost volume has reported since, because it went away again before its return was journaled. */
     void purgeUnfinishedReturn(RosterVolume rosterVolume) {
         VolumeReport volume = volumesById.get(rosterVolume.id());
         if (volume != null && volume.needsPurge()) {

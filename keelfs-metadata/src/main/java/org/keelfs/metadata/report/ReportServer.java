@@ -29,6 +29,7 @@ import org.keelfs.metadata.block.ReplicaUpdater;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.MembershipSettings;
+import org.keelfs.metadata.membership.NodeHeartbeat;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterListener;
 import org.keelfs.metadata.membership.RosterNode;
@@ -143,11 +144,11 @@ public final class ReportServer implements AutoCloseable {
 
     private void purgeUnfinishedReturns() {
         for (RosterNode node : roster.getNodes()) {
-            if (liveness.isSilent(node.index())) {
-                roster.streamVolumes(node)
-                        .filter(RosterVolume::isLost)
-                        .forEach(volume -> runOnStream(node, stream -> stream.purgeUnfinishedReturn(volume)));
-            }
+            NodeHeartbeat heartbeat = liveness.isSilent(node.index()) ? null : liveness.findHeartbeat(node.index());
+            roster.streamVolumes(node)
+                    .filter(volume ->
+                            volume.isLost() && (heartbeat == null || !heartbeat.hasWorkingVolume(volume.id())))
+                    .forEach(volume -> runOnStream(node, stream -> stream.purgeUnfinishedReturn(volume)));
         }
     }
 

@@ -80,10 +80,13 @@ public final class BlockServer implements EditLog {
         blocks.addListener(new BlockListener() {
             @Override
             public void onCurrentReplicaLost(long blockId, int volumeIndex) {
-                witnessedLosses.add(blockId); }
+                witnessedLosses.add(blockId);
+            }
 
-@Override
-public void onCurrentReplicaRemoved(long blockId) { witnessedLosses.add(blockId); }
+            @Override
+            public void onCurrentReplicaRemoved(long blockId) {
+                witnessedLosses.add(blockId);
+            }
         });
         try {
             heartbeatServer.listen(machine.getAddress());

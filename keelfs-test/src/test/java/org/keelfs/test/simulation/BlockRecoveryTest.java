@@ -143,7 +143,8 @@ class BlockRecoveryTest {
         cluster.getStorageNode(1).crash();
         cluster.getStorageNode(2).crash();
         startRecovery();
-        cluster.simulation.runUntil(() -> !cluster.getOrders(Order.KindCase.COPY).isEmpty());
+        cluster.simulation.runUntil(
+                () -> !cluster.getOrders(Order.KindCase.COPY).isEmpty());
 
         cluster.corruptReplica(cluster.getStorageNode(0), blockId);
         cluster.runSeconds(10);

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.RepairProgress;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.replication.RepairManager;
 import org.keelfs.sim.SimulatedNode;
@@ -71,6 +72,20 @@ class RepairSchedulerTest {
             assertThat(seeded.countRacks(blockId)).isEqualTo(3);
         }
         assertThat(seeded.getStatus().getUnderReplicatedBlocks()).isZero();
+    }
+
+    @Test
+    void deadlineChargesASmallReplicaFortyMilliseconds() throws IOException {
+        for (int index = 0; index < 20; index++) {
+            cluster.writeFile("/file-" + index, 3, 0, 1, 2);
+        }
+        cluster.getStorageNode(0).crash();
+        cluster.runSeconds(15);
+
+        RepairProgress progress = cluster.getStatus().getRepair();
+        assertThat(progress.getHeldBytes()).isEqualTo(20 * BLOCK_LENGTH);
+        // 10 s + 1.25 x 20 replicas x 40 ms / 2 nodes
+        assertThat(progress.getDeadlineMillis() - progress.getHeldForMillis()).isEqualTo(10_500);
     }
 
     @Test
