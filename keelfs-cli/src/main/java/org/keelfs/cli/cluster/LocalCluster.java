@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -26,6 +27,7 @@ import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.config.RackFile;
 import org.keelfs.cli.node.NodeFormatter;
 import org.keelfs.cli.support.Polling;
+import org.keelfs.cli.support.StatusText;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
@@ -162,7 +164,7 @@ public final class LocalCluster implements AutoCloseable {
         return adminClient.getActiveStatus().getServer();
     }
 
-    /** Starts every node that is stopped, and waits as {@link #waitUntilWritable} does. A node that exits fails it. */
+    /** Starts every node that is stopped, and waits as {@link #waitUntilWritable} does. It fails if a node exits, or if safe mode waits for an operator. */
     public void startAll() throws IOException {
         for (NodeProcess node : getNodes()) {
             if (node.getState() == NodeProcess.State.STOPPED) {
@@ -171,6 +173,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         Polling.waitUntil(START_TIMEOUT, POLL_INTERVAL, "the cluster in " + directory + " to become writable", () -> {
             requireAllAlive();
+            requireNoOperatorHold();
             return isWritable();
         });
     }
@@ -295,6 +298,16 @@ public final class LocalCluster implements AutoCloseable {
                 throw new IOException(node.getName() + " exited; the end of " + node.getLogFile() + ":\n"
                         + String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size())));
             }
+        }
+    }
+
+    private void requireNoOperatorHold() throws IOException {
+        Optional<ServerStatus> held = adminClient
+                .findActiveStatus()
+                .filter(status -> status.getManualSafeMode()
+                        || !status.getRollbackEvidence().isEmpty());
+        if (held.isPresent()) {
+            throw new IOException("the cluster is running, but not writable. " + StatusText.formatProgress(held.get()));
         }
     }
 

@@ -60,6 +60,7 @@ public final class ClusterStatus {
         SafeModeStatus state = safeMode.getStatus();
         boolean loading = state.startupPhase() == SafeModeStatus.StartupPhase.LOADING;
         status.setSafeMode(state.isOn())
+                .setManualSafeMode(state.manualEntry() != null)
                 .setCoverage(loading && state.expectedBlockCount() == 0 ? 0 : state.getCoverage())
                 .setBlockCount(state.expectedBlockCount())
                 .setUnreportedBlocks(state.expectedBlockCount() - state.coveredBlockCount())

@@ -171,6 +171,7 @@ class OperatorCommandsIT {
                         "checkpoint");
         assertThat(runSuccessfully(cluster, "admin", "safemode", "get").output())
                 .contains("entered by");
+        assertThat(run(cluster, "cluster", "start").errors()).contains("not writable", "entered by");
     }
 
     @Test
