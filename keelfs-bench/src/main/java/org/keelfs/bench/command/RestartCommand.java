@@ -10,6 +10,7 @@ import org.keelfs.bench.deployment.Deployment;
 import org.keelfs.bench.deployment.LoadOptions;
 import org.keelfs.bench.deployment.Progress;
 import org.keelfs.bench.deployment.Results;
+import org.keelfs.bench.keelfs.KeelfsDeployment;
 import org.keelfs.bench.load.Load;
 import org.keelfs.bench.load.LoadSummary;
 import org.keelfs.bench.load.Mix;
@@ -19,6 +20,9 @@ import picocli.CommandLine.Command;
 
 @Command(name = "restart", description = "Kills both metadata servers under load, starts one, and measures the outage.")
 public final class RestartCommand extends OutageCommand {
+    /** The most layers of changes that a KeelFS checkpoint can carry, all of which a restart has to apply. */
+    private static final int CHECKPOINT_LAYER_COUNT = 8;
+
     @Override
     protected void runBenchmark(Path runDirectory, Results results) throws IOException {
         try (Deployment deployment = Deployments.start(options, runDirectory, true)) {
@@ -46,24 +50,35 @@ public final class RestartCommand extends OutageCommand {
         results.put("heartbeatMaxMillis", heartbeats.getMaxValue() / 1e3);
     }
 
-    /** Fills the log with the {@code ingest} mix. What the measured load appends comes on top. */
+    /** Ages the checkpoint and fills the log with the {@code ingest} mix. What the measured load appends comes on top. */
     private void fillBacklog(Deployment deployment, Path runDirectory, Results results) throws IOException {
         long recordCount = deployment.getMissingBacklogRecordCount();
         if (recordCount == 0) {
             return;
         }
-        Progress.print("appending " + recordCount + " edit records");
+        Progress.print("building a backlog of " + recordCount + " edit records");
         try (Load load = Load.startLightClients(loadOptions.createSpec("backlog", deployment, true), runDirectory)) {
             load.setRate(Mix.INGEST, loadOptions.getOperationsPerSecond() / 10.0);
             LoadOptions.sleep(Duration.ofSeconds(2));
-            load.setRate(Mix.INGEST, 1.5 * loadOptions.getOperationsPerSecond());
-            Polling.waitUntil(
-                    Duration.ofMinutes(10),
-                    Duration.ofMillis(200),
-                    "the edit backlog to fill",
-                    () -> deployment.getMissingBacklogRecordCount() == 0);
-            load.pause();
+            if (deployment instanceof KeelfsDeployment keelfs) {
+                for (int layer = 0; layer < CHECKPOINT_LAYER_COUNT; layer++) {
+                    appendRecords(load, deployment, recordCount / 2);
+                    keelfs.writeCheckpoint();
+                }
+            }
+            appendRecords(load, deployment, 0);
             LoadOptions.takeSummary(load, "backlog", results);
         }
+    }
+
+    /** Runs the load until at most {@code missingRecordCount} records are missing from the longest backlog. */
+    private void appendRecords(Load load, Deployment deployment, long missingRecordCount) throws IOException {
+        load.setRate(Mix.INGEST, 1.5 * loadOptions.getOperationsPerSecond());
+        Polling.waitUntil(
+                Duration.ofMinutes(10),
+                Duration.ofMillis(50),
+                "the edit backlog to fill",
+                () -> deployment.getMissingBacklogRecordCount() <= missingRecordCount);
+        load.pause();
     }
 }

@@ -5,6 +5,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.hadoop.fs.FileSystem;
+import org.keelfs.bench.dataset.Dataset;
 import org.keelfs.bench.deployment.BenchCommand;
 import org.keelfs.bench.deployment.Deployment;
 import org.keelfs.bench.deployment.LoadOptions;
@@ -14,30 +16,42 @@ import org.keelfs.bench.keelfs.KeelfsDeployment;
 import org.keelfs.bench.load.Load;
 import org.keelfs.bench.load.LoadSummary;
 import org.keelfs.bench.process.CpuUsage;
+import org.keelfs.cli.config.NodeKind;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "throughput",
-        description = "Measures the latency at --rate, the highest rate with p99 <= 10 ms, and twice that rate.")
+        description = "Measures the latency at --rate, the highest rate with p99 <= 10 ms, saturation and overload.")
 public final class ThroughputCommand extends BenchCommand {
     private static final double MAX_P99_MILLIS = 10;
+    private static final int PEAK_OPERATIONS_PER_SECOND = 40_000;
     private static final double MIN_COMPLETED_SHARE = 0.97;
     private static final double STEP_FACTOR = 1.5;
-    private static final int MAX_STEP_COUNT = 12;
+    private static final int MAX_STEP_COUNT = 8;
 
     /** The search ends when the highest rate that passed is within this factor of the lowest that failed. */
-    private static final double RESOLUTION = 1.08;
+    private static final double RESOLUTION = 1.11;
 
     /** One measured interval. */
     record Step(long offeredCallsPerSecond, long callsPerSecond, double p99Millis, double p999Millis) {
         boolean meetsLatencyLimit() {
-            return p99Millis <= MAX_P99_MILLIS && callsPerSecond >= MIN_COMPLETED_SHARE * offeredCallsPerSecond;
+            return p99Millis <= MAX_P99_MILLIS && keepsUp();
+        }
+
+        boolean keepsUp() {
+            return callsPerSecond >= MIN_COMPLETED_SHARE * offeredCallsPerSecond;
         }
     }
 
     @Option(names = "--no-search", description = "Measures only at --rate.")
     private boolean skipsSearch;
+
+    @Option(
+            names = "--disturb",
+            description =
+                    "Also measures KeelFS at 40,000 operations per second during a checkpoint, the loss of a journal node, and the deletion of the largest directory.")
+    private boolean disturbs;
 
     @Override
     protected void runBenchmark(Path runDirectory, Results results) throws IOException {
@@ -49,19 +63,43 @@ public final class ThroughputCommand extends BenchCommand {
                     loadOptions.getOperationsPerSecond() * loadOptions.getMix().getCallsPerOperation();
             Step steady = measureStep(load, callsPerSecond, results);
             results.put("steady", steady);
-            if (deployment instanceof KeelfsDeployment keelfs) {
-                results.put("duringCheckpoint", measureDuring(load, callsPerSecond, keelfs::writeCheckpoint, results));
-            }
             Step best = skipsSearch ? steady : searchMaximum(load, steady, results);
             results.put("callsPerSecond", best.callsPerSecond());
             results.put("p99Millis", best.p99Millis());
             results.put("residentBytes", deployment.getResidentBytes());
             if (!skipsSearch) {
-                results.put("overload", measureStep(load, 2.0 * best.offeredCallsPerSecond(), results));
+                Step saturated = searchSaturation(load, best, results);
+                results.put("saturated", saturated);
+                results.put("overload", measureStep(load, 2.0 * saturated.callsPerSecond(), results));
                 results.put("overloadResidentBytes", deployment.getResidentBytes());
             }
             results.addViolations(deployment.getEpoch() - epoch, "an election without a fault");
             results.addNeedlessOrders(LoadOptions.verifyRun(load, deployment, results));
+            if (disturbs && deployment instanceof KeelfsDeployment keelfs) {
+                measureDisturbances(keelfs, load, results);
+            }
+        }
+    }
+
+    private void measureDisturbances(KeelfsDeployment keelfs, Load load, Results results) throws IOException {
+        double callsPerSecond =
+                PEAK_OPERATIONS_PER_SECOND * loadOptions.getMix().getCallsPerOperation();
+        results.put("atPeak", measureStep(load, callsPerSecond, results));
+        results.put("duringCheckpoint", measureDuring(load, callsPerSecond, keelfs::writeCheckpoint, results));
+        Dataset dataset = new Dataset(options.getDatasetSpec());
+        var largeDirectory =
+                new org.apache.hadoop.fs.Path(dataset.getDirectories().getPath(dataset.getLargeDirectory()));
+        try (FileSystem fileSystem = keelfs.getCluster().createFileSystem()) {
+            Action deletion = () -> {
+                results.addViolations(fileSystem.delete(largeDirectory, true) ? 0 : 1, largeDirectory + " is missing");
+                LoadOptions.sleep(loadOptions.getInterval());
+            };
+            Action journalLoss = () -> {
+                keelfs.getCluster().kill(NodeKind.JOURNAL_NODE.getNodeName(0));
+                LoadOptions.sleep(loadOptions.getInterval());
+            };
+            results.put("duringJournalNodeLoss", measureDuring(load, callsPerSecond, journalLoss, results));
+            results.put("duringLargeDelete", measureDuring(load, callsPerSecond, deletion, results));
         }
     }
 
@@ -97,6 +135,15 @@ public final class ThroughputCommand extends BenchCommand {
                         .map(each -> List.of(each.offeredCallsPerSecond(), each.callsPerSecond(), each.p99Millis()))
                         .toList());
         return passed == null ? step : passed;
+    }
+
+    /** Returns the first step, at growing rates, that completes clearly fewer calls than were offered. */
+    private Step searchSaturation(Load load, Step first, Results results) throws IOException {
+        Step step = first;
+        for (int count = 0; count < MAX_STEP_COUNT && step.keepsUp(); count++) {
+            step = measureStep(load, STEP_FACTOR * step.offeredCallsPerSecond(), results);
+        }
+        return step;
     }
 
     private Step measureStep(Load load, double callsPerSecond, Results results) throws IOException {

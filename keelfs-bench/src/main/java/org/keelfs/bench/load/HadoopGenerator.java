@@ -37,7 +37,7 @@ public final class HadoopGenerator implements LoadGenerator {
             clientFiles.add(files);
             SplittableRandom random = new SplittableRandom(seeds.getLong(clientIndex));
             for (boolean makesChanges : new boolean[] {false, true}) {
-                Workload workload = new Workload(checker.getDataset(), random.split());
+                Workload workload = new Workload(checker.getDataset(), random.split(), spec.sparesLargeDirectory());
                 clientThreads.add(new ClientThread(client, files, workload, makesChanges));
             }
         }

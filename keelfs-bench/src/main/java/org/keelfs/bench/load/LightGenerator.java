@@ -49,7 +49,7 @@ public final class LightGenerator implements LoadGenerator {
                     RetryPolicy.fromSettings(spec.clientSettings()),
                     spec.hadoopClientCount() > 0 ? 1 : MAX_CONCURRENCY,
                     checker,
-                    new Workload(checker.getDataset(), random.split()),
+                    new Workload(checker.getDataset(), random.split(), spec.sparesLargeDirectory()),
                     new LoadRecorder(),
                     new ReplicaReceipts(
                             eventLoop,

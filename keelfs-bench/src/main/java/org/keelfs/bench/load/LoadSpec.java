@@ -20,6 +20,11 @@ public record LoadSpec(
         int hadoopClientCount,
         boolean checksLocations)
         implements Serializable {
+    /** A load of light clients alone leaves the largest directory out, so that a benchmark can delete it meanwhile. */
+    boolean sparesLargeDirectory() {
+        return hadoopClientCount == 0;
+    }
+
     LoadSpec withoutHadoopClients() {
         return new LoadSpec(name, fleet, clientSettings, clientCount, 0, checksLocations);
     }

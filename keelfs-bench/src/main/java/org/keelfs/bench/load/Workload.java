@@ -20,14 +20,18 @@ final class Workload {
     private final SeededHash rankOffsets;
     private final int firstDirectory;
     private final int directoryCount;
+    private final int fileCount;
 
-    Workload(Dataset dataset, RandomGenerator random) {
+    /** With {@code sparesLargeDirectory}, it never draws the dataset's last directory or its files. */
+    Workload(Dataset dataset, RandomGenerator random, boolean sparesLargeDirectory) {
         this.dataset = dataset;
         this.random = random;
         firstDirectory = dataset.getDirectories().getFirstFileDirectory();
-        directoryCount = dataset.getDirectories().getCount() - firstDirectory;
-        fileRanks = RejectionInversionZipfSampler.of(
-                random::nextLong, dataset.getSpec().getFileCount(), ZIPF_EXPONENT);
+        directoryCount = dataset.getDirectories().getCount() - firstDirectory - (sparesLargeDirectory ? 1 : 0);
+        fileCount = sparesLargeDirectory
+                ? dataset.getFirstFile(dataset.getLargeDirectory())
+                : dataset.getSpec().getFileCount();
+        fileRanks = RejectionInversionZipfSampler.of(random::nextLong, fileCount, ZIPF_EXPONENT);
         directoryRanks = RejectionInversionZipfSampler.of(random::nextLong, directoryCount, ZIPF_EXPONENT);
         rankOffsets = new SeededHash(dataset.getSpec().seed(), "rank offset");
     }
@@ -42,7 +46,7 @@ final class Workload {
     }
 
     int drawFile() {
-        return permuteRank(fileRanks.sample(), 0, dataset.getSpec().getFileCount());
+        return permuteRank(fileRanks.sample(), 0, fileCount);
     }
 
     int drawListedDirectory() {
