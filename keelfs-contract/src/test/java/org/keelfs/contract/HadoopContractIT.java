@@ -33,8 +33,6 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hadoop's own FileSystem contract suites, unchanged, against one local cluster. */
 class HadoopContractIT {
@@ -186,8 +184,6 @@ class HadoopContractIT {
     }
 
     @Nested
-    @ParameterizedClass
-    @ValueSource(strings = {"array", "direct"})
     class VectoredRead extends AbstractContractVectoredReadTest {
         VectoredRead(String bufferType) {
             super(bufferType);

@@ -10,12 +10,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.keelfs.cli.Keelfs;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.cluster.NodeProcess;
 import org.keelfs.cli.config.NodeKind;
+import org.keelfs.test.blackbox.checker.ClusterParameters;
+import org.keelfs.test.blackbox.history.Content;
 import org.keelfs.test.blackbox.history.Fault;
 import org.keelfs.test.blackbox.history.Fault.Kind;
 import org.keelfs.test.blackbox.history.HistoryClock;
@@ -41,10 +44,10 @@ final class FaultInjector {
     }
 
     /**
-     * Injects each short fault once, in random order, and then keeps a storage node down for {@code
-     * repairTime}. A round destroys at most one disk of each node kind, which the promises tolerate.
+     * Injects each short fault once, in random order, and then keeps a storage node down past the
+     * repair deadline. A round destroys at most one disk of each node kind, which the promises tolerate.
      */
-    void runRound(Duration repairTime) throws IOException, InterruptedException {
+    void runRound(ClusterParameters parameters) throws IOException, InterruptedException {
         List<Step> steps = new ArrayList<>(List.of(
                 () -> killNodes(this::waitBriefly, cluster.getActiveServerName()),
                 () -> pauseNodes(() -> Thread.sleep(2500), cluster.getActiveServerName()),
@@ -73,7 +76,15 @@ final class FaultInjector {
             cluster.waitUntilWritable();
             requireAllRunning();
         }
-        killNodes(() -> Thread.sleep(repairTime), drawNodes(NodeKind.STORAGE_NODE, 1));
+        List<String> storageNodes = List.of(drawNodes(
+                NodeKind.STORAGE_NODE,
+                cluster.getNodeNames(NodeKind.STORAGE_NODE).size()));
+        // A node has at most one replica of each block.
+        long blockCount = cluster.getAdminClient().getActiveStatus().getBlockCount();
+        Duration repairTime = parameters.computeRepairTime(
+                LongStream.generate(() -> Content.BLOCK_BYTES).limit(blockCount),
+                storageNodes.subList(1, storageNodes.size()));
+        killNodes(() -> Thread.sleep(repairTime), storageNodes.getFirst());
         cluster.waitUntilWritable();
         requireAllRunning();
     }

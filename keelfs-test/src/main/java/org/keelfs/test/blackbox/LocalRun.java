@@ -14,11 +14,7 @@ import org.keelfs.test.blackbox.workload.Workload;
 
 /** The black-box test on one machine. */
 final class LocalRun {
-    private static final ClusterParameters PARAMETERS =
-            new ClusterParameters(ClusterSpec.DEFAULT.rackCount(), Duration.ofSeconds(8), 100_000_000);
-
-    /** Exceeds the stated repair time of a small data set: the absence timeout plus 10 s. */
-    private static final Duration REPAIR_TIME = PARAMETERS.absenceTimeout().plusSeconds(11);
+    private static final ClusterParameters PARAMETERS = new ClusterParameters(5, Duration.ofSeconds(8), 100_000_000);
 
     private static final Map<String, String> SETTINGS = Map.of(
             "storage.log-replica-changes",
@@ -38,13 +34,16 @@ final class LocalRun {
         Files.createDirectories(directory.path());
         try (JsonLines<Fault> faultLog = new JsonLines<>(directory.getFaultFile());
                 LocalCluster cluster = LocalCluster.start(
-                        directory.getClusterDirectory(), ClusterSpec.DEFAULT.withSettings(SETTINGS));
+                        directory.getClusterDirectory(),
+                        ClusterSpec.DEFAULT
+                                .withStorageNodes(6, PARAMETERS.rackCount())
+                                .withSettings(SETTINGS));
                 Workload workload = new Workload(
                         cluster.createClientConfiguration(), "/blackbox", directory.getHistoryFile(), seed)) {
             workload.startClients(maxThinkTime);
             FaultInjector injector = new FaultInjector(cluster, faultLog, seed);
             for (int round = 0; round < roundCount; round++) {
-                injector.runRound(REPAIR_TIME);
+                injector.runRound(PARAMETERS);
             }
             workload.finishRun();
         }

@@ -3,6 +3,7 @@ package org.keelfs.test.blackbox.checker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.keelfs.test.blackbox.checker.Findings.Promise;
@@ -44,9 +45,8 @@ public final class HistoryChecker {
         new OrderChecker(parameters, blocks, timeline, events, faults).checkOrders(findings);
         long runEndMicros =
                 history.stream().mapToLong(Operation::endMicros).max().orElse(0);
-        int storageNodeCount =
-                (int) events.stream().map(StorageEvent::node).distinct().count();
-        new RepairChecker(parameters, blocks, timeline, faults).checkRepairs(storageNodeCount, runEndMicros, findings);
+        Set<String> storageNodes = events.stream().map(StorageEvent::node).collect(Collectors.toSet());
+        new RepairChecker(parameters, blocks, timeline, faults).checkRepairs(storageNodes, runEndMicros, findings);
         return findings;
     }
 

@@ -19,11 +19,15 @@ final class OrderChecker {
     /** The time that a restarted process needs to report, or to accept reports. */
     private static final long REPORT_MICROS = 5_000_000;
 
+    /** An absence is timed from the last heartbeat, which precedes the fault by up to storage.heartbeat-interval. */
+    private static final long HEARTBEAT_INTERVAL_MICROS = 1_000_000;
+
     /** An interval in which a metadata server may rightly have considered {@code node} lost. */
     private record PossibleLoss(String node, long fromMicros, long untilMicros) {}
 
     private final ClusterParameters parameters;
     private final ReplicaTimeline timeline;
+    private final List<Fault> faults;
     private final Map<Long, List<CurrentBlock>> intervalsByBlockId;
     private final Map<Long, List<StorageEvent>> ordersByBlockId;
     private final List<PossibleLoss> possibleLosses = new ArrayList<>();
@@ -36,6 +40,7 @@ final class OrderChecker {
             List<Fault> faults) {
         this.parameters = parameters;
         this.timeline = timeline;
+        this.faults = faults;
         intervalsByBlockId =
                 blocks.stream().collect(groupingBy(interval -> interval.block().id()));
         ordersByBlockId = events.stream()
@@ -72,7 +77,8 @@ final class OrderChecker {
                 returnMicros = Math.max(returnMicros, fault.endMicros() + REPORT_MICROS);
             }
         }
-        long lossMicros = absence.startMicros() + parameters.getAbsenceTimeoutMicros() - CLOCK_SKEW_MICROS;
+        long lastHeartbeatMicros = absence.startMicros() - HEARTBEAT_INTERVAL_MICROS;
+        long lossMicros = lastHeartbeatMicros + parameters.getAbsenceTimeoutMicros() - CLOCK_SKEW_MICROS;
         if (lossMicros < returnMicros) {
             possibleLosses.add(new PossibleLoss(node, lossMicros, returnMicros));
         }
@@ -81,7 +87,7 @@ final class OrderChecker {
     private void checkCopy(StorageEvent order, CurrentBlock current, Findings findings) {
         findings.incrementCount("copies of current blocks checked");
         long endMicros = order.timeMicros();
-        long startMicros = Math.max(current.fromMicros(), endMicros - ORDER_DELAY_MICROS);
+        long startMicros = Math.max(current.fromMicros(), findEarliestDecision(order));
         List<String> holders = timeline.streamReplicas(current.block())
                 .filter(replica -> replica.fromMicros() <= startMicros + CLOCK_SKEW_MICROS
                         && replica.untilMicros() > endMicros + CLOCK_SKEW_MICROS)
@@ -98,6 +104,17 @@ final class OrderChecker {
                     Promise.COPIES_ARE_JUSTIFIED,
                     "%s has target %d and is on %s, but: %s".formatted(current, target, holders, order));
         }
+    }
+
+    /** An order that was sent into a partition arrives only after the partition has healed. */
+    private long findEarliestDecision(StorageEvent order) {
+        long usualMicros = order.timeMicros() - ORDER_DELAY_MICROS;
+        return faults.stream()
+                .filter(fault -> fault.kind() == Fault.Kind.PARTITION
+                        && fault.nodes().contains(order.node())
+                        && fault.overlaps(usualMicros, order.timeMicros()))
+                .mapToLong(Fault::startMicros)
+                .reduce(usualMicros, Math::min);
     }
 
     private void checkRemoval(Replica removed, Findings findings) {

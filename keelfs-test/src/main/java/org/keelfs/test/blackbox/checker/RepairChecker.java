@@ -1,5 +1,6 @@
 package org.keelfs.test.blackbox.checker;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -14,10 +15,7 @@ import org.keelfs.test.blackbox.history.Fault;
  */
 record RepairChecker(
         ClusterParameters parameters, List<CurrentBlock> blocks, ReplicaTimeline timeline, List<Fault> faults) {
-    private static final long REACTION_MICROS = 10_000_000;
-    private static final double BANDWIDTH_MARGIN = 1.25;
-
-    void checkRepairs(int storageNodeCount, long runEndMicros, Findings findings) {
+    void checkRepairs(Set<String> storageNodes, long runEndMicros, Findings findings) {
         long[] boundaries = LongStream.concat(
                         faults.stream().flatMapToLong(fault -> LongStream.of(fault.startMicros(), fault.endMicros())),
                         LongStream.of(runEndMicros))
@@ -35,23 +33,21 @@ record RepairChecker(
             if (downNodes.size() <= 1
                     && ongoing.stream()
                             .allMatch(fault -> fault.affectsOnlyStorage() && fault.kind() != Fault.Kind.SLOW_DISK)
-                    && endMicros - startMicros > parameters.getAbsenceTimeoutMicros() + REACTION_MICROS) {
-                checkPeriod(startMicros, endMicros, downNodes, storageNodeCount, findings);
+                    && endMicros - startMicros > parameters.getAbsenceTimeoutMicros()) {
+                checkPeriod(startMicros, endMicros, downNodes, storageNodes, findings);
             }
         }
     }
 
     private void checkPeriod(
-            long startMicros, long endMicros, Set<String> downNodes, int storageNodeCount, Findings findings) {
-        long missingBytes = blocks.stream()
-                .filter(current -> current.contains(startMicros))
-                .mapToLong(current ->
-                        current.block().length() * countMissing(current, startMicros, startMicros, downNodes))
-                .sum();
-        double bytesPerSecond = (double) parameters.repairBytesPerSecond() * (storageNodeCount - downNodes.size());
-        long statedMicros = parameters.getAbsenceTimeoutMicros()
-                + REACTION_MICROS
-                + (long) (BANDWIDTH_MARGIN * missingBytes / bytesPerSecond * 1e6);
+            long startMicros, long endMicros, Set<String> downNodes, Set<String> storageNodes, Findings findings) {
+        Duration statedTime = parameters.computeRepairTime(
+                blocks.stream()
+                        .filter(current -> current.contains(startMicros))
+                        .flatMapToLong(current -> LongStream.generate(current.block()::length)
+                                .limit(countMissing(current, startMicros, startMicros, downNodes))),
+                storageNodes.stream().filter(node -> !downNodes.contains(node)).toList());
+        long statedMicros = statedTime.toNanos() / 1000;
         for (CurrentBlock current : blocks) {
             long sinceMicros = Math.max(startMicros, current.fromMicros());
             long deadlineMicros = sinceMicros + statedMicros;

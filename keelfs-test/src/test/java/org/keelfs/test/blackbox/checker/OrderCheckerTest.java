@@ -49,7 +49,7 @@ class OrderCheckerTest {
     @Test
     void detectsCopyBeforeAbsenceTimeout() {
         run.addFault(10, 100, Fault.Kind.KILL, "storage-0");
-        addCopy(25, 3);
+        addCopy(28, 3);
         assertThat(run.findViolatedPromises()).containsExactly(COPIES_ARE_JUSTIFIED);
     }
 
