@@ -11,8 +11,11 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProt
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaReader;
+import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaWriter;
 
 /**
@@ -62,12 +65,23 @@ final class BlockTransfer {
                     packet = receiver.receivePacket();
                     writer.write(packet.header().getOffsetInBlock(), packet.data(), packet.checksums(), format);
                 } while (!packet.header().getLastPacketInBlock());
-                writer.sync();
+                // An equal finalized replica, which a repair copy can have put here, is resumed in place.
+                if (!isEqualReplicaFinalized(
+                        context.replicas().store().findReplica(block.getBlockId()), block, writer.getLength())) {
+                    writer.sync();
+                }
             }
         } catch (IOException e) {
             throw RefusedRequestException.sendRefusal(source, WireFormat.encodeError(e));
         }
         source.writeMessage(WireFormat.SUCCESS);
+    }
+
+    private static boolean isEqualReplicaFinalized(@Nullable Replica existing, ExtendedBlockProto block, long length) {
+        return existing != null
+                && existing.state() == ReplicaState.FINALIZED
+                && existing.generationStamp() == block.getGenerationStamp()
+                && existing.length() == length;
     }
 
     private static void sendReplica(TransferContext context, OpTransferBlockProto request, ReplicaReader reader)

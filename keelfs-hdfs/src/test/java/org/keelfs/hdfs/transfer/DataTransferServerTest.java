@@ -121,12 +121,7 @@ final class DataTransferServerTest {
         failedPipeline.sendPacket(contents, 0, acknowledgedLength);
         int resendOffset = (int) FORMAT.getChunkStart(acknowledgedLength);
         failedPipeline.sendPacket(contents, resendOffset, receivedLength);
-        OpTransferBlockProto transfer = OpTransferBlockProto.newBuilder()
-                .setHeader(createHeader(1, acknowledgedLength))
-                .addTargets(describeNode(addresses.get(2)))
-                .build();
-        assertThat(connect(0).sendRequest(WireFormat.TRANSFER_BLOCK, transfer).getStatus())
-                .isEqualTo(SUCCESS);
+        transferReplica(acknowledgedLength);
         assertThat(stores.get(2).getVisibleLength(BLOCK_ID, 1)).isEmpty();
 
         WireClient pipeline = openPipeline(PIPELINE_SETUP_STREAMING_RECOVERY, 2, acknowledgedLength, 0, 2);
@@ -138,6 +133,15 @@ final class DataTransferServerTest {
                 .isEqualTo(readRange(2, 2, 0, 80_000))
                 .isEqualTo(Arrays.copyOf(contents, 80_000));
         assertThat(failedPipeline.sendPacket(contents, 0, 512).getReplyList()).contains(ERROR);
+    }
+
+    @Test
+    void transferLeavesEqualFinalizedReplicaInPlace() throws IOException {
+        writeBlock();
+        transferReplica(contents.length);
+
+        assertThat(stores.get(2).findReplica(BLOCK_ID).state()).isEqualTo(ReplicaState.FINALIZED);
+        assertThat(stores.get(2).listTrash()).isEmpty();
     }
 
     @Test
@@ -281,6 +285,16 @@ final class DataTransferServerTest {
         assertThat(ByteBuffer.wrap(requestChecksum(BlockChecksumTypeProto.COMPOSITE_CRC, length))
                         .getInt())
                 .isEqualTo(FORMAT.computeChecksum(prefix));
+    }
+
+    /** Has node 0 seed node 2. */
+    private void transferReplica(int acknowledgedLength) throws IOException {
+        OpTransferBlockProto transfer = OpTransferBlockProto.newBuilder()
+                .setHeader(createHeader(1, acknowledgedLength))
+                .addTargets(describeNode(addresses.get(2)))
+                .build();
+        assertThat(connect(0).sendRequest(WireFormat.TRANSFER_BLOCK, transfer).getStatus())
+                .isEqualTo(SUCCESS);
     }
 
     private byte[] requestChecksum(BlockChecksumTypeProto type, int length) throws IOException {

@@ -25,8 +25,8 @@ public interface ReplicaStore extends ReplicaInventory {
     /**
      * Starts a copy from another node. It is invisible until it is synced or finalized, and then replaces,
      * on the same volume, any replica of the block, which goes to the trash. That step fails with EXISTS if
-     * the existing replica has a higher stamp, or has the same stamp and is either being written or longer
-     * and not corrupt.
+     * the existing replica has a higher stamp; or has the same stamp, is not corrupt, and is being written,
+     * longer, or finalized while the copy is not.
      */
     ReplicaWriter createCopy(long blockId, long generationStamp, ChecksumFormat format) throws IOException;
 

@@ -7,7 +7,6 @@ import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaException.Reason;
-import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,7 +111,7 @@ final class DiskReplicaWriter implements ReplicaWriter {
     private Replica installCopy(boolean finalize) throws IOException {
         catalog.requireUnfenced(blockId, generationStamp);
         Replica existing = catalog.findReplica(blockId);
-        if (existing != null && !canReplace(existing)) {
+        if (existing != null && !canReplace(existing, finalize)) {
             throw new ReplicaException(
                     Reason.EXISTS, "The copy " + replica.toReplica() + " cannot replace " + existing);
         }
@@ -133,12 +132,16 @@ final class DiskReplicaWriter implements ReplicaWriter {
         return installed;
     }
 
-    private boolean canReplace(Replica existing) {
+    private boolean canReplace(Replica existing, boolean finalize) {
         if (existing.generationStamp() != generationStamp) {
             return existing.generationStamp() < generationStamp;
         }
-        return existing.state() == ReplicaState.CORRUPT
-                || (existing.length() <= replica.getLength() && catalog.findWriter(blockId) == null);
+        // A finalized replica may be counted as current, which an open one in its place would not be.
+        return switch (existing.state()) {
+            case CORRUPT -> true;
+            case FINALIZED -> finalize && existing.length() <= replica.getLength();
+            case OPEN -> existing.length() <= replica.getLength() && catalog.findWriter(blockId) == null;
+        };
     }
 
     private <T> T runStep(Volume.Operation<T> step) throws IOException {

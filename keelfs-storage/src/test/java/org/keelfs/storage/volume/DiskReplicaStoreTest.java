@@ -222,6 +222,17 @@ final class DiskReplicaStoreTest {
     }
 
     @Test
+    void openCopyNeverReplacesFinalizedReplicaWithSameStamp() throws IOException {
+        Replica finalized = fixture.writeFinalized(BLOCK_ID, 1, PREFIX);
+        try (ReplicaWriter transfer = store.createCopy(BLOCK_ID, 1, FORMAT)) {
+            StoreFixture.writeAll(transfer, CONTENTS);
+            assertRefused(Reason.EXISTS, transfer::sync);
+        }
+
+        assertThat(store.findReplica(BLOCK_ID)).isEqualTo(finalized);
+    }
+
+    @Test
     void copiesUnalignedPrefixToAnotherBlock() throws IOException {
         fixture.writeFinalized(BLOCK_ID, 1, CONTENTS);
 
