@@ -38,7 +38,13 @@ The RPC and report targets run a simulated cluster behind the parser, because th
 and then halts the server. 200,000 inputs for each of the seven targets found nothing, and neither did a million client calls, report
 streams or checkpoint parts.
 
-Longer runs on edit records found three. After 615,000 inputs, a create whose parent was a free inode made that inode its own
-parent, and the apply thread looped forever. After 2.3 million, unlinking an inode that was in no directory overflowed the
-stack. Then an override with a huge incarnation exhausted the heap. No server writes such records, but a bug that did should
-stop at a clear error, as all three now do.
+Longer runs on edit records found five records that did not stop at a clear error. No server writes them, but a bug or a
+later version could. Each is now refused, with a test.
+
+| Record | Effect |
+| --- | --- |
+| A create whose parent is a free inode | The inode became its own parent: an endless loop |
+| Unlinking an inode that is in no directory | Stack overflow |
+| An override with a huge incarnation | Heap exhaustion |
+| An unknown service state | Applied silently, and failed only at the next checkpoint |
+| A concat of a file with itself | A cycle of blocks: an endless loop |

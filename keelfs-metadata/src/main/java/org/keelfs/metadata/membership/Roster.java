@@ -285,6 +285,9 @@ public final class Roster implements DurableState {
     }
 
     private void setServiceState(ServiceStateChange change) {
+        if (change.getState() == ServiceState.UNRECOGNIZED) {
+            throw new IllegalArgumentException("service state " + change.getStateValue() + " is unknown");
+        }
         RosterNode[] newNodes = nodes.clone();
         for (int nodeIndex : change.getNodeIndexesList()) {
             RosterNode node = newNodes[nodeIndex];

@@ -131,6 +131,9 @@ final class FileEdits {
     void concat(ConcatEdit edit, long timeMillis) {
         int file = edit.getInode();
         for (int source : edit.getSourcesList()) {
+            if (source == file) {
+                throw new IllegalArgumentException("inode " + file + " is both the target and a source of a concat");
+            }
             changeFile(file, () -> changeFile(source, () -> blocks.moveBlocks(source, file)));
             treeEdits.deleteInode(source, timeMillis);
         }
