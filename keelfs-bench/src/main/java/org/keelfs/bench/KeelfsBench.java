@@ -3,6 +3,7 @@ package org.keelfs.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.PrintWriter;
+import org.keelfs.bench.command.CallsCommand;
 import org.keelfs.bench.command.DatasetCommand;
 import org.keelfs.bench.command.FailoverCommand;
 import org.keelfs.bench.command.RestartCommand;
@@ -29,6 +30,7 @@ import picocli.CommandLine.Command;
             RestartCommand.class,
             FailoverCommand.class,
             ThroughputCommand.class,
+            CallsCommand.class,
             StreamCommand.class,
             RepairCommand.class,
             ReportStormCommand.class,

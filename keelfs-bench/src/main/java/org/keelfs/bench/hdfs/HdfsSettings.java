@@ -25,6 +25,7 @@ record HdfsSettings(int firstPort) {
             entry("ipc.server.read.threadpool.size", "4"),
             entry("ipc.server.listen.queue.size", "4096"),
             entry("dfs.namenode.fslock.fair", "false"),
+            entry("dfs.namenode.fs-limits.min-block-size", "512"),
             entry("dfs.namenode.accesstime.precision", "0"),
             entry("dfs.namenode.edits.asynclogging", "true"),
             entry("dfs.namenode.redundancy.considerLoad", "false"),

@@ -39,7 +39,9 @@ final class DiskChecker {
         /** A node ignores the second file of a block until it restarts, so such a file may outlast the run. */
         boolean duplicated;
 
-        boolean deleteOrdered;
+        /** The stamp in the last delete order, or 0 if there was none. */
+        long deletedStamp;
+
         boolean copyOrdered;
     }
 
@@ -140,7 +142,7 @@ final class DiskChecker {
 
     void observeOrder(SimulatedNode node, Order order) {
         for (ReplicaVersion replica : order.getDelete().getReplicasList()) {
-            getHolding(new Key(node, replica.getBlockId())).deleteOrdered = true;
+            getHolding(new Key(node, replica.getBlockId())).deletedStamp = replica.getGenerationStamp();
         }
         if (order.hasCopy()) {
             ReplicaVersion replica = order.getCopy().getReplica();
@@ -228,11 +230,12 @@ final class DiskChecker {
 
     private void checkRemoval(Key key, Holding holding, BlockFacts facts, long length) {
         check(
-                holding.deleteOrdered || holding.copyOrdered,
+                holding.deletedStamp != 0 || holding.copyOrdered,
                 "I5, I10: %s lost some of %d synced bytes without an order",
                 key,
                 length);
-        int expectedCount = holding.deleteOrdered ? Math.max(1, facts.lowestReplication - (facts.damaged ? 1 : 0)) : 1;
+        int expectedCount =
+                holding.deletedStamp != 0 ? Math.max(1, facts.lowestReplication - (facts.damaged ? 1 : 0)) : 1;
         List<SimulatedNode> survivors = findHolders(facts, length);
         check(
                 survivors.size() >= expectedCount,
@@ -253,7 +256,7 @@ final class DiskChecker {
         }
     }
 
-    /** A replica counts until the log declares its node lost, however long the node has been silent (I8). */
+    /** A replica counts until it is ordered deleted or the log declares its node lost, however long the node has been silent (I8). */
     private void updateRepairNeed(BlockFacts facts) {
         if (facts.neededRepair || reference.state.blocks().isOpen(facts.blockId)) {
             return;
@@ -263,6 +266,8 @@ final class DiskChecker {
         holders.removeIf(holder -> {
             RosterNode node = roster.findNode(holder.getName());
             return node == null
+                    || getHolding(new Key(holder, facts.blockId)).deletedStamp
+                            == reference.state.blocks().getStamp(facts.blockId)
                     || node.serviceState() != ServiceState.IN_SERVICE
                     || roster.streamVolumes(node).anyMatch(RosterVolume::isLost);
         });
