@@ -22,6 +22,9 @@ final class OrderChecker {
     /** An absence is timed from the last heartbeat, which precedes the fault by up to storage.heartbeat-interval. */
     private static final long HEARTBEAT_INTERVAL_MICROS = 1_000_000;
 
+    /** The time that TCP needs to deliver what was sent during a partition, once that has healed. */
+    private static final long RETRANSMISSION_MICROS = 5_000_000;
+
     /** An interval in which a metadata server may rightly have considered {@code node} lost. */
     private record PossibleLoss(String node, long fromMicros, long untilMicros) {}
 
@@ -112,7 +115,7 @@ final class OrderChecker {
         return faults.stream()
                 .filter(fault -> fault.kind() == Fault.Kind.PARTITION
                         && fault.nodes().contains(order.node())
-                        && fault.overlaps(usualMicros, order.timeMicros()))
+                        && fault.overlaps(order.timeMicros() - RETRANSMISSION_MICROS, order.timeMicros()))
                 .mapToLong(Fault::startMicros)
                 .reduce(usualMicros, Math::min);
     }
