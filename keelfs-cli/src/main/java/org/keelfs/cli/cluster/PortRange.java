@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -17,7 +19,8 @@ public final class PortRange implements AutoCloseable {
     private static final int FIRST_LOCK_PORT = 10_000;
     private static final int FIRST_PORT = 10_400;
     private static final int BLOCK_SIZE = 64;
-    private static final int BLOCK_COUNT = (32_768 - FIRST_PORT) / BLOCK_SIZE;
+    private static final int END_PORT = 32_768;
+    private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
     private static final int MAX_ATTEMPTS = 200;
 
     private final int firstPort;
@@ -30,8 +33,9 @@ public final class PortRange implements AutoCloseable {
     /** Chooses {@code portCount} ports that no other range in any process holds. */
     public static PortRange reserve(int portCount) throws IOException {
         int blockCount = Math.ceilDiv(portCount, BLOCK_SIZE);
+        int availableBlockCount = (chooseEndPort(blockCount) - FIRST_PORT) / BLOCK_SIZE;
         for (int attempt = 1; ; attempt++) {
-            int firstBlock = ThreadLocalRandom.current().nextInt(BLOCK_COUNT - blockCount + 1);
+            int firstBlock = ThreadLocalRandom.current().nextInt(availableBlockCount - blockCount + 1);
             PortRange range = new PortRange(FIRST_PORT + firstBlock * BLOCK_SIZE);
             try {
                 for (int block = firstBlock; block < firstBlock + blockCount; block++) {
@@ -67,6 +71,15 @@ public final class PortRange implements AutoCloseable {
         for (ServerSocket lock : locks) {
             lock.close();
         }
+    }
+
+    /** An outgoing connection can take an ephemeral port at any time, so those are used only if the others are too few. */
+    private static int chooseEndPort(int blockCount) throws IOException {
+        int firstEphemeralPort = Integer.parseInt(
+                Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().split("\\s+")[0]);
+        return firstEphemeralPort >= FIRST_PORT + blockCount * BLOCK_SIZE
+                ? Math.min(firstEphemeralPort, END_PORT)
+                : END_PORT;
     }
 
     private static void checkFree(int firstPort, int portCount) throws IOException {

@@ -16,7 +16,8 @@ public record JournalMonitor(JournalNode node) implements NodeMonitor {
     @Override
     public void collectMetrics(Metrics metrics) {
         JournalNodeStatus status = node.getStatus();
-        metrics.addGauge(
+        metrics.addJvmMetrics()
+                .addGauge(
                         "journal_promised_epoch",
                         "The highest epoch that this node has promised.",
                         status.promisedEpoch())

@@ -55,7 +55,8 @@ public final class MetadataMonitor implements NodeMonitor {
     public void collectMetrics(Metrics metrics) throws IOException {
         ServerStatus status = getStatus(true);
         RpcStatistics rpc = rpcStatistics.get();
-        metrics.addGauge(
+        metrics.addJvmMetrics()
+                .addGauge(
                         "active",
                         "Whether this server is the active one.",
                         status.getRole() == ServerStatus.Role.ACTIVE)

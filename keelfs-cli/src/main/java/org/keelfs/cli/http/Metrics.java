@@ -22,10 +22,13 @@ public final class Metrics {
     static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
     private static final String PREFIX = "keelfs_";
-    private static final PrometheusRegistry JVM_REGISTRY = new PrometheusRegistry();
+    /** Initialized on first use. */
+    private static final class Jvm {
+        static final PrometheusRegistry REGISTRY = new PrometheusRegistry();
 
-    static {
-        JvmMetrics.builder().register(JVM_REGISTRY);
+        static {
+            JvmMetrics.builder().register(REGISTRY);
+        }
     }
 
     private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
@@ -61,9 +64,14 @@ public final class Metrics {
         return this;
     }
 
-    /** Returns these values and the JVM's in Prometheus's text format. */
+    /** Adds the standard JVM and process metrics. Their classes take memory that a small storage node cannot spare. */
+    public Metrics addJvmMetrics() {
+        Jvm.REGISTRY.scrape().forEach(snapshots::metricSnapshot);
+        return this;
+    }
+
+    /** Returns the values in Prometheus's text format. */
     String format() throws IOException {
-        JVM_REGISTRY.scrape().forEach(snapshots::metricSnapshot);
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         PrometheusTextFormatWriter.create().write(text, snapshots.build());
         return text.toString(UTF_8);
