@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.report.proto.Heartbeat;
@@ -59,12 +58,14 @@ public final class Liveness {
     }
 
     /**
-     * Returns the number of nodes that are neither responsive nor silent, so they may be back at any moment. After a long
-     * pause of this server that is all of them, because they have given up their connections.
+     * Returns the number of nodes that may take new blocks again at any moment: they are not silent, but unresponsive or
+     * about to report. After a long pause of this server that is all of them, because they have given up their
+     * connections. Called on the apply thread.
      */
-    public int countReconnectingNodes() {
-        return (int) IntStream.range(0, roster.getNodeCount())
-                .filter(nodeIndex -> !isResponsive(nodeIndex) && !isSilent(nodeIndex))
+    public int countReconnectingNodes(VolumeAccounting accounting) {
+        return (int) roster.getNodes().stream()
+                .filter(node ->
+                        !isSilent(node.index()) && (!isResponsive(node.index()) || isAboutToReport(node, accounting)))
                 .count();
     }
 
@@ -92,6 +93,15 @@ public final class Liveness {
 
     void setListeningNanos(long listeningNanos) {
         this.listeningNanos = listeningNanos;
+    }
+
+    private boolean isAboutToReport(RosterNode node, VolumeAccounting accounting) {
+        NodeHeartbeat heartbeat = findHeartbeat(node.name());
+        return heartbeat != null
+                && roster.streamVolumes(node)
+                        .noneMatch(volume ->
+                                accounting.getReportState(volume.index()) == VolumeAccounting.ReportState.STREAMING)
+                && roster.streamVolumes(node).anyMatch(volume -> heartbeat.hasWorkingVolume(volume.id()));
     }
 
     private boolean isOverdue(@Nullable NodeHeartbeat heartbeat) {

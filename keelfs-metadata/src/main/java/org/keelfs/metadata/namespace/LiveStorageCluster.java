@@ -107,7 +107,7 @@ public final class LiveStorageCluster implements StorageCluster {
 
     @Override
     public int countReconnectingNodes() {
-        return liveness.countReconnectingNodes();
+        return liveness.countReconnectingNodes(accounting);
     }
 
     @Override

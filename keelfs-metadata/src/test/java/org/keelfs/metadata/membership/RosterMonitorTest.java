@@ -210,6 +210,23 @@ class RosterMonitorTest {
         assertThat(server.roster.getNode(nodeIndex).rack()).isEqualTo("rack-new");
     }
 
+    @Test
+    void nodeIsReconnectingUntilItReportsOrIsSilent() {
+        BlockServer server = cluster.active;
+        crashNodes(0, 1);
+        node.restart();
+        node.startHeartbeats(server);
+        cluster.deliverMessages();
+        assertThat(server.liveness.countReconnectingNodes(server.accounting)).isEqualTo(2);
+
+        runFor(ofSeconds(15));
+        assertThat(server.liveness.countReconnectingNodes(server.accounting)).isEqualTo(1);
+
+        node.openStream(server).sendSnapshot(0);
+        cluster.deliverMessages();
+        assertThat(server.liveness.countReconnectingNodes(server.accounting)).isZero();
+    }
+
     private void setServiceState(ServiceState state, Duration window) {
         BlockServer server = cluster.active;
         long endMillis = server.machine.getRuntime().getClock().wallTimeMillis() + window.toMillis();
