@@ -58,10 +58,15 @@ final class BlockAssessment {
                 addDistinct(leavingNodes, node.index());
             } else if (addDistinct(countedNodes, node.index())) {
                 addDistinct(rackIndexes, node.rackIndex());
-                absentCount += volume.isAbsent() || presumedAbsentVolumes.get(volume.index()) ? 1 : 0;
+                absentCount += isPresent(volume, presumedAbsentVolumes) ? 0 : 1;
             }
         }
         return true;
+    }
+
+    /** A lost volume is not present either: its replicas stay in the map until a worker has removed them. */
+    static boolean isPresent(RosterVolume volume, BitSet presumedAbsentVolumes) {
+        return volume.presence() == RosterVolume.Presence.PRESENT && !presumedAbsentVolumes.get(volume.index());
     }
 
     private static boolean isLeaving(RosterNode node) {

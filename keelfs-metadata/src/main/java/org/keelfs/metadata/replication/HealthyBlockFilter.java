@@ -28,8 +28,7 @@ final class HealthyBlockFilter {
                     .streamVolumes(node)
                     .filter(volume -> node.serviceState() == ServiceState.IN_SERVICE
                             && volume.index() < rackBitsByVolume.length
-                            && !volume.isAbsent()
-                            && !presumedAbsentVolumes.get(volume.index()))
+                            && BlockAssessment.isPresent(volume, presumedAbsentVolumes))
                     .forEach(volume -> rackBitsByVolume[volume.index()] = 1L << (node.rackIndex() % Long.SIZE));
         }
     }

@@ -15,6 +15,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.order.proto.Order;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.FsckReport;
+import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.RepairProgress;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
@@ -86,6 +89,19 @@ class RepairSchedulerTest {
         assertThat(progress.getHeldBytes()).isEqualTo(20 * BLOCK_LENGTH);
         // 10 s + 1.25 x 20 replicas x 40 ms / 2 nodes
         assertThat(progress.getDeadlineMillis() - progress.getHeldForMillis()).isEqualTo(10_500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void fsckDoesNotCallABlockHealthyWhileALostVolumeIsBeingForgotten(long seed) throws IOException {
+        ScriptedCluster seeded = new ScriptedCluster(seed, 4, SETTINGS);
+        seeded.writeFile("/file", 3, 0, 1, 2);
+        seeded.awaitActiveServer().setWorkerDelay(Duration.ofMillis(1), Duration.ofMillis(200));
+
+        seeded.killAndDeclareLost(seeded.getStorageNode(0));
+        FsckReport report = seeded.callAdmin(RepairOperations.FSCK, FsckRequest.getDefaultInstance());
+
+        assertThat(report.getHeldBlocks() + report.getUnderReplicatedBlocks()).isEqualTo(1);
     }
 
     @Test
