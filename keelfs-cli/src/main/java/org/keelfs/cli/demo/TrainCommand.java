@@ -3,12 +3,18 @@ package org.keelfs.cli.demo;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
@@ -32,7 +38,10 @@ public final class TrainCommand implements Callable<Integer> {
     private static final String SERVER_NAME = NodeKind.METADATA_SERVER.getNodeName(0);
     private static final Duration LOAD_TIMEOUT = Duration.ofMinutes(2);
     private static final int FILES_PER_CLIENT = 20;
-    private static final int NAMESPACE_ITERATIONS = 500;
+    private static final int CLIENT_COUNT = 8;
+
+    /** Enough for each kind of call to reach the optimizing compiler, whose profiles the cache keeps. */
+    private static final int ITERATIONS_PER_CLIENT = 700;
 
     @Spec
     private CommandSpec spec;
@@ -52,6 +61,8 @@ public final class TrainCommand implements Callable<Integer> {
         Files.deleteIfExists(cacheFile);
         Path directory = Files.createTempDirectory("keelfs-train-");
         Path trainedFile = directory.resolve(SERVER_NAME).resolve("trained.aot");
+        // The JVM replaces %p with its pid. Without it, the child that assembles the cache would overwrite the log.
+        String logPattern = directory.resolve("initialization-%p.log").toString();
         ClusterSpec clusterSpec = ClusterSpec.DEFAULT
                 .withMetadataServers(1)
                 .withStorageNodes(3, 3)
@@ -61,11 +72,15 @@ public final class TrainCommand implements Callable<Integer> {
                 CheckedLoad load = new CheckedLoad(cluster)) {
             // The trained server then starts as a real one does: from a checkpoint, a log and reports.
             load.start();
-            runLoad(cluster, load);
-            cluster.setJvmOptions(NodeKind.METADATA_SERVER, List.of("-XX:AOTCacheOutput=" + trainedFile));
+            runLoad(cluster, load, 20);
+            cluster.setJvmOptions(
+                    NodeKind.METADATA_SERVER,
+                    List.of(
+                            "-XX:AOTCacheOutput=" + trainedFile,
+                            "-Xlog:class+init:file=" + logPattern + ":none:filecount=0"));
             cluster.restart(SERVER_NAME);
             cluster.waitUntilWritable();
-            runLoad(cluster, load);
+            runLoad(cluster, load, ITERATIONS_PER_CLIENT);
             load.stop();
             // The JVM writes the cache when it exits in an orderly way.
             ProcessHandle server = ProcessHandle.of(
@@ -76,6 +91,7 @@ public final class TrainCommand implements Callable<Integer> {
             if (!load.getViolations().isEmpty() || !Files.exists(trainedFile)) {
                 throw new IOException("training failed " + load.getViolations() + "; the logs are in " + directory);
             }
+            AotCache.writeClassList(Path.of(logPattern.replace("%p", Long.toString(server.pid()))));
         }
         // The rename is atomic, so that a starting server never maps a partial file.
         Files.move(Files.copy(trainedFile, cacheFile.resolveSibling("training.tmp"), REPLACE_EXISTING), cacheFile);
@@ -83,24 +99,42 @@ public final class TrainCommand implements Callable<Integer> {
         return cacheFile;
     }
 
-    private static void runLoad(LocalCluster cluster, CheckedLoad load) throws IOException {
+    private static void runLoad(LocalCluster cluster, CheckedLoad load, int iterationCount) throws IOException {
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            IntStream.range(0, CLIENT_COUNT)
+                    .mapToObj(index ->
+                            CompletableFuture.runAsync(() -> runClient(cluster, index, iterationCount), executor))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        load.waitForOperations(FILES_PER_CLIENT, LOAD_TIMEOUT);
+    }
+
+    private static void runClient(LocalCluster cluster, int clientIndex, int iterationCount) {
+        var directory = new org.apache.hadoop.fs.Path("/training/" + clientIndex);
+        var source = new org.apache.hadoop.fs.Path(directory, "source");
+        var target = new org.apache.hadoop.fs.Path(directory, "target");
         try (FileSystem fileSystem = cluster.createFileSystem()) {
-            var source = new org.apache.hadoop.fs.Path("/training/source");
-            var target = new org.apache.hadoop.fs.Path("/training/target");
-            var file = fileSystem.listFiles(DemoFile.DIRECTORY, false).next().getPath();
-            for (int iteration = 0; iteration < NAMESPACE_ITERATIONS; iteration++) {
+            for (int iteration = 0; iteration < iterationCount; iteration++) {
+                var file = new org.apache.hadoop.fs.Path(source, "file-" + iteration);
                 fileSystem.mkdirs(source);
-                fileSystem.setPermission(source, FsPermission.getFileDefault());
-                fileSystem.setTimes(source, iteration, iteration);
-                fileSystem.rename(source, target);
-                fileSystem.listStatus(target.getParent());
-                fileSystem.delete(target, true);
-                for (int openCount = 0; openCount < 10; openCount++) {
+                try (OutputStream output = fileSystem.create(file)) {
+                    output.write(iteration);
+                }
+                for (int openCount = 0; openCount < 5; openCount++) {
                     fileSystem.open(file).close();
                 }
                 fileSystem.getFileStatus(file);
+                fileSystem.setPermission(file, FsPermission.getFileDefault());
+                fileSystem.setTimes(file, iteration, iteration);
+                fileSystem.listStatus(source);
+                if (iteration % 4 == 0) {
+                    fileSystem.rename(source, target);
+                    fileSystem.delete(target, true);
+                }
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        load.waitForOperations(FILES_PER_CLIENT, LOAD_TIMEOUT);
     }
 }

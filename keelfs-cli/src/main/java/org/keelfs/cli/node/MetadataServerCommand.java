@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import org.keelfs.cli.cluster.AotCache;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.http.MetadataMonitor;
@@ -68,6 +69,7 @@ public final class MetadataServerCommand extends NodeCommand {
                 configuration,
                 protocols);
         frontEnd.complete(rpcServer);
+        runtime.getWorkerPool("class-initializer", 1).execute(AotCache::initializeClasses);
         return new MetadataMonitor(server.getAdminService(), rpcServer::getStatistics);
     }
 
