@@ -37,6 +37,8 @@ The roofline for a write is the read round plus one sync, 0.34 ms. We guessed we
 0.25 to 0.35 ms above. We did not separate the two thread handoffs in the node from three nodes syncing one disk. A second
 run at load average 31 had similar medians at the first three loads, and p99 values 3 to 5 times higher.
 
+A new client tails 800,000 such records in 0.54 to 0.79 s (three runs, load average 60), so replay is bound by applying them.
+
 Time from the fault until the new active's first record is committed, five times each, in a real cluster with no data, on
 the same machine at load average 56 to 67:
 
