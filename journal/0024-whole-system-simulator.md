@@ -27,12 +27,15 @@ Each has a regression test beside the code that it was in.
 | 6,000 | A server that replayed a close during its startup awaited no receipts. A member that had reported before, and was then cut off, counted as having no replica (I8). | Await receipts during startup too. |
 | 13,000 | After an open file's replication was raised from 1 to 3, its new blocks could still close on one replica (I5). | Set the minimum at each `addBlock`. |
 | 40,000 | A delayed heartbeat of a dead process overwrote that of its replacement, whose new volumes were then never registered. | Check registration against the last heartbeat of any connection. |
+| 60,000 | Lease recovery finalized the one member that had answered, failed to copy from it because it was corrupt, and still committed the new stamp. The two good replicas became stale, so one bad sector made saved data unreadable (I5, P1). | A recovery below the minimum count fails and is repeated, or copies to a spare node. |
+| 15,000 | A standby took an ordered trim for a loss, because a survivor had not reported to it, and copied the block after its promotion (I8). | A reported removal is no evidence of a deficit. |
 
 ## Where the checker was wrong
 
 - It took a replica for finalized by its file name. A power loss can undo that rename, and the header decides.
 - It missed a power loss that was followed by a start within the same step, and so held a flush to a promise that it does not have.
 - It called a copy needless after a raise of the target or a short truncation. The design counts both as witnessed.
+- It counted a replica whose deletion a power loss had undone, which no server could know about.
 - It expected empty disks at the end. A power loss can leave two files of one block, and a node ignores the second until it
   restarts. That leak is accepted, because a node destroys nothing on its own (I10).
 
@@ -48,3 +51,24 @@ Each has a regression test beside the code that it was in.
 | A journal node votes with an empty disk | The edit cleared a flag in only one of the places that set it, and the bug needs three faults in the right order. | Edit the vote itself. Add that sequence as one fault. |
 | A journal node accepts an old epoch | Still missed in 3,500 seeds, as is a variant that hides the newer promise in the reply. The writer checks the promise in each reply and in each node report, so one edit leaves a defence in place. | Replaced by "an election adopts any log". |
 
+All 17 are now caught. The seed is the first failure of a run from seed 0 on four threads.
+
+| Planted bug | Seed | Caught by |
+| --- | --- | --- |
+| The journal skips its sync | 5 | Progress: a journal node cannot recover |
+| A minority of the journal commits | 2 | I1: acknowledged before the commit |
+| An election adopts any log | 5 | P1: a committed record is replaced |
+| A journal node votes with an empty or old disk | 124 | P1: a committed record is replaced |
+| Replies do not wait for the commit | 1 | I1: acknowledged before the commit |
+| Reads do not wait for a journal round | 2 | I1: an open matches no committed state |
+| Orders do not wait for the commit | 2 | I8: a copy that the committed log does not justify |
+| A retry runs again | 0 | I4 |
+| Safe mode allows changes | 17 | P2 |
+| A checkpoint omits the leases | 0 | I1: an open matches no committed state |
+| A stale replica counts | 1 | I7 |
+| A trim skips the survivor check | 45 | I9 |
+| Repair ignores the roster | 9 | I8 |
+| Recovery takes an unreachable member for empty | 3,387 | P1: closed below the acknowledged length |
+| A storage node accepts an old epoch | 54 | I9 |
+| A replica is not synced | 0 | I5 |
+| A replica's directory entry is not synced | 3 | I5 |

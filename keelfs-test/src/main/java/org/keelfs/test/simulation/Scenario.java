@@ -79,6 +79,8 @@ public final class Scenario {
             simulation.runFor(Duration.ofMillis(1 + random.nextInt(1 << random.nextInt(7, 12))));
             compareServerStates();
             faults.injectFault();
+            // The next fault may come before the next step, and must see what this one did to the disks.
+            disks.checkStep();
         }
         workload.stop();
         simulation.runFor(Duration.ofMillis(1));
