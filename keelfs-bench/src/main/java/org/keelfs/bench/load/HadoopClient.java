@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.security.PrivilegedExceptionAction;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -53,7 +54,16 @@ final class HadoopClient {
     void openFile(int file, RandomGenerator random) throws IOException {
         try (DFSInputStream input = client.open(dataset.getFilePath(file))) {
             checkEqual("file length", dataset.getFileLength(file), input.getFileLength());
-            List<LocatedBlock> blocks = input.getAllBlocks();
+            List<LocatedBlock> blocks = new ArrayList<>(input.getAllBlocks());
+            // A reply ends before its first unreported block, and a client then asks for the rest.
+            while (blocks.size() < dataset.getBlockCount(file)) {
+                long nextOffset = (long) blocks.size() * dataset.getSpec().blockSize();
+                checkEqual(
+                        "presence of a block",
+                        true,
+                        blocks.addAll(client.getLocatedBlocks(dataset.getFilePath(file), nextOffset)
+                                .getLocatedBlocks()));
+            }
             checkEqual("block count", dataset.getBlockCount(file), blocks.size());
             for (int position = 0; position < blocks.size(); position++) {
                 ExtendedBlock block = blocks.get(position).getBlock();

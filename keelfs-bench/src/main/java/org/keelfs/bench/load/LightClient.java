@@ -189,15 +189,27 @@ final class LightClient {
         }
 
         void openFile(int file) {
+            locateBlocks(file, 0);
+        }
+
+        /** A reply ends before its first unreported block, and a client then asks for the rest. */
+        private void locateBlocks(int file, int firstPosition) {
+            long blockSize = dataset.getSpec().blockSize();
             GetBlockLocationsRequestProto request = GetBlockLocationsRequestProto.newBuilder()
                     .setSrc(dataset.getFilePath(file))
-                    .setOffset(0)
-                    .setLength((long) PREFETCH_BLOCK_COUNT * dataset.getSpec().blockSize())
+                    .setOffset(firstPosition * blockSize)
+                    .setLength(PREFETCH_BLOCK_COUNT * blockSize)
                     .build();
             sendCall("getBlockLocations", request, input -> {
-                checkBlocks(
-                        file, GetBlockLocationsResponseProto.parseFrom(input).getLocations());
-                return true;
+                LocatedBlocksProto blocks =
+                        GetBlockLocationsResponseProto.parseFrom(input).getLocations();
+                checkBlocks(file, firstPosition, blocks);
+                int endPosition = firstPosition + blocks.getBlocksCount();
+                boolean complete = endPosition >= Math.min(PREFETCH_BLOCK_COUNT, dataset.getBlockCount(file));
+                if (!complete) {
+                    locateBlocks(file, endPosition);
+                }
+                return complete;
             });
         }
 
@@ -287,12 +299,11 @@ final class LightClient {
             }
         }
 
-        private void checkBlocks(int file, LocatedBlocksProto blocks) {
+        private void checkBlocks(int file, int firstPosition, LocatedBlocksProto blocks) {
             checkEqual("file length", dataset.getFileLength(file), blocks.getFileLength());
-            int expectedCount = Math.min(PREFETCH_BLOCK_COUNT, dataset.getBlockCount(file));
-            checkEqual("block count", expectedCount, Math.min(expectedCount, blocks.getBlocksCount()));
-            for (int position = 0; position < blocks.getBlocksCount(); position++) {
-                LocatedBlockProto located = blocks.getBlocks(position);
+            checkEqual("presence of a block", true, blocks.getBlocksCount() > 0);
+            for (int position = firstPosition; position < firstPosition + blocks.getBlocksCount(); position++) {
+                LocatedBlockProto located = blocks.getBlocks(position - firstPosition);
                 ExtendedBlockProto block = located.getB();
                 context.checker()
                         .checkBlock(

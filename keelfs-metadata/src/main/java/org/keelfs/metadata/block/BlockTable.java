@@ -80,10 +80,6 @@ public final class BlockTable implements DurableState {
         return expectedBlockCount;
     }
 
-    public int getOpenBlockCount() {
-        return pipelinesBySlot.size();
-    }
-
     /** Returns an upper bound on the slots in use. It never decreases. */
     public int getSlotCount() {
         return slotCount;
@@ -108,10 +104,6 @@ public final class BlockTable implements DurableState {
 
     public boolean isOpen(long blockId) {
         return rows.getState(BlockId.getSlot(blockId)) == BlockRows.OPEN;
-    }
-
-    public boolean isDeclaredLost(long blockId) {
-        return !isOpen(blockId) && !rows.isExpected(BlockId.getSlot(blockId));
     }
 
     /** Returns the committed stamp. */

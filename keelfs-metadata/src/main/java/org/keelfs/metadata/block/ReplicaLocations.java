@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Predicate;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.report.proto.ReplicaStatus;
 
@@ -90,18 +89,18 @@ public final class ReplicaLocations {
 
     /** Returns the number of nodes with a current, finalized replica of this stamp and length, open block or not. */
     public int countFinalizedNodes(long blockId, long stamp, long length) {
-        return findNodes(
-                        blockId,
-                        judged -> judged.verdict() == Verdict.CURRENT
-                                && judged.replica().isFinalized()
-                                && judged.replica().stamp() == stamp
-                                && judged.replica().length() == length)
-                .length;
-    }
-
-    /** Returns the distinct nodes that have reported their replica as corrupt. */
-    public int[] getCorruptNodes(long blockId) {
-        return findNodes(blockId, judged -> judged.verdict() == Verdict.CORRUPT);
+        IntArrayList nodeIndexes = new IntArrayList(ReplicaMap.INLINE_COUNT);
+        for (JudgedReplica judged : getReplicas(blockId)) {
+            Replica replica = judged.replica();
+            if (judged.verdict() == Verdict.CURRENT
+                    && replica.isFinalized()
+                    && replica.stamp() == stamp
+                    && replica.length() == length
+                    && !nodeIndexes.contains(judged.nodeIndex())) {
+                nodeIndexes.add(judged.nodeIndex());
+            }
+        }
+        return nodeIndexes.size();
     }
 
     /** Returns every reported replica of the block, which may be deleted or unknown. */
@@ -168,16 +167,6 @@ public final class ReplicaLocations {
         return replica.stamp() >= blocks.getStamp(replica.blockId())
                 && replica.stamp() <= blocks.getLastIssuedStamp(replica.blockId())
                 && contains(members, members.length, nodeIndexByVolume.applyAsInt(replica.volumeIndex()));
-    }
-
-    private int[] findNodes(long blockId, Predicate<JudgedReplica> filter) {
-        IntArrayList nodeIndexes = new IntArrayList(ReplicaMap.INLINE_COUNT);
-        for (JudgedReplica judged : getReplicas(blockId)) {
-            if (filter.test(judged) && !nodeIndexes.contains(judged.nodeIndex())) {
-                nodeIndexes.add(judged.nodeIndex());
-            }
-        }
-        return nodeIndexes.toIntArray();
     }
 
     private static boolean contains(int[] values, int valueCount, int value) {

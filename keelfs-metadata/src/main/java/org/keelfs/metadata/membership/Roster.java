@@ -126,13 +126,6 @@ public final class Roster implements DurableState {
                 && streamVolumes(nodes[nodeIndex]).noneMatch(volume -> volume.presence() == Presence.PRESENT);
     }
 
-    /** Returns the edit that declares every volume of these nodes lost. A volume returns with a complete snapshot. */
-    public RosterEdit createLossEdit(List<RosterNode> lostNodes) {
-        VolumeSet.Builder volumeSet = VolumeSet.newBuilder();
-        lostNodes.forEach(node -> volumeSet.addAllVolumeIndexes(node.volumeIndexes()));
-        return RosterEdit.newBuilder().setLost(volumeSet).build();
-    }
-
     /** Returns the edit that changes these nodes' state. {@code maintenanceEndMillis} is a wall time, or 0. */
     public RosterEdit createServiceStateEdit(
             List<RosterNode> changedNodes, ServiceState state, long maintenanceEndMillis) {

@@ -9,9 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.report.proto.Heartbeat;
+import org.keelfs.core.report.proto.VolumeHealth;
 import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.proto.RosterEdit;
 import org.keelfs.metadata.proto.ServiceState;
+import org.keelfs.metadata.proto.VolumeSet;
 import org.keelfs.metadata.report.BlockCluster;
 import org.keelfs.metadata.report.BlockServer;
 import org.keelfs.metadata.report.ScriptedNode;
@@ -86,8 +91,11 @@ class RosterMonitorTest {
         assertThat(getLostNodes()).isEmpty();
 
         Roster roster = cluster.active.roster;
-        cluster.active.append(
-                EditRecord.newBuilder().setRoster(roster.createLossEdit(List.of(roster.findNode("storage-6")))));
+        cluster.active.append(EditRecord.newBuilder()
+                .setRoster(RosterEdit.newBuilder()
+                        .setLost(VolumeSet.newBuilder()
+                                .addAllVolumeIndexes(
+                                        roster.findNode("storage-6").volumeIndexes()))));
         assertThat(getLostNodes()).containsExactly(6);
     }
 
@@ -173,8 +181,9 @@ class RosterMonitorTest {
         assertThat(getLostNodes()).containsExactly(0);
     }
 
-    @Test
-    void forgetsPartialReportOfLostNodeThatFailsAgain() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forgetsPartialReportOfLostVolumeThatGoesAwayAgain(boolean nodeKeepsRunning) {
         BlockServer server = cluster.active;
         long blockId = server.writeBlock(node);
         crashNodes(0);
@@ -187,7 +196,11 @@ class RosterMonitorTest {
         cluster.deliverMessages();
         assertThat(server.getHolders(blockId)).containsExactly("storage-0");
 
-        crashNodes(0);
+        if (nodeKeepsRunning) {
+            node.volumeHealth = VolumeHealth.VOLUME_HEALTH_FAILED;
+        } else {
+            crashNodes(0);
+        }
         runFor(ofSeconds(25));
 
         assertThat(server.getHolders(blockId)).isEmpty();

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.keelfs.core.config.Configuration;
@@ -190,10 +191,11 @@ public final class BlockServer implements EditLog {
     }
 
     /** Checks the incrementally kept block counts against a recount. */
-    public void verifyCoverage() {
+    public void verifyCoverage(Set<Long> declaredLostBlockIds) {
         long[] expectedBlockIds = IntStream.range(0, blocks.getSlotCount())
                 .mapToLong(blocks::getBlockIdAt)
-                .filter(blockId -> blocks.exists(blockId) && !blocks.isOpen(blockId) && !blocks.isDeclaredLost(blockId))
+                .filter(blockId ->
+                        blocks.exists(blockId) && !blocks.isOpen(blockId) && !declaredLostBlockIds.contains(blockId))
                 .toArray();
         assertThat(blocks.getExpectedBlockCount()).isEqualTo(expectedBlockIds.length);
         assertThat(locations.getCoveredBlockCount())

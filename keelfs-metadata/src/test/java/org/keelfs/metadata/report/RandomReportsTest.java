@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -22,6 +24,7 @@ class RandomReportsTest {
     private static final int STEP_COUNT = 300;
 
     private final List<Long> blockIds = new ArrayList<>();
+    private final Set<Long> declaredLostBlockIds = new HashSet<>();
     private BlockCluster cluster;
     private RandomGenerator random;
 
@@ -39,7 +42,7 @@ class RandomReportsTest {
         for (int step = 0; step < STEP_COUNT; step++) {
             runRandomStep(random.nextInt(NODE_COUNT), random.nextInt(ScriptedNode.VOLUME_COUNT));
             cluster.simulation.runFor(Duration.ofNanos(random.nextLong(3_000_000)));
-            server.verifyCoverage();
+            server.verifyCoverage(declaredLostBlockIds);
         }
         cluster.deliverMessages();
 
@@ -95,8 +98,14 @@ class RandomReportsTest {
             case 1 -> blocks.issueStamp(blockId);
             case 2 -> blocks.commitPipeline(blockId, stamp, pickLength(), members);
             case 3, 4 -> blocks.close(blockId, stamp, pickLength());
-            case 6 -> blocks.declareLost(blockId);
-            default -> blocks.reopen(blockId, members);
+            case 6 -> {
+                blocks.declareLost(blockId);
+                declaredLostBlockIds.add(blockId);
+            }
+            default -> {
+                blocks.reopen(blockId, members);
+                declaredLostBlockIds.remove(blockId);
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import static org.keelfs.metadata.report.BlockServer.BLOCK_LENGTH;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.report.proto.ReplicaChange;
 import org.keelfs.metadata.block.JudgedReplica;
@@ -82,7 +83,7 @@ class ReportServerTest {
         cluster.deliverMessages();
 
         assertThat(server.accounting.getUnaccountedNodeCount()).isEqualTo(2);
-        server.verifyCoverage();
+        server.verifyCoverage(Set.of());
     }
 
     /** HDFS-10301. */
@@ -175,7 +176,7 @@ class ReportServerTest {
         node.finalizeReplica(0, blockId, stamp, BLOCK_LENGTH);
         cluster.deliverMessages();
         assertThat(getVerdicts(server, blockId)).containsExactly(Verdict.CURRENT);
-        server.verifyCoverage();
+        server.verifyCoverage(Set.of());
     }
 
     /** HDFS-13840. */

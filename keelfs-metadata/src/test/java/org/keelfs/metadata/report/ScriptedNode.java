@@ -27,6 +27,7 @@ public final class ScriptedNode {
 
     public final SimulatedNode machine;
     public String rack;
+    public VolumeHealth volumeHealth = VolumeHealth.VOLUME_HEALTH_READY;
     public long namespaceId;
     public String lastRefusal = "";
 
@@ -147,9 +148,8 @@ public final class ScriptedNode {
                 .setNamespaceId(namespaceId)
                 .setHighestPosition(highestPosition);
         for (int volume = 0; volume < VOLUME_COUNT; volume++) {
-            heartbeat.addVolumes(VolumeStatus.newBuilder()
-                    .setVolumeId(getVolumeId(volume))
-                    .setHealth(VolumeHealth.VOLUME_HEALTH_READY));
+            heartbeat.addVolumes(
+                    VolumeStatus.newBuilder().setVolumeId(getVolumeId(volume)).setHealth(volumeHealth));
         }
         heartbeatConnections.values().forEach(connection -> connection.send(heartbeat.build()));
     }
