@@ -15,12 +15,13 @@ Peak resident size of the largest of three nodes over all benchmark phases, one 
 | --- | --- |
 | Serial collector, 12 MB initial heap | 136 MB |
 | `ArchiveRelocationMode=0` | 132 MB; 9 MB of the archive also become shared between processes |
-| `TieredStopAtLevel=1` | 94 to 97 MB |
-| `TrimNativeHeapInterval=1000` (without the row above: 122 MB) | 90 to 91 MB |
-| 8 MB initial heap, `MinHeapFreeRatio=20`, one event loop fewer | 84 to 86 MB |
+| `TieredStopAtLevel=1` | 97 MB |
+| `TrimNativeHeapInterval=1000` (without the row above: 122 MB) | 90 MB |
+| 8 MB initial heap, `MinHeapFreeRatio=20`, one event loop fewer | 88 to 90 MB, with four clients instead of two from here on |
+| Netty's unpooled allocator | 86 to 87 MB |
 
-No measurable gain: `-Xshare:off`, less inlining, and Netty's unpooled allocator (2 MB at most, at the cost of a `malloc`
-for each read).
+No measurable gain: `-Xshare:off`, less inlining and a smaller young generation. Each further writer adds two threads and a
+buffer, so 32 clients on three nodes cost about 7 MB more.
 
 We expected the first-tier compiler to ruin checksum speed. It has the CRC32C intrinsic too: 17.5 GB/s against 30.7 GB/s
 over 512-byte chunks, which is 0.025 s more per gigabyte on a path that costs over 1 s in the kernel.
