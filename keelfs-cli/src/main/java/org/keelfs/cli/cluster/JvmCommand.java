@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.node.AotCache;
 import org.keelfs.cli.support.Resources;
 
 /** Builds the command line of a node process, with the same JVM options that {@code bin/keelfs} would use. */

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import org.keelfs.cli.cluster.AotCache;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.http.MetadataMonitor;

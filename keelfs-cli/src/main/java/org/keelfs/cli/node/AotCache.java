@@ -1,4 +1,4 @@
-package org.keelfs.cli.cluster;
+package org.keelfs.cli.node;
 
 import java.io.File;
 import java.io.IOException;
@@ -22,7 +22,9 @@ public final class AotCache {
     private AotCache() {}
 
     public static Path getFile() {
-        return Path.of(JvmCommand.getClassPath().split(File.pathSeparator)[0]).resolveSibling("metadata-server.aot");
+        return Path.of(System.getProperty("java.class.path").split(File.pathSeparator)[0])
+                .toAbsolutePath()
+                .resolveSibling("metadata-server.aot");
     }
 
     /** Stores the classes that a training run initialized, from its {@code -Xlog:class+init} output. */
