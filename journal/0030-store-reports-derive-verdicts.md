@@ -37,14 +37,17 @@ any reader discredit a good replica. The node verifies the replica and reports t
 ## Sweeping without a list per volume
 
 A repeated snapshot must remove what it lacks. If the number of the volume's replicas in the map equals the number that
-the snapshot and later changes account for, there is nothing to remove, which is the usual case. Otherwise one scan of the
-words, shared by all waiting volumes, lists the candidates.
+the snapshot and later changes account for, there is nothing to remove, which is the usual case. Otherwise the server asks
+for the snapshot again and keeps its chunks, and one scan of the words, shared by all waiting volumes, lists the candidates.
 
 ## What went wrong
 
 The first version had an allocation-free path only for *new* replicas. When all 900 nodes reported again to a server that
 knew their replicas, every entry took the general path. That storm lasted about 20 s, and the server journaled 5,121 volumes
-as absent. With a path for known replicas, and the marks kept as the encoded chunks, none was.
+as absent. The second version had a path for known replicas, but kept every snapshot's chunks until its end, in case of a
+sweep, and so had to hold 2.4 GB for longer than a young collection. Keeping chunks only on the second attempt shortened
+the time until the clients had caught up from 31–41 s to 12 s, and heartbeat p99 from 409–563 ms to 81 ms (two runs against
+one, on a loaded machine). A volume that did lose replicas now sends two snapshots.
 
 A lost node that began to report and died again left replicas that counted for ever, because nothing declares a lost volume
 lost again. We found that by reading, and a periodic check now removes them.

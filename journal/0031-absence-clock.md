@@ -35,4 +35,5 @@ to hold when the period starts and when it ends.
 
 The report storm scenario showed no silent node after a 12 s pause, but up to 103 failed writes. The nodes had given up their
 heartbeat connections, so for a moment placement found no responsive node, and `addBlock` failed for good. It is now
-retryable while nodes are neither responsive nor silent.
+retryable while nodes are neither responsive nor silent. A later run showed the same for nodes that had reconnected but not
+reported yet, so those count too.

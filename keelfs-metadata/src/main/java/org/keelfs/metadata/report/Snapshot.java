@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.keelfs.core.report.ReplicaBatch;
 import org.keelfs.core.report.ReplicaDigest;
 import org.keelfs.core.report.SnapshotChunkCodec;
@@ -21,21 +20,29 @@ final class Snapshot {
     /** Those of them that the volume holds after their latest change. */
     private final LongSet addedBlockIds = new LongOpenHashSet(0);
 
-    /** Kept only if the map had older replicas of the volume, which is not so in a cold start. */
+    /** Those of them that the snapshot may list: it was seen to, or the map had them before their first change. */
+    private final LongSet outrankedBlockIds = new LongOpenHashSet(0);
+
     private final List<SnapshotChunk> chunks = new ArrayList<>();
+    private final boolean sweepable;
 
-    private final boolean replacesOlderReplicas;
+    /** Only a {@code sweepable} snapshot keeps its chunks. In a storm, keeping them all would promote gigabytes. */
+    Snapshot(boolean sweepable) {
+        this.sweepable = sweepable;
+    }
 
-    Snapshot(boolean replacesOlderReplicas) {
-        this.replacesOlderReplicas = replacesOlderReplicas;
+    boolean isSweepable() {
+        return sweepable;
     }
 
     LongSet getChangedBlockIds() {
         return changedBlockIds;
     }
 
-    void markChange(long blockId, boolean removed) {
-        changedBlockIds.add(blockId);
+    void markChange(long blockId, boolean wasMapped, boolean removed) {
+        if (changedBlockIds.add(blockId) && wasMapped) {
+            outrankedBlockIds.add(blockId);
+        }
         if (removed) {
             addedBlockIds.remove(blockId);
         } else {
@@ -43,9 +50,14 @@ final class Snapshot {
         }
     }
 
-    void markChunk(SnapshotChunk chunk, ReplicaDigest chunkDigest) {
+    void markChunk(SnapshotChunk chunk, ReplicaBatch entries, ReplicaDigest chunkDigest) {
         receivedDigest.addAll(chunkDigest);
-        if (replacesOlderReplicas) {
+        for (int index = 0; !changedBlockIds.isEmpty() && index < entries.size(); index++) {
+            if (changedBlockIds.contains(entries.getBlockId(index))) {
+                outrankedBlockIds.add(entries.getBlockId(index));
+            }
+        }
+        if (sweepable) {
             chunks.add(chunk);
         }
     }
@@ -54,33 +66,18 @@ final class Snapshot {
         return receivedDigest.matches(digest);
     }
 
-    /** Returns whether the map, which has {@code mappedReplicaCount} replicas of the volume, has any unmarked one. */
-    boolean needsSweep(long mappedReplicaCount, ReplicaBatch buffer) {
-        if (!replacesOlderReplicas) {
-            return false;
-        }
-        LongSet outrankedBlockIds = new LongOpenHashSet(0);
-        if (!changedBlockIds.isEmpty()) {
-            visitEntries(buffer, blockId -> {
-                if (changedBlockIds.contains(blockId)) {
-                    outrankedBlockIds.add(blockId);
-                }
-            });
-        }
+    /** Returns whether the map, which has {@code mappedReplicaCount} replicas of the volume, may have unmarked ones. */
+    boolean needsSweep(long mappedReplicaCount) {
         return mappedReplicaCount != receivedDigest.getReplicaCount() - outrankedBlockIds.size() + addedBlockIds.size();
     }
 
-    /** Removes from {@code blockIds} every block that the snapshot or a later change mentions. */
+    /** Removes from {@code blockIds} every block that this sweepable snapshot or a later change mentions. */
     void removeMarkedBlocks(LongSet blockIds, ReplicaBatch buffer) {
         changedBlockIds.forEach((long blockId) -> blockIds.remove(blockId));
-        visitEntries(buffer, blockIds::remove);
-    }
-
-    private void visitEntries(ReplicaBatch buffer, LongConsumer visitor) {
         for (SnapshotChunk chunk : chunks) {
             SnapshotChunkCodec.decode(chunk, buffer);
             for (int index = 0; index < buffer.size(); index++) {
-                visitor.accept(buffer.getBlockId(index));
+                blockIds.remove(buffer.getBlockId(index));
             }
         }
     }

@@ -43,6 +43,7 @@ final class VolumeReport {
 
     private Phase phase = Phase.INCOMPLETE;
     private ReportState reportState = ReportState.UNREPORTED;
+    private boolean expectsSweep;
     private @Nullable Snapshot snapshot;
     private @Nullable Connection<ServerReportMessage> verdictConnection;
 
@@ -67,9 +68,7 @@ final class VolumeReport {
     }
 
     void applyChange(ReplicaChange change) {
-        if (snapshot != null) {
-            snapshot.markChange(change.getBlockId(), change.getStatus() == ReplicaStatus.REPLICA_STATUS_REMOVED);
-        }
+        long previousCount = mappedDigest.getReplicaCount();
         context.updater()
                 .applyChange(
                         new Replica(
@@ -79,11 +78,16 @@ final class VolumeReport {
                                 change.getLength(),
                                 change.getStatus()),
                         mappedDigest);
+        if (snapshot != null) {
+            boolean removed = change.getStatus() == ReplicaStatus.REPLICA_STATUS_REMOVED;
+            boolean wasMapped = mappedDigest.getReplicaCount() < previousCount + (removed ? 0 : 1);
+            snapshot.markChange(change.getBlockId(), wasMapped, removed);
+        }
     }
 
     /** Starts a snapshot, whose verdict goes to {@code newVerdictConnection} unless that is null. */
     void beginSnapshot(@Nullable Connection<ServerReportMessage> newVerdictConnection) {
-        enterPhase(Phase.RECEIVING, new Snapshot(mappedDigest.getReplicaCount() > 0));
+        enterPhase(Phase.RECEIVING, new Snapshot(expectsSweep));
         verdictConnection = newVerdictConnection;
     }
 
@@ -94,20 +98,23 @@ final class VolumeReport {
             SnapshotChunkCodec.decode(chunk, batch);
             snapshot.markChunk(
                     chunk,
+                    batch,
                     context.updater().applyBatch(volumeIndex, batch, snapshot.getChangedBlockIds(), mappedDigest));
         }
     }
 
-    /** Returns false if the snapshot does not match {@code digest}, so that the node has to send another. */
+    /** Returns false if the node has to send another snapshot, because this one is damaged or the map has more replicas. */
     boolean endSnapshot(VolumeDigest digest) {
         if (phase != Phase.RECEIVING || snapshot == null) {
             return true;
         }
-        if (!snapshot.matches(digest)) {
+        boolean needsSweep = snapshot.needsSweep(mappedDigest.getReplicaCount());
+        if (!snapshot.matches(digest) || (needsSweep && !snapshot.isSweepable())) {
+            expectsSweep = true;
             invalidate();
             return false;
         }
-        if (snapshot.needsSweep(mappedDigest.getReplicaCount(), BATCH.get())) {
+        if (needsSweep) {
             startSweep(Phase.SWEEPING, snapshot);
         } else {
             completeSnapshot();
@@ -119,6 +126,7 @@ final class VolumeReport {
     boolean checkDigest(VolumeDigest digest) {
         boolean consistent = phase != Phase.COMPLETE || mappedDigest.matches(digest);
         if (!consistent) {
+            expectsSweep = true;
             invalidate();
         }
         return consistent;
@@ -183,6 +191,7 @@ final class VolumeReport {
     }
 
     private void completeSnapshot() {
+        expectsSweep = false;
         enterPhase(Phase.COMPLETE, null);
         setReportState(ReportState.STREAMING);
         Connection<ServerReportMessage> connection = verdictConnection;

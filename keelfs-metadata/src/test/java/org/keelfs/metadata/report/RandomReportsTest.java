@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.keelfs.core.report.proto.ReplicaChange;
 import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.membership.VolumeAccounting.ReportState;
 
 /** Mixes edits, changes, snapshots and restarts at random, and compares the replica map with the nodes' inventories. */
 class RandomReportsTest {
@@ -50,6 +51,15 @@ class RandomReportsTest {
             ScriptedNode node = cluster.nodes.get(nodeIndex);
             ScriptedStream stream = cluster.streams.get(nodeIndex);
             for (int volume = 0; volume < ScriptedNode.VOLUME_COUNT; volume++) {
+                if (stream.requestedVolumeIds.removeAll(Set.of(ScriptedNode.getVolumeId(volume)))
+                        && server.accounting.getReportState(server.roster
+                                        .findNode(node.getName())
+                                        .volumeIndexes()
+                                        .getInt(volume))
+                                != ReportState.STREAMING) {
+                    stream.sendSnapshot(volume);
+                    cluster.deliverMessages();
+                }
                 assertThat(getMappedReplicas(server, node, volume))
                         .containsExactlyInAnyOrderElementsOf(node.getInventory(volume));
                 stream.sendDigestCheck(volume);

@@ -10,6 +10,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.report.proto.ReplicaChange;
 import org.keelfs.metadata.block.JudgedReplica;
 import org.keelfs.metadata.block.Verdict;
@@ -113,13 +115,16 @@ class ReportServerTest {
     }
 
     /** HDFS-17129. */
-    @Test
-    void snapshotDoesNotUndoLaterAdditionOrRemoval() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void snapshotDoesNotUndoLaterAdditionOrRemoval(boolean sweeps) {
         BlockServer server = cluster.active;
         long removedBlockId = server.writeBlock(node);
-        long vanishedBlockId = server.writeBlock(node);
-        node.loseReplicaSilently(0, vanishedBlockId);
         ScriptedStream stream = cluster.streams.getFirst();
+        if (sweeps) {
+            node.loseReplicaSilently(0, server.writeBlock(node));
+            stream.sendSnapshot(0);
+        }
         Collection<ReplicaChange> snapshot = node.getInventory(0);
 
         stream.sendBegin(0);
@@ -127,13 +132,28 @@ class ReportServerTest {
         node.removeReplica(0, removedBlockId);
         stream.sendChunk(0, snapshot);
         stream.sendEnd(0, snapshot);
+        cluster.deliverMessages();
         stream.sendDigestCheck(0);
         cluster.deliverMessages();
 
         assertThat(server.getHolders(addedBlockId)).containsExactly("storage-0");
-        assertThat(server.witnessedLosses.toLongArray()).containsExactly(removedBlockId, vanishedBlockId);
         assertThat(server.locations.getCoveredBlockCount()).isEqualTo(1);
-        assertThat(stream.requestedVolumeIds).isEmpty();
+        assertThat(stream.requestedVolumeIds).hasSize(sweeps ? 1 : 0);
+        assertThat(server.accounting.getReportState(0)).isEqualTo(ReportState.STREAMING);
+    }
+
+    @Test
+    void witnessesLossOfReplicaThatNewSnapshotLacks() {
+        long blockId = cluster.active.writeBlock(node);
+        node.loseReplicaSilently(0, blockId);
+
+        cluster.streams.getFirst().sendSnapshot(0);
+        cluster.deliverMessages();
+        assertThat(cluster.streams.getFirst().requestedVolumeIds).containsExactly("volume-0");
+        cluster.streams.getFirst().sendSnapshot(0);
+        cluster.deliverMessages();
+
+        assertThat(cluster.active.witnessedLosses.toLongArray()).containsExactly(blockId);
     }
 
     /** HDFS-16622. */
