@@ -36,6 +36,10 @@ Each has a regression test beside the code that it was in.
 - It missed a power loss that was followed by a start within the same step, and so held a flush to a promise that it does not have.
 - It called a copy needless after a raise of the target or a short truncation. The design counts both as witnessed.
 - It counted a replica whose deletion a power loss had undone, which no server could know about.
+- It took only append replies as acknowledgements, and so saw two commits in 100,000 seeds late. After a reconnection the writer
+  also uses the durable position in a node's report.
+- Its reader took an open block for empty when no listed node had it. The storage node allows that answer only for a block with
+  no recorded bytes.
 - It expected empty disks at the end. A power loss can leave two files of one block, and a node ignores the second until it
   restarts. That leak is accepted, because a node destroys nothing on its own (I10).
 

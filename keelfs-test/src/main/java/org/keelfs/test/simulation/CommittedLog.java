@@ -17,6 +17,7 @@ import org.keelfs.journal.proto.AppendReply;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.LogReply;
 import org.keelfs.journal.proto.LogRequest;
+import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.sim.SimulatedNode;
@@ -33,6 +34,7 @@ final class CommittedLog {
     private final List<SimulatedNode> journalMachines;
     private final Consumer<EditRecord> recordConsumer;
     private final Map<Transaction, Entry> proposedEntries = new HashMap<>();
+    private final Map<Long, SimulatedNode> writersByEpoch = new HashMap<>();
     private final Map<Long, long[]> durableIdsByEpoch = new HashMap<>();
 
     /** The epoch of each committed transaction, by id. */
@@ -51,13 +53,22 @@ final class CommittedLog {
         return committedEpochs.getLast();
     }
 
-    void observeMessage(SimulatedNode source, Object message) {
+    void observeMessage(SimulatedNode source, SimulatedNode target, Object message) {
         if (message instanceof LogRequest request && request.hasAppend()) {
+            writersByEpoch.put(request.getAppend().getEpoch(), source);
             request.getAppend().getBatchesList().forEach(this::addProposal);
         } else if (message instanceof LogReply reply && reply.hasAppend()) {
             AppendReply append = reply.getAppend();
             if (append.getDurable().getEpoch() == append.getEpoch() && append.getPromisedEpoch() <= append.getEpoch()) {
                 addAcknowledgement(source, append.getDurable());
+            }
+        } else if (message instanceof LogReply reply && reply.hasReport()) {
+            // The first report on a new connection stands in for acknowledgements that were lost with the old one.
+            NodeReport report = reply.getReport();
+            if (report.getVoting()
+                    && report.getDurable().getEpoch() == report.getPromisedEpoch()
+                    && writersByEpoch.get(report.getPromisedEpoch()) == target) {
+                addAcknowledgement(source, report.getDurable());
             }
         }
     }

@@ -17,6 +17,7 @@ import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
+import org.keelfs.metadata.namespace.proto.TruncateEdit;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.sim.SimulatedNode;
@@ -164,6 +165,12 @@ final class DiskChecker {
         if (record.getNamespace().hasBeginRecovery()) {
             int inode = record.getNamespace().getBeginRecovery().getInode();
             reference.getFacts(reference.state.namespace().getFileBlocks().getLastBlock(inode)).neededRepair = true;
+        }
+        TruncateEdit truncation = record.getNamespace().getTruncate();
+        if (truncation.getReservedBlockId() != 0) {
+            // A copy whose result never reached the server does not count: the server saw the block written short.
+            BlockFacts facts = reference.getFacts(truncation.getReservedBlockId());
+            facts.neededRepair |= findCurrentHolders(facts).size() > truncation.getMembersCount();
         }
         if (record.getNamespace().hasClose()) {
             checkMinimumReplicas(record.getNamespace().getClose().getInode());

@@ -63,7 +63,8 @@ final class FileReader {
         Map<Long, Integer> contentIndexes = new HashMap<>();
         for (BlockVersion block : reference.getView(path).blocks()) {
             BlockFacts facts = reference.getFacts(block.blockId());
-            durableLengths.put(block.blockId(), facts.savedLength);
+            // A block's first hsync returns only after its length is recorded.
+            durableLengths.put(block.blockId(), block.length() == 0 ? 0 : facts.savedLength);
             contentIndexes.put(block.blockId(), facts.contentVersions.size() - 1);
         }
         return client.call(new GetFileInfo(path, true, true)).thenCompose(status -> {
@@ -88,7 +89,8 @@ final class FileReader {
             LocatedBlock last = locations.lastBlock();
             return locations.lastBlockComplete()
                     ? reads
-                    : reads.thenCompose(_ -> fetchVisibleLength(last.block(), last.nodes(), true))
+                    : reads.thenCompose(_ -> fetchVisibleLength(
+                                    last.block(), last.nodes(), last.block().length() == 0))
                             .thenCompose(length -> {
                                 long blockId = last.block().blockId();
                                 long expectedLength = durableLengths.getOrDefault(blockId, 0L);
@@ -127,7 +129,7 @@ final class FileReader {
                 && view.blocks().stream().limit(blocks.size()).toList().equals(blocks);
     }
 
-    /** Asks the nodes in turn. Like Hadoop's client, it takes the block as empty if none of them has it. */
+    /** Asks the nodes in turn. It takes a block with no recorded bytes as empty if none of them has it. */
     private CompletableFuture<Long> fetchVisibleLength(
             BlockVersion block, List<NodeLocation> nodes, boolean absentSoFar) {
         if (nodes.isEmpty()) {

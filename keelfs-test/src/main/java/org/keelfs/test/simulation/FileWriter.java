@@ -51,12 +51,14 @@ final class FileWriter {
         if (block == null) {
             return addBlock().thenCompose(_ -> writePacket());
         }
+        boolean firstPacket = block.getBlock().length() == 0;
         int endOffset = (int) Math.min(BlockFacts.BLOCK_SIZE, block.getBlock().length() + 1 + random.nextInt(900));
         return block.writePacket(endOffset, random.nextBoolean()).thenCompose(_ -> {
             if (endOffset == BlockFacts.BLOCK_SIZE) {
                 return finalizeBlock();
             }
-            return switch (random.nextInt(4)) {
+            // Hadoop's client records the length at a block's first flush, and later only on request.
+            return switch (firstPacket ? 0 : random.nextInt(4)) {
                 case 0 ->
                     session.client().call(new Fsync(session.path(), session.fileId(), session.clientName(), endOffset));
                 case 1 -> session.client().call(new RenewLease(session.clientName()));

@@ -113,8 +113,7 @@ final class ReferenceState {
         if (truncatedContent != null) {
             BlockFacts facts = getFacts(edit.getTruncate().getReservedBlockId());
             facts.contentVersions.set(0, truncatedContent);
-            facts.neededRepair |=
-                    edit.getTruncate().getMembersCount() < state.blocks().getReplication(facts.blockId);
+
             facts.endWriter(state.blocks().getLength(facts.blockId), List.of());
         }
         if (edit.hasSetReplication() || edit.hasTruncate()) {

@@ -202,7 +202,7 @@ public final class Scenario {
 
     private void observeMessage(SimulatedNode source, SimulatedNode target, Object message) {
         LOG.trace("From {}: {} {}", source, message.getClass().getSimpleName(), message);
-        log.observeMessage(source, message);
+        log.observeMessage(source, target, message);
 
         if (message instanceof Order order) {
             LOG.debug("From {}: {}", source, order);

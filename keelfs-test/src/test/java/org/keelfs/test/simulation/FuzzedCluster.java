@@ -57,7 +57,7 @@ public final class FuzzedCluster {
             disks.observeRecord(record);
         });
         simulation.getNetwork().setMessageObserver((source, target, message) -> {
-            log.observeMessage(source, message);
+            log.observeMessage(source, target, message);
             if (message instanceof Order order) {
                 disks.observeOrder(target, order);
             }
