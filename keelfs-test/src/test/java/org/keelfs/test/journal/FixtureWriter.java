@@ -13,6 +13,7 @@ import org.keelfs.cli.cluster.NodeProcess;
 /** Writes the stored-data fixture of this version: the directories of a killed cluster, and a backup. */
 public final class FixtureWriter {
     static final org.apache.hadoop.fs.Path CHECKPOINTED_ROOT = new org.apache.hadoop.fs.Path("/checkpointed");
+    static final org.apache.hadoop.fs.Path LAYERED_ROOT = new org.apache.hadoop.fs.Path("/layered");
     static final org.apache.hadoop.fs.Path LOGGED_ROOT = new org.apache.hadoop.fs.Path("/logged");
     static final String BACKUP_NAME = "backup";
 
@@ -25,6 +26,9 @@ public final class FixtureWriter {
         try (var nodes = cluster.nodes;
                 FileSystem archive = FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
             new StoredContents(cluster.fileSystem, CHECKPOINTED_ROOT).write();
+            cluster.runSuccessfully("admin", "checkpoint");
+            // The second checkpoint stores these few changes as a layer.
+            new StoredContents(cluster.fileSystem, LAYERED_ROOT).write();
             cluster.runSuccessfully("admin", "checkpoint");
             new StoredContents(cluster.fileSystem, LOGGED_ROOT).write();
             cluster.runSuccessfully(

@@ -46,6 +46,7 @@ class StoredDataIT {
 
             try (var fileSystem = cluster.createFileSystem()) {
                 new StoredContents(fileSystem, FixtureWriter.CHECKPOINTED_ROOT).verify();
+                new StoredContents(fileSystem, FixtureWriter.LAYERED_ROOT).verify();
                 new StoredContents(fileSystem, FixtureWriter.LOGGED_ROOT).verify();
             }
             // Replaying the whole log after a checkpoint failed to load would give the same files.
