@@ -26,6 +26,7 @@ import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.ServerStatus.Role;
 import org.keelfs.metadata.membership.MembershipSettings;
+import org.keelfs.metadata.replication.RepairManager;
 import org.keelfs.metadata.safemode.SafeModeSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -65,8 +66,10 @@ public final class LateRackCommand extends MeasurementCommand {
                 ScenarioClient client = new ScenarioClient(deployment, dataset)) {
             Scenario scenario = new Scenario(deployment, results);
             deployment.startAll();
+            scenario.killServers();
+            deployment.getFleet().stopNodes(this::isInLateRack);
             long startNanos = System.nanoTime();
-            restartWithoutRack(scenario);
+            startServersWithoutRack(scenario);
             Path rackPath = new Path(dataset.getFilePath(rackLoss.sourcelessFile()));
             checkServiceWithoutRack(scenario, client, rackPath, "AfterSafeMode");
             deployment.failOver(Fault.KILL);
@@ -112,9 +115,7 @@ public final class LateRackCommand extends MeasurementCommand {
         return settings;
     }
 
-    private void restartWithoutRack(Scenario scenario) throws IOException {
-        scenario.killServers();
-        scenario.deployment().getFleet().stopNodes(this::isInLateRack);
+    private void startServersWithoutRack(Scenario scenario) throws IOException {
         scenario.startServer(0, Role.ACTIVE, countRackNodes());
         scenario.startServer(1, Role.STANDBY, countRackNodes());
         if (leavesManually) {
@@ -180,12 +181,15 @@ public final class LateRackCommand extends MeasurementCommand {
         scenario.waitForRepair(rackLoss.copyCount());
         double repairSeconds = (System.nanoTime() - startNanos) / 1e9;
         Configuration configuration = scenario.getCluster().getConfiguration();
-        double bandwidth = (double) configuration.get(OrderSettings.REPAIR_BANDWIDTH)
-                * (options.getDatasetSpec().nodeCount() - countRackNodes());
-        double statedSeconds =
-                configuration.get(MembershipSettings.CORRELATED_ABSENCE_TIMEOUT).toSeconds()
-                        + 10
-                        + 1.25 * rackLoss.copyBytes() / bandwidth;
+        DatasetSpec spec = options.getDatasetSpec();
+        long nodeBandwidth = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
+        long chargedBytes =
+                rackLoss.copyCount() * Math.max(spec.blockSize(), RepairManager.computeMinChargedBytes(nodeBandwidth));
+        Duration statedTime = configuration
+                .get(MembershipSettings.CORRELATED_ABSENCE_TIMEOUT)
+                .plus(RepairManager.computeRepairTime(
+                        chargedBytes, nodeBandwidth * (spec.nodeCount() - countRackNodes())));
+        double statedSeconds = statedTime.toMillis() / 1e3;
         scenario.results().put("repairSeconds", repairSeconds);
         scenario.results().put("statedSeconds", statedSeconds);
         scenario.results().put("meetsStatedTime", repairSeconds <= statedSeconds);
