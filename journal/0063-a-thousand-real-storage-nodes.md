@@ -28,3 +28,27 @@ storage nodes, from their metrics. No operation of the load failed, and no read 
 - A storage process took 93 MB (median of one rack), and 95 MB by the end, above the 90 MB target. Every process had been
   scraped, which loaded the JVM's management classes. Storage nodes no longer export JVM metrics: on one machine, a nearly
   idle node then went from 80.8 to 81.4 MB with its first scrape. The large run was not repeated.
+
+## The full-size report storm over the network
+
+The benchmark's dataset of 95 million blocks, with its 900 synthetic nodes on two 8-core virtual machines, and one
+metadata server and the journal on a third. There was no client load and no log to replay, and the checkpoint was in the
+page cache. The server was killed and restarted three times.
+
+| Restart | Checkpoint loaded | 99.9% coverage | Safe mode ended | Worst heartbeat p99 in 3 s, for each sending machine |
+| --- | --- | --- | --- | --- |
+| 1 | 1.8 s | 16.8 s | 18.8 s | 0.2 s, 2.1 s |
+| 2 | 2.6 s | 25.7 s | 27.7 s | 0.4 s, 3.7 s |
+| 3 | 1.4 s | 19.7 s | 21.7 s | 0.4 s, 2.9 s |
+
+No copy or delete was ordered, and no node was declared lost. The server's peak was 9.2 GB resident. It received 2.5 GB
+in a restart, not the 1.6 GB that the roofline assumed, at roughly 1 Gbit/s.
+
+**This misses both the 10 s and the 20 ms target.** One sending machine had finished within about 10 s, while the other
+needed twice as long and had all of the multi-second heartbeats. That points at that machine or its tunnel, which
+heartbeats and reports share, and not at the server; it was not profiled. Its unfinished volumes were journaled as absent
+after 10 s, and returned with their reports. At the very first start, which took 30 s to reach coverage, about 45 nodes were
+also marked absent together. On a 1 Gbit/s link the reports alone take 20 s, so a 10 s restart at this scale needs a faster one.
+
+Two journal nodes could not bind a port at first, and one stayed down throughout. The local cluster had chosen ports inside
+that kernel's ephemeral range, which it now avoids; the socket that held the port was not identified.
