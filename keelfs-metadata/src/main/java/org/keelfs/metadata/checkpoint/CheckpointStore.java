@@ -12,6 +12,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -36,6 +37,9 @@ public final class CheckpointStore implements AutoCloseable {
 
     /** The state at the load or the last snapshot, which the next snapshot builds on. */
     private CheckpointImage previousImage = CheckpointImage.EMPTY;
+
+    /** The chunks of the checkpoint that was last loaded, stored or cached, which a restart would read. */
+    private List<String> storedKeys = List.of();
 
     private volatile boolean closed;
 
@@ -69,6 +73,7 @@ public final class CheckpointStore implements AutoCloseable {
         } catch (IOException e) {
             return completeOnApplyThread(CompletableFuture.failedFuture(e));
         }
+        storedKeys = checkpoint.chunkKeys();
         return completeOnApplyThread(loader.loadImage(previousImage))
                 .thenApply(sections -> callUnchecked(() -> {
                     layout.loadSections(sections);
@@ -84,9 +89,12 @@ public final class CheckpointStore implements AutoCloseable {
      */
     public CompletableFuture<?> write(long transactionId, CompletableFuture<?> committed) {
         StateSnapshot snapshot = new StateSnapshot(layout, cache, previousImage);
+        // Under sustained load, or after a failure, one write follows another with no refreshCache in between.
+        CompletableFuture<?> pruned = pruneCache(Stream.concat(storedKeys.stream(), previousImage.streamTableKeys()));
         // The snapshot has taken the record of changed lines, so if it fails the next one must write everything.
         previousImage = CheckpointImage.EMPTY;
-        return completeOnApplyThread(repeatThrottled(() -> runOnWriter(snapshot::writeNextChunk))
+        return completeOnApplyThread(pruned.thenCompose(
+                        _ -> repeatThrottled(() -> runOnWriter(snapshot::writeNextChunk)))
                 .whenComplete((_, _) -> snapshot.close())
                 .thenCompose(_ -> {
                     previousImage = snapshot.getImage();
@@ -94,25 +102,31 @@ public final class CheckpointStore implements AutoCloseable {
                 })
                 .thenCompose(_ -> {
                     requireOpen();
-                    return client.write(layout.createCheckpoint(transactionId, snapshot.getImage()), cache::read);
+                    Checkpoint checkpoint = layout.createCheckpoint(transactionId, snapshot.getImage());
+                    return completeOnApplyThread(client.write(checkpoint, cache::read))
+                            .thenRun(() -> storedKeys = checkpoint.chunkKeys());
                 }));
     }
 
     /** Makes the cache hold exactly {@code checkpoint}, so that a restart reads only the local disk. */
     public CompletableFuture<?> refreshCache(Checkpoint checkpoint) {
-        Set<String> retainedKeys = checkpoint.chunkKeys().stream().collect(Collectors.toUnmodifiableSet());
-        Iterator<String> keys = checkpoint.chunkKeys().iterator();
-        return runOnWriter(() -> {
-                    cache.retainOnly(retainedKeys);
-                    return true;
-                })
-                .thenCompose(_ -> repeatThrottled(() -> fetchNextMissingChunk(keys)));
+        storedKeys = checkpoint.chunkKeys();
+        Iterator<String> keys = storedKeys.iterator();
+        return pruneCache(storedKeys.stream()).thenCompose(_ -> repeatThrottled(() -> fetchNextMissingChunk(keys)));
     }
 
     /** Stops the running operation. The tables' memory may be released as soon as this returns. */
     @Override
     public void close() {
         closed = true;
+    }
+
+    private CompletableFuture<?> pruneCache(Stream<String> keys) {
+        Set<String> retainedKeys = keys.collect(Collectors.toSet());
+        return runOnWriter(() -> {
+            cache.retainOnly(retainedKeys);
+            return true;
+        });
     }
 
     private CompletableFuture<Boolean> fetchNextMissingChunk(Iterator<String> keys) {

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.VolumeHealth;
 import org.keelfs.metadata.proto.EditRecord;
@@ -23,6 +23,12 @@ import org.keelfs.metadata.report.ScriptedNode;
 import org.keelfs.metadata.report.ScriptedStream;
 
 class RosterMonitorTest {
+    enum VolumeFault {
+        NODE_CRASHED,
+        VOLUME_FAILED,
+        VOLUME_WIPED
+    }
+
     private static final Duration ABSENCE_TIMEOUT = ofMinutes(2);
     private static final Duration CORRELATED_TIMEOUT = ofMinutes(6);
     private static final Duration MARGIN = ofSeconds(5);
@@ -182,8 +188,8 @@ class RosterMonitorTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void forgetsPartialReportOfLostVolumeThatGoesAwayAgain(boolean nodeKeepsRunning) {
+    @EnumSource
+    void forgetsPartialReportOfLostVolumeThatGoesAwayAgain(VolumeFault fault) {
         BlockServer server = cluster.active;
         long blockId = server.writeBlock(node);
         crashNodes(0);
@@ -196,10 +202,13 @@ class RosterMonitorTest {
         cluster.deliverMessages();
         assertThat(server.getHolders(blockId)).containsExactly("storage-0");
 
-        if (nodeKeepsRunning) {
-            node.volumeHealth = VolumeHealth.VOLUME_HEALTH_FAILED;
-        } else {
-            crashNodes(0);
+        switch (fault) {
+            case NODE_CRASHED -> crashNodes(0);
+            case VOLUME_FAILED -> node.volumeHealth = VolumeHealth.VOLUME_HEALTH_FAILED;
+            case VOLUME_WIPED -> {
+                node.restartWithWipedVolumes();
+                node.reportTo(server);
+            }
         }
         runFor(ofSeconds(25));
 

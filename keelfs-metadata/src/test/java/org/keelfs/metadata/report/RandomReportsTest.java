@@ -51,7 +51,7 @@ class RandomReportsTest {
             ScriptedNode node = cluster.nodes.get(nodeIndex);
             ScriptedStream stream = cluster.streams.get(nodeIndex);
             for (int volume = 0; volume < ScriptedNode.VOLUME_COUNT; volume++) {
-                if (stream.requestedVolumeIds.removeAll(Set.of(ScriptedNode.getVolumeId(volume)))
+                if (stream.requestedVolumeIds.removeAll(Set.of(node.getVolumeId(volume)))
                         && server.accounting.getReportState(server.roster
                                         .findNode(node.getName())
                                         .volumeIndexes()
@@ -142,7 +142,7 @@ class RandomReportsTest {
                 .map(judged -> judged.replica())
                 .filter(replica -> replica.volumeIndex() == volumeIndex)
                 .map(replica -> ReplicaChange.newBuilder()
-                        .setVolumeId(ScriptedNode.getVolumeId(volume))
+                        .setVolumeId(node.getVolumeId(volume))
                         .setBlockId(replica.blockId())
                         .setStamp(replica.stamp())
                         .setLength(replica.length())

@@ -37,6 +37,7 @@ public final class ScriptedNode {
     private final Map<String, Connection<Heartbeat>> heartbeatConnections = new LinkedHashMap<>();
     private final List<ScriptedStream> streams = new ArrayList<>();
     private LogPosition highestPosition = LogPosition.getDefaultInstance();
+    private int firstVolumeNumber;
     private long sessionId;
     private long lastSequence;
 
@@ -58,6 +59,13 @@ public final class ScriptedNode {
         sessionId++;
         lastSequence = 0;
         machine.start().getEventLoop("node").scheduleRepeating(Duration.ofSeconds(1), this::sendHeartbeats);
+    }
+
+    /** Starts a new process whose volumes are empty and have new ids. */
+    public void restartWithWipedVolumes() {
+        inventories.forEach(Map::clear);
+        firstVolumeNumber += VOLUME_COUNT;
+        restart();
     }
 
     public void startHeartbeats(BlockServer server) {
@@ -135,8 +143,8 @@ public final class ScriptedNode {
         return List.copyOf(inventories.get(volume).values());
     }
 
-    static String getVolumeId(int volume) {
-        return "volume-" + volume;
+    String getVolumeId(int volume) {
+        return "volume-" + (firstVolumeNumber + volume);
     }
 
     private void sendHeartbeats() {

@@ -1,7 +1,5 @@
 package org.keelfs.metadata.report;
 
-import static org.keelfs.metadata.report.ScriptedNode.getVolumeId;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -60,19 +58,19 @@ public final class ScriptedStream implements ConnectionHandler<ServerReportMessa
 
     public void sendVolumeFailure(int volume) {
         send(NodeReportMessage.newBuilder()
-                .setVolumeFailure(VolumeFailure.newBuilder().setVolumeId(getVolumeId(volume))));
+                .setVolumeFailure(VolumeFailure.newBuilder().setVolumeId(node.getVolumeId(volume))));
     }
 
     public void sendBegin(int volume) {
         send(NodeReportMessage.newBuilder()
                 .setSnapshotBegin(SnapshotBegin.newBuilder()
-                        .setVolumeId(getVolumeId(volume))
+                        .setVolumeId(node.getVolumeId(volume))
                         .setVerdictRequested(true)));
     }
 
     public void sendChunk(int volume, Collection<ReplicaChange> replicas) {
         send(NodeReportMessage.newBuilder()
-                .setSnapshotChunk(SnapshotChunkCodec.encode(getVolumeId(volume), createBatch(replicas))));
+                .setSnapshotChunk(SnapshotChunkCodec.encode(node.getVolumeId(volume), createBatch(replicas))));
     }
 
     void sendEnd(int volume, Collection<ReplicaChange> replicas) {
@@ -116,10 +114,10 @@ public final class ScriptedStream implements ConnectionHandler<ServerReportMessa
         connection.send(message.build());
     }
 
-    private static VolumeDigest computeDigest(int volume, Collection<ReplicaChange> replicas) {
+    private VolumeDigest computeDigest(int volume, Collection<ReplicaChange> replicas) {
         ReplicaDigest digest = new ReplicaDigest();
         createBatch(replicas).addTo(digest);
-        return digest.toMessage(getVolumeId(volume));
+        return digest.toMessage(node.getVolumeId(volume));
     }
 
     private static ReplicaBatch createBatch(Collection<ReplicaChange> replicas) {

@@ -121,6 +121,25 @@ class MetadataServerTest {
     }
 
     @Test
+    void prunesTheCacheWhileACheckpointIsDueAtEveryPoll() {
+        cluster.serverMachines.get(1).crash();
+        for (int second = 0; second < 40; second++) {
+            for (int count = 0; count < 60; count++) {
+                cluster.createDirectory(0, "/temporary");
+                simulation.awaitResult(cluster.submit(0, new Delete("/temporary", true)));
+            }
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+        SimulatedDisk disk = cluster.serverMachines.get(0).getDisk();
+        int busyChunkCount = disk.findFiles(CACHE).size();
+        simulation.runFor(Duration.ofSeconds(10));
+
+        int checkpointChunkCount = disk.findFiles(CACHE).size();
+        assertThat(busyChunkCount).isBetween(1, 2 * checkpointChunkCount);
+        restartOnlyFirstServer(() -> {});
+    }
+
+    @Test
     void refusesAForeignDataDirectoryAndChangesNothing() throws IOException {
         SimulatedDisk disk = simulation.getNode("other").getDisk();
         DataDirectory.lockDirectory(disk, DIRECTORY, "first").close();
