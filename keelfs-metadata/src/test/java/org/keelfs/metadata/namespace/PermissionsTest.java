@@ -2,11 +2,13 @@ package org.keelfs.metadata.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.metadata.api.ErrorKind.ACCESS_DENIED;
+import static org.keelfs.metadata.api.ErrorKind.RETRIABLE;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.CheckAccess;
 import org.keelfs.metadata.api.ClientRequest.Concat;
@@ -21,6 +23,7 @@ import org.keelfs.metadata.api.ClientRequest.SetOwner;
 import org.keelfs.metadata.api.ClientRequest.SetPermission;
 import org.keelfs.metadata.api.ClientRequest.SetTimes;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
+import org.keelfs.metadata.api.ContentSummary;
 
 class PermissionsTest extends NamespaceFixture {
     @Test
@@ -82,7 +85,22 @@ class PermissionsTest extends NamespaceFixture {
     }
 
     @Test
-    void slicedDeleteSeesDirectoryMovedBehindItsCursor() {
+ void summaryFinishesAlthoughEveryAttemptTimesOutAfterOneSlice() {
+   for (int index = 0; index < 10_000; index++) { makeDirectory("/big/" + index, 0755); }
+   user = "alice";
+   CallContext context = createContext();
+   CompletableFuture<Object> first = submit(context, new GetContentSummary("/big"));
+   CompletableFuture<Object> latest = first;
+   while (!latest.isDone() && context.retryCount() < 10) {
+     context = createRetry(context);
+     latest = submit(context, new GetContentSummary("/big"));
+   }
+   assertThat(latest).isCompletedWithValue(new ContentSummary(0, 0, 10_001, 0));
+   assertFails(RETRIABLE, first);
+ }
+
+ @Test
+ void slicedDeleteSeesDirectoryMovedBehindItsCursor() {
         makeDirectory("/shared", 0777);
         writeFile("/protected/f", 1);
         user = "alice";
