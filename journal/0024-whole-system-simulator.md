@@ -29,6 +29,7 @@ Each has a regression test beside the code that it was in.
 | 40,000 | A delayed heartbeat of a dead process overwrote that of its replacement, whose new volumes were then never registered. | Check registration against the last heartbeat of any connection. |
 | 60,000 | Lease recovery finalized the one member that had answered, failed to copy from it because it was corrupt, and still committed the new stamp. The two good replicas became stale, so one bad sector made saved data unreadable (I5, P1). | A recovery below the minimum count fails and is repeated, or copies to a spare node. |
 | 15,000 | A standby took an ordered trim for a loss, because a survivor had not reported to it, and copied the block after its promotion (I8). | A reported removal is no evidence of a deficit. |
+| 100,000 or more | One pipeline member had lost its disk, and the other two were cut off until they were declared lost. Recovery dropped the block as empty, which made their synced replicas obsolete (P1, I2). | Without a complete replica, recovery closes below the recorded length only if every member has answered. |
 
 ## Where the checker was wrong
 

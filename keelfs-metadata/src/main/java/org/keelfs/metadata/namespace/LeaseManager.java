@@ -156,6 +156,7 @@ final class LeaseManager {
                     blocks.getVersion(blockId).generation(),
                     generation,
                     lease.getSavedBlockLength(),
+                    blocks.getLength(blockId),
                     blocks.getMembers(blockId),
                     lease.getMinReplicaCount());
             cluster.recoverBlock(request, outcome -> finishRecovery(request, outcome));

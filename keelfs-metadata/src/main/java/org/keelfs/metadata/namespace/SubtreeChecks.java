@@ -35,9 +35,11 @@ final class SubtreeChecks {
             return true;
         }
         CallContext context = call.getContext();
-        CallKey key = new CallKey(context.user(), context.clientIdHigh(), context.clientIdLow(), context.callId(), call.getRequest());
+        CallKey key = new CallKey(
+                context.user(), context.clientIdHigh(), context.clientIdLow(), context.callId(), call.getRequest());
         RunningCheck running = runningChecks.remove(key);
-        SubtreeCheck check = running != null && running.check().getRootId() == state.getInodes().getFileId(root)
+        SubtreeCheck check = running != null
+                        && running.check().getRootId() == state.getInodes().getFileId(root)
                 ? running.check()
                 : new SubtreeCheck(state.getTree(), permissions, call.getUser(), purpose, root);
         if (check.checkSlice()) {

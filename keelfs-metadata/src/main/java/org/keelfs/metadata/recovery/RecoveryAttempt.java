@@ -111,7 +111,13 @@ final class RecoveryAttempt {
         }
         stopFencing();
         long length = holders.stream().mapToLong(Member::getLength).max().orElse(0);
-        if (length > 0) {
+        if (!hasCompleteReplica
+                && length < request.flushedLength()
+                && !members.stream().allMatch(Member::hasAnswered)) {
+            // A member that is declared lost can return with the missing bytes, which a commit would make stale (I2).
+            finish(new RecoveryOutcome.Failed("the writer flushed " + request.flushedLength()
+                    + " bytes, but the members that answered have " + length));
+        } else if (length > 0) {
             finalizeReplicas(holders.stream().filter(member -> member.getLength() == length), length);
         } else if (request.minimumLength() == 0 && members.stream().anyMatch(Member::isConclusive)) {
             finish(new RecoveryOutcome.Empty());

@@ -6,6 +6,7 @@ package org.keelfs.metadata.recovery;
  * @param committedStamp replicas with a lower generation stamp are ignored
  * @param recoveryStamp a stamp issued for this attempt, whose record has been appended
  * @param minimumLength the bytes known to have been acknowledged; shorter replicas are ignored
+ * @param flushedLength the length that the writer last recorded, which a power loss of every member can undo
  * @param members the roster indexes of the pipeline members
  * @param minimumReplicaCount the replica count to reach, unless the other members are lost and no node can take a copy
  */
@@ -14,5 +15,6 @@ public record RecoveryRequest(
         long committedStamp,
         long recoveryStamp,
         long minimumLength,
+        long flushedLength,
         int[] members,
         int minimumReplicaCount) {}

@@ -85,22 +85,24 @@ class PermissionsTest extends NamespaceFixture {
     }
 
     @Test
- void summaryFinishesAlthoughEveryAttemptTimesOutAfterOneSlice() {
-   for (int index = 0; index < 10_000; index++) { makeDirectory("/big/" + index, 0755); }
-   user = "alice";
-   CallContext context = createContext();
-   CompletableFuture<Object> first = submit(context, new GetContentSummary("/big"));
-   CompletableFuture<Object> latest = first;
-   while (!latest.isDone() && context.retryCount() < 10) {
-     context = createRetry(context);
-     latest = submit(context, new GetContentSummary("/big"));
-   }
-   assertThat(latest).isCompletedWithValue(new ContentSummary(0, 0, 10_001, 0));
-   assertFails(RETRIABLE, first);
- }
+    void summaryFinishesAlthoughEveryAttemptTimesOutAfterOneSlice() {
+        for (int index = 0; index < 10_000; index++) {
+            makeDirectory("/big/" + index, 0755);
+        }
+        user = "alice";
+        CallContext context = createContext();
+        CompletableFuture<Object> first = submit(context, new GetContentSummary("/big"));
+        CompletableFuture<Object> latest = first;
+        while (!latest.isDone() && context.retryCount() < 10) {
+            context = createRetry(context);
+            latest = submit(context, new GetContentSummary("/big"));
+        }
+        assertThat(latest).isCompletedWithValue(new ContentSummary(0, 0, 10_001, 0));
+        assertFails(RETRIABLE, first);
+    }
 
- @Test
- void slicedDeleteSeesDirectoryMovedBehindItsCursor() {
+    @Test
+    void slicedDeleteSeesDirectoryMovedBehindItsCursor() {
         makeDirectory("/shared", 0777);
         writeFile("/protected/f", 1);
         user = "alice";

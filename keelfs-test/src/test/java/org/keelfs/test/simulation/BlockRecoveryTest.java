@@ -190,6 +190,24 @@ class BlockRecoveryTest {
     }
 
     @Test
+    void keepsFlushedBytesThatOnlyLostMembersMayHave() throws IOException {
+        for (int index = 0; index < 2; index++) {
+            cluster.writeReplica(cluster.getStorageNode(index), file.block(), 1400)
+                    .sync();
+        }
+        cluster.call(new ClientRequest.Fsync("/file", 0, ScriptedCluster.WRITER, 1400));
+        cluster.killAndDeclareLost(cluster.getStorageNode(0), cluster.getStorageNode(1));
+
+        startRecovery();
+        cluster.runSeconds(30);
+        assertThat(isClosed()).isFalse();
+
+        cluster.nodes.startNode(cluster.getStorageNode(1));
+        cluster.runSeconds(10);
+        assertClosedWithLength(1400);
+    }
+
+    @Test
     void ignoresALongerReplicaThatIsCorrupt() throws IOException {
         writeReplicas(2100, 1400, 1400).getFirst().sync();
         cluster.corruptReplica(cluster.getStorageNode(0), blockId);
