@@ -46,4 +46,9 @@ the clients' history.
   that the report printed, a file of 83,173 bytes was being truncated to 1,316 and reads returned 65,536, a length that it never had.
 - With the commit gate removed, so that replies leave before the journal has them, the local run did not finish within
   its 330 s. That is a failure, but not a verdict of the checker.
+- With the gate removed for reads only, one local round **passed**. A second round reported 65 violations, at the loss of
+  the journal majority: readers saw a create that was later rolled back. So one round is not a reliable detector.
+- That miss exposed a gap. A pinned client's call began before the 2.5 s pause of the active and had a 5 s timeout, so even a
+  stale answer to it was linearizable. Four more pinned clients for each server now time out within the pause. They were present in the
+  second round, but no violation was at the pause, so their gain is unmeasured.
 - It found real bugs; see [0082](0082-black-box-runs-on-separate-machines.md).

@@ -22,6 +22,9 @@ Each test ran against HDFS first; the differential test ran HDFS against HDFS. T
 | Vectored reads | Pass, but ran twice, because the base class is already parameterized | 419 test runs became 373 |
 | Differential `append` | One `IOException` that did not repeat, probably a short pipeline | The HDFS client does not replace nodes |
 
+The 373 are 20 suites with 356 tests, and the multipart uploader's 17. An earlier survey of HDFS counted 402 for 20 suites,
+which is 356 and the same 46 repeated vectored reads.
+
 ## What they found
 
 | Finding | Found by | Fix |

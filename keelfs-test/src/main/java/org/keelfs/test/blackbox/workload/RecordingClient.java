@@ -63,14 +63,13 @@ final class RecordingClient implements Closeable {
 
     /** Returns a client that sends each call once, to {@code server} whether it is active or not. */
     static RecordingClient connectPinned(
-            String name, URI server, Configuration configuration, JsonLines<Operation> history)
+            String name, URI server, int timeoutMillis, Configuration configuration, JsonLines<Operation> history)
             throws IOException, InterruptedException {
         Configuration pinned = new Configuration(configuration);
         pinned.setBoolean("dfs.client.retry.policy.enabled", false);
         pinned.setInt("ipc.client.connect.max.retries", 0);
         pinned.setInt("ipc.client.connect.max.retries.on.timeouts", 0);
-        // Longer than an election, so that a paused server still has this client's call when it resumes.
-        pinned.setInt("ipc.client.rpc-timeout.ms", 5000);
+        pinned.setInt("ipc.client.rpc-timeout.ms", timeoutMillis);
         return new RecordingClient(name, false, server, pinned, history);
     }
 

@@ -29,11 +29,16 @@ import org.keelfs.test.blackbox.history.Request.Kind;
 /** Runs all clients of the black-box test in this process, so that one clock orders their calls. */
 public final class Workload implements Closeable {
     private static final int NAMESPACE_CLIENT_COUNT = 6;
-    private static final int PINNED_CLIENTS_PER_SERVER = 2;
     private static final int WRITER_COUNT = 8;
     private static final int READER_COUNT = 6;
     private static final int FINAL_READ_THREAD_COUNT = 8;
     private static final Duration STOP_TIMEOUT = Duration.ofMinutes(5);
+
+    /**
+     * The call timeouts of each server's pinned clients. A stale answer from a paused server is provably
+     * wrong only if its call started after the successor's changes, which needs a timeout below the pause.
+     */
+    private static final List<Integer> PINNED_TIMEOUTS_MILLIS = List.of(400, 500, 600, 700, 5000);
 
     private final Configuration configuration;
     private final JsonLines<Operation> history;
@@ -72,8 +77,9 @@ public final class Workload implements Closeable {
             startActor(new NamespaceActor(connectClient("namespace"), directories, random.split()), maxThinkTime);
         }
         for (URI server : listMetadataServers()) {
-            for (int index = 0; index < PINNED_CLIENTS_PER_SERVER; index++) {
-                clients.add(RecordingClient.connectPinned("pinned-" + clients.size(), server, configuration, history));
+            for (int timeoutMillis : PINNED_TIMEOUTS_MILLIS) {
+                clients.add(RecordingClient.connectPinned(
+                        "pinned-" + clients.size(), server, timeoutMillis, configuration, history));
                 startActor(new NamespaceActor(clients.getLast(), directories, random.split()), maxThinkTime);
             }
         }
