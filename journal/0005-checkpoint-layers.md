@@ -39,3 +39,6 @@ without them. The interval is now 100,000 records. `docs/performance.md` has the
   each checkpoint.
 - If changes come so fast that the standby needs more than one interval for a checkpoint, the active writes checkpoints
   too, and the two servers' chunks displace each other on the journal nodes. This wastes bandwidth, up to its limit.
+- With every node on one disk, p99 at 42,000 calls a second is 32 ms while checkpoints run and 8 ms while they are
+  suspended. ZGC instead of G1 gave 26 ms, so it is not the collector. We suspect that chunk syncs delay log syncs, and have
+  not confirmed it. Checkpoints are now four times as frequent, so this may be a cost of the change.
