@@ -35,4 +35,8 @@ edits. The tables' memory is never unmapped under a reader.
 I1 is unchanged. The result is queued to the apply thread, and passes the commit gate of the epoch that computed it. If that
 epoch has ended, the result is dropped and the call runs again.
 
-A query costs the same as before (4.3 to 6.5 µs for the mix), but on any of the network threads.
+A query costs the same as before (4.3 to 6.5 µs for the mix), but on any of the network threads. The two designs
+were not compared end to end, so the gain in calls a second is inferred from these costs, not measured.
+
+`ConcurrentQueriesTest` reads on one thread while another renames and replaces files. It fails within a second when the
+validation is removed.

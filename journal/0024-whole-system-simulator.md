@@ -26,10 +26,14 @@ Each has a regression test beside the code that it was in.
 | 300 | A block closed on four members with a target of three was copied for the rack rule, when the first three receipts shared a rack (I8). | Await every member's receipt. |
 | 6,000 | A server that replayed a close during its startup awaited no receipts. A member that had reported before, and was then cut off, counted as having no replica (I8). | Await receipts during startup too. |
 | 13,000 | After an open file's replication was raised from 1 to 3, its new blocks could still close on one replica (I5). | Set the minimum at each `addBlock`. |
-| 40,000 | A delayed heartbeat of a dead process overwrote that of its replacement, whose new volumes were then never registered. | Check registration against the last heartbeat of any connection. |
-| 60,000 | Lease recovery finalized the one member that had answered, failed to copy from it because it was corrupt, and still committed the new stamp. The two good replicas became stale, so one bad sector made saved data unreadable (I5, P1). | A recovery below the minimum count fails and is repeated, or copies to a spare node. |
+| Seen once | A delayed heartbeat of a dead process overwrote that of its replacement, whose new volumes were then never registered. | Check registration against the last heartbeat of any connection. |
+| Seen once | Lease recovery finalized the one member that had answered, failed to copy from it because it was corrupt, and still committed the new stamp. The two good replicas became stale, so one bad sector made saved data unreadable (I5, P1). | A recovery below the minimum count fails and is repeated, or copies to a spare node. |
 | 15,000 | A standby took an ordered trim for a loss, because a survivor had not reported to it, and copied the block after its promotion (I8). | A reported removal is no evidence of a deficit. |
-| 100,000 or more | One pipeline member had lost its disk, and the other two were cut off until they were declared lost. Recovery dropped the block as empty, which made their synced replicas obsolete (P1, I2). | Without a complete replica, recovery closes below the recorded length only if every member has answered. |
+| Seen once | One pipeline member had lost its disk, and the other two were cut off until they were declared lost. Recovery dropped the block as empty, which made their synced replicas obsolete (P1, I2). | Without a complete replica, recovery closes below the recorded length only if every member has answered. |
+
+After the last of these fixes (bac05a1), seeds 0 to 99,999 pass: 4.0 billion steps and 1.4 million faults, in 334 s on 20 threads
+of a shared 32-vCPU AMD EPYC VM. So do 50,000 seeds from 1,000,000, which had never been run. A code change shifts what each seed does, so each run explored new schedules. The two most
+serious bugs each appeared once in more than 200,000 earlier runs of a seed, so rarer ones probably remain.
 
 ## Where the checker was wrong
 
@@ -56,7 +60,8 @@ Each has a regression test beside the code that it was in.
 | A journal node votes with an empty disk | The edit cleared a flag in only one of the places that set it, and the bug needs three faults in the right order. | Edit the vote itself. Add that sequence as one fault. |
 | A journal node accepts an old epoch | Still missed in 3,500 seeds, as is a variant that hides the newer promise in the reply. The writer checks the promise in each reply and in each node report, so one edit leaves a defence in place. | Replaced by "an election adopts any log". |
 
-All 17 are now caught. The seed is the first failure of a run from seed 0 on four threads.
+All 17 are now caught. The seed is the first failure of a run from seed 0 on four threads, at 3a2c99c;
+all are also caught at bac05a1.
 
 | Planted bug | Seed | Caught by |
 | --- | --- | --- |
