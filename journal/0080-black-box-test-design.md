@@ -41,7 +41,7 @@ the clients' history.
 
 ## Can it fail?
 
-- 28 scripted histories cover the checkers; most contain one planted violation.
+- 29 scripted histories cover the checkers; most contain one planted violation.
 - Against Apache HDFS 3.5.0, 30 s with one DataNode killed gave 277 wrong reads of 7,410, and no other finding. In the five
   that the report printed, a file of 83,173 bytes was being truncated to 1,316 and reads returned 65,536, a length that it never had.
 - With the commit gate removed, so that replies leave before the journal has them, the local run did not finish within

@@ -88,8 +88,25 @@ final class OrderChecker {
     }
 
     private void checkCopy(StorageEvent order, CurrentBlock current, Findings findings) {
+        if (order.generation() >= current.block().generation()) {
+            checkDeficit(order, current, order.timeMicros(), findings);
+        } else if (current.fromMicros() < findEarliestDecision(order)) {
+            findings.addViolation(Promise.COPIES_ARE_JUSTIFIED, current + " is newer than " + order);
+        } else {
+            // A delayed order names the generation that was current when it was decided.
+            intervalsByBlockId.getOrDefault(order.blockId(), List.of()).stream()
+                    .filter(earlier -> earlier.block().generation() == order.generation())
+                    .findFirst()
+                    .ifPresentOrElse(
+                            earlier ->
+                                    checkDeficit(order, earlier, earlier.untilMicros() - CLOCK_SKEW_MICROS, findings),
+                            () -> findings.incrementCount("delayed copies not judged"));
+        }
+    }
+
+    /** Checks that {@code current} lacked a replica or a rack at some possible decision time up to {@code endMicros}. */
+    private void checkDeficit(StorageEvent order, CurrentBlock current, long endMicros, Findings findings) {
         findings.incrementCount("copies of current blocks checked");
-        long endMicros = order.timeMicros();
         long startMicros = Math.max(current.fromMicros(), findEarliestDecision(order));
         List<String> holders = timeline.streamReplicas(current.block())
                 .filter(replica -> replica.fromMicros() <= startMicros + CLOCK_SKEW_MICROS

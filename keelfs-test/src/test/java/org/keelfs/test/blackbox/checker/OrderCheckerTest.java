@@ -54,6 +54,15 @@ class OrderCheckerTest {
     }
 
     @Test
+    void detectsCopyOfOldGenerationUnlessTheOrderMayHaveBeenDelayed() {
+        String order = "kind=copy epoch=1 block=1 generation=" + (GENERATION - 1);
+        run.addLogLine(9, 3, "ORDER", order);
+        assertThat(run.findViolatedPromises()).isEmpty();
+        run.addLogLine(30, 3, "ORDER", order);
+        assertThat(run.findViolatedPromises()).containsExactly(COPIES_ARE_JUSTIFIED);
+    }
+
+    @Test
     void detectsLateRepair() {
         run.addFault(10, 100, Fault.Kind.KILL, "storage-0");
         addCopy(42, 3);
