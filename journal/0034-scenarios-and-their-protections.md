@@ -58,3 +58,11 @@ files are affected: truncating and overwriting give a block a new id.
 - A repeated storm was several times slower than the first ([0030](0030-store-reports-derive-verdicts.md)).
 - The load's checker took a location reply that ends before an unreported block for a wrong answer. Its clients now ask for
   the rest, as Hadoop's does.
+
+## The storm on an idle machine
+
+We had blamed the heartbeat misses above on other load. One run of the final code at 95 million blocks, with 3,000 clients at
+40,000 operations a second and nothing else on the machine, refutes that: p99 was 178 ms after the restart and 54 ms after the
+pause, with no silent node, no copy and no violation. The longest write took 12.5 s across the restart. The storage nodes share
+the server's processors in this setup, and we have not profiled which side delays the heartbeats. `late-rack` and
+`stale-replicas` gave the same order counts as above on the final code.
