@@ -7,6 +7,7 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseP
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpReadBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.ReadOpChecksumInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
+import org.keelfs.core.token.InvalidTokenException;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaReader;
 
@@ -49,6 +50,12 @@ final class BlockRead {
                         "Cannot read " + request.getLen() + " bytes at offset " + request.getOffset());
             }
             return replicas.openReader(header.getBlock(), requestedEnd);
+        } catch (InvalidTokenException e) {
+            // After ERROR_ACCESS_TOKEN, Hadoop's client fetches a token by path and continues in whatever file is
+            // there.
+            // After any other error it opens the file again, which also renews its tokens, and compares the blocks.
+            throw RefusedRequestException.sendRefusal(
+                    socket, WireFormat.encodeError(e).setStatus(Status.ERROR));
         } catch (IOException e) {
             throw RefusedRequestException.sendRefusal(socket, WireFormat.encodeError(e));
         }

@@ -247,10 +247,9 @@ final class DataTransferServerTest {
                 .isEqualTo(ERROR_ACCESS_TOKEN);
 
         token = new byte[0];
-        assertThat(connect(0)
-                        .sendRequest(WireFormat.READ_BLOCK, createRead(1, 0, 1))
-                        .getStatus())
-                .isEqualTo(ERROR_ACCESS_TOKEN);
+        assertThat(connect(0).sendRequest(WireFormat.READ_BLOCK, createRead(1, 0, 1)))
+                .matches(response ->
+                        response.getStatus() == ERROR && response.getMessage().contains("token"));
         assertThat(stores).allMatch(store -> store.findReplica(BLOCK_ID) == null);
     }
 

@@ -87,9 +87,9 @@ final class BlockLocator {
                 located.lastBlockComplete());
     }
 
-    /** Locates all blocks without granting access, as a hint for scheduling. A block may have no locations. */
-    LocatedBlocks locateForScheduling(int file, CallContext context) {
-        return locateBlocks(file, 0, Long.MAX_VALUE, context, BlockTokenSource.NONE);
+    /** Like {@link #locateForReading}, but grants no access: the locations are a hint for scheduling. */
+    LocatedBlocks locateForScheduling(int file, long offset, long endOffset, CallContext context) {
+        return locateBlocks(file, offset, endOffset, context, BlockTokenSource.NONE);
     }
 
     /** Returns {@code block} with its pipeline, and a token for writing it under its generation stamp. */

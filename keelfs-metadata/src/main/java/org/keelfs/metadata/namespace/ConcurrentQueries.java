@@ -8,7 +8,6 @@ import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.GetListing;
-import org.keelfs.metadata.api.LocatedBlocks;
 
 /**
  * Answers open, stat and list on the caller's thread, where their cache misses do not queue behind one another.
@@ -56,13 +55,7 @@ final class ConcurrentQueries {
     private @Nullable Object runQuery(User user, CallContext context, ClientRequest<?> request) {
         try {
             return switch (request) {
-                case GetBlockLocations open -> {
-                    LocatedBlocks located = queries.findBlockLocations(user, context, open);
-                    yield BlockLocator.countLeadingLocated(located)
-                                    == located.blocks().size()
-                            ? located
-                            : null;
-                }
+                case GetBlockLocations open -> queries.tryGetBlockLocations(user, context, open);
                 case GetFileInfo stat when !stat.needTokens() -> queries.getFileInfo(user, context, stat);
                 case GetListing list -> queries.getListing(user, context, list);
                 default -> null;

@@ -45,6 +45,7 @@ final class QueryCalls {
     private final Permissions permissions;
     private final BlockLocator locator;
     private final SubtreeChecks subtreeChecks;
+    private final PartialOpens partialOpens;
     private final int pageSize;
 
     QueryCalls(CallSupport support, SubtreeChecks subtreeChecks) {
@@ -55,27 +56,31 @@ final class QueryCalls {
         this.permissions = support.permissions();
         this.locator = support.locator();
         this.subtreeChecks = subtreeChecks;
+        this.partialOpens = new PartialOpens(state.getFileBlocks());
         this.pageSize = support.configuration().get(NamespaceSettings.LISTING_PAGE_SIZE);
     }
 
     LocatedBlocks getBlockLocations(User user, CallContext context, GetBlockLocations request) throws ClientException {
-        return locator.withholdUnreported(findBlockLocations(user, context, request));
+        int file = resolveReadableFile(user, request);
+        // Without tokens, a stream opens its file again, and then sees that the blocks differ.
+        LocatedBlocks located = request.offset() > 0 && partialOpens.isReplaced(context, request.path(), file)
+                ? locator.locateForScheduling(file, request.offset(), getEndOffset(request), context)
+                : locator.locateForReading(file, request.offset(), getEndOffset(request), context);
+        return isStreamOpening(request)
+                ? openStream(context, request.path(), file, located)
+                : locator.withholdUnreported(located);
     }
 
-    /** Returns the blocks in the range, including those with no known replica. */
-    LocatedBlocks findBlockLocations(User user, CallContext context, GetBlockLocations request) throws ClientException {
-        Limits.checkRange(ErrorKind.ILLEGAL_ARGUMENT, "The offset", request.offset(), 0, Long.MAX_VALUE);
-        Limits.checkRange(ErrorKind.ILLEGAL_ARGUMENT, "The length", request.length(), 0, Long.MAX_VALUE);
-        ResolvedPath path = resolver.walkPath(user, request.path());
-        resolver.checkAncestorIsDirectory(path, ErrorKind.ACCESS_DENIED);
-        int file = resolver.requireFile(path);
-        resolver.checkSearchable(user, path);
-        permissions.checkAccess(user, file, READ);
-        // A stream fetches further locations by path, and would continue in a file that has replaced the one it opened.
-        // So it gets all of them at once: see journal/0022-streams-across-overwrite.md.
-        long length = isStreamOpening(request) ? Long.MAX_VALUE : request.length();
-        long endOffset = request.offset() + Math.min(length, Long.MAX_VALUE - request.offset());
-        return locator.locateForReading(file, request.offset(), endOffset, context);
+    /** Returns what {@link #getBlockLocations} would, or null if that depends on state of the apply thread. */
+    @Nullable
+    LocatedBlocks tryGetBlockLocations(User user, CallContext context, GetBlockLocations request)
+            throws ClientException {
+        if (request.offset() > 0) {
+            return null;
+        }
+        LocatedBlocks located =
+                locator.locateForReading(resolveReadableFile(user, request), 0, getEndOffset(request), context);
+        return BlockLocator.countLeadingLocated(located) == located.blocks().size() ? located : null;
     }
 
     Optional<FileStatus> getFileInfo(User user, CallContext context, GetFileInfo request) throws ClientException {
@@ -87,8 +92,8 @@ final class QueryCalls {
         }
         if (request.needLocations() && request.needTokens() && !inodes.isDirectory(inode)) {
             permissions.checkAccess(user, inode, READ);
-            LocatedBlocks locations =
-                    locator.withholdUnreported(locator.locateForReading(inode, 0, Long.MAX_VALUE, context));
+            LocatedBlocks locations = openStream(
+                    context, request.path(), inode, locator.locateForReading(inode, 0, Long.MAX_VALUE, context));
             return Optional.of(createStatus(state, inode, ByteString.EMPTY, locations));
         }
         return Optional.of(createEntry(context, inode, ByteString.EMPTY, request.needLocations()));
@@ -181,13 +186,44 @@ final class QueryCalls {
     }
 
     private FileStatus createEntry(CallContext context, int inode, ByteString name, boolean needLocations) {
-        LocatedBlocks locations =
-                needLocations && !inodes.isDirectory(inode) ? locator.locateForScheduling(inode, context) : null;
+        LocatedBlocks locations = needLocations && !inodes.isDirectory(inode)
+                ? locator.locateForScheduling(inode, 0, Long.MAX_VALUE, context)
+                : null;
         return createStatus(state, inode, name, locations);
     }
 
     private long getFileId(Lease lease) {
         return inodes.getFileId(lease.getInode());
+    }
+
+    private LocatedBlocks openStream(CallContext context, String path, int file, LocatedBlocks allBlocks)
+            throws ClientException {
+        LocatedBlocks reported = locator.withholdUnreported(allBlocks);
+        if (reported.blocks().size() < allBlocks.blocks().size()) {
+            partialOpens.addOpen(context, path, file);
+        }
+        return reported;
+    }
+
+    private int resolveReadableFile(User user, GetBlockLocations request) throws ClientException {
+        Limits.checkRange(ErrorKind.ILLEGAL_ARGUMENT, "The offset", request.offset(), 0, Long.MAX_VALUE);
+        Limits.checkRange(ErrorKind.ILLEGAL_ARGUMENT, "The length", request.length(), 0, Long.MAX_VALUE);
+        ResolvedPath path = resolver.walkPath(user, request.path());
+        resolver.checkAncestorIsDirectory(path, ErrorKind.ACCESS_DENIED);
+        int file = resolver.requireFile(path);
+        resolver.checkSearchable(user, path);
+        permissions.checkAccess(user, file, READ);
+        return file;
+    }
+
+    /**
+     * A stream fetches further locations by path, and would continue in a file that has replaced the one it opened. So
+     * it gets all of them at once: see journal/0022-streams-across-overwrite.md.
+     */
+    private static long getEndOffset(GetBlockLocations request) {
+        return isStreamOpening(request)
+                ? Long.MAX_VALUE
+                : request.offset() + Math.min(request.length(), Long.MAX_VALUE - request.offset());
     }
 
     private static boolean isStreamOpening(GetBlockLocations request) {

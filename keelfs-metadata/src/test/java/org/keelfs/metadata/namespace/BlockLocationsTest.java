@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.ReportBadBlocks;
 import org.keelfs.metadata.api.LocatedBlock;
@@ -36,6 +37,30 @@ class BlockLocationsTest extends NamespaceFixture {
         simulation.runFor(Duration.ofMinutes(1));
         assertThat(getBlocks("/f")).hasSize(1);
         assertRefused(RETRIABLE, new GetBlockLocations("/f", BLOCK_SIZE, 1));
+    }
+
+    @Test
+    void grantsNoTokenToPartiallyOpenedStreamAfterItsFileChanged() {
+        writeFile("/f", 3 * BLOCK_SIZE);
+        cluster.nodesByBlock.put(getBlocks("/f").get(1).blockId(), new int[0]);
+        cluster.unaccountedVolume = true;
+        assertThat(call(new GetBlockLocations("/f", 0, 10 * BLOCK_SIZE)).blocks())
+                .hasSize(1);
+        GetBlockLocations continuation = new GetBlockLocations("/f", 2 * BLOCK_SIZE, 10 * BLOCK_SIZE);
+        assertThat(call(continuation).blocks().getFirst().issueToken()).isNotEmpty();
+
+        writeFile("/f", 3 * BLOCK_SIZE);
+
+        LocatedBlock block = call(continuation).blocks().getFirst();
+        assertThat(block.nodes()).isNotEmpty();
+        assertThat(block.issueToken()).isEmpty();
+        assertThat(service.tryQuery(createContext(), continuation)).isNull();
+        CallContext otherClient = new CallContext(user, 3, 4, 0, 0, "host-2");
+        assertThat(call(otherClient, continuation).blocks().getFirst().issueToken())
+                .isNotEmpty();
+        assertThat(call(new GetBlockLocations("/f", 0, 10 * BLOCK_SIZE)).blocks())
+                .hasSize(3)
+                .noneMatch(reopened -> reopened.issueToken().isEmpty());
     }
 
     @Test

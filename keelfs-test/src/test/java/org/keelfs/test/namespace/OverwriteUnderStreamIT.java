@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.security.token.Token;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +35,8 @@ class OverwriteUnderStreamIT {
     enum Interlude {
         NOTHING,
         SAME_CLIENT_OPENS_NEW_FILE,
-        FAILOVER
+        FAILOVER,
+        TOKENS_EXPIRE
     }
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -41,19 +47,20 @@ class OverwriteUnderStreamIT {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = LocalCluster.start(directory.resolve("cluster"), ClusterSpec.DEFAULT.withStorageNodes(3, 3));
+        cluster = LocalCluster.start(
+                directory.resolve("cluster"),
+                ClusterSpec.DEFAULT
+                        .withStorageNodes(3, 3)
+                        .withSettings(Map.of("safemode.threshold", "0", "safemode.grace-period", "0s")));
     }
 
     @ParameterizedTest
     @EnumSource
     void streamNeverReturnsBytesOfTheNewFile(Interlude interlude) throws IOException {
-        Configuration configuration = cluster.createClientConfiguration();
-        configuration.setInt("dfs.blocksize", BLOCK_BYTES);
-        configuration.setInt("dfs.client.retry.window.base", 10);
         Path path = new Path("/" + interlude);
-        try (FileSystem fileSystem = FileSystem.newInstance(configuration)) {
+        try (FileSystem fileSystem = createFileSystem(3)) {
             writeFile(fileSystem, path, OLD_BYTE);
-            try (InputStream stream = fileSystem.open(path)) {
+            try (FSDataInputStream stream = fileSystem.open(path)) {
                 // Stops at the end of the ten blocks that the client asked for.
                 assertThat(stream.readNBytes(10 * BLOCK_BYTES)).containsOnly(OLD_BYTE);
                 writeFile(fileSystem, path, NEW_BYTE);
@@ -61,17 +68,74 @@ class OverwriteUnderStreamIT {
                     case NOTHING -> {}
                     case SAME_CLIENT_OPENS_NEW_FILE -> fileSystem.open(path).close();
                     case FAILOVER -> cluster.restart(cluster.getActiveServerName());
+                    case TOKENS_EXPIRE -> invalidateTokens(stream);
                 }
-                ByteArrayOutputStream rest = new ByteArrayOutputStream();
-                try {
-                    assertThat(stream.transferTo(rest)).isEqualTo(FILE_BYTES - 10 * BLOCK_BYTES);
-                } catch (IOException e) {
-                    // The old replicas are deleted by now, and the client has noticed the different blocks.
-                    assertThat(e).hasMessageContaining("has changed");
-                }
-                assertThat(rest.toByteArray()).doesNotContain(NEW_BYTE);
+                assertFinishesOnOldBytesOrFails(stream);
             }
         }
+    }
+
+    @Test
+    void streamOfUnchangedFileRenewsItsTokens() throws IOException {
+        Path path = new Path("/unchanged");
+        try (FileSystem fileSystem = createFileSystem(3)) {
+            writeFile(fileSystem, path, OLD_BYTE);
+            try (FSDataInputStream stream = fileSystem.open(path)) {
+                invalidateTokens(stream);
+                assertThat(stream.readAllBytes()).hasSize(FILE_BYTES).containsOnly(OLD_BYTE);
+            }
+        }
+    }
+
+    @Test
+    void streamOpenedWhileABlockIsUnreportedNeverReturnsBytesOfTheNewFile() throws IOException {
+        Path path = new Path("/unreported");
+        try (FileSystem fileSystem = createFileSystem(1)) {
+            List<String> holders = List.of();
+            while (holders.size() < 2) {
+                writeFile(fileSystem, path, OLD_BYTE);
+                try (HdfsDataInputStream stream = (HdfsDataInputStream) fileSystem.open(path)) {
+                    holders = stream.getAllBlocks().stream()
+                            .map(block -> block.getLocations()[0].getDatanodeUuid())
+                            .distinct()
+                            .toList();
+                }
+            }
+            cluster.kill(holders.getLast());
+            cluster.restart("metadata-0", "metadata-1");
+            cluster.waitUntilWritable();
+            try (FSDataInputStream stream = fileSystem.open(path)) {
+                writeFile(fileSystem, path, NEW_BYTE);
+                assertFinishesOnOldBytesOrFails(stream);
+            }
+        } finally {
+            cluster.startAll();
+        }
+    }
+
+    private static FileSystem createFileSystem(int replication) throws IOException {
+        Configuration configuration = cluster.createClientConfiguration();
+        configuration.setInt("dfs.blocksize", BLOCK_BYTES);
+        configuration.setInt("dfs.replication", replication);
+        configuration.setInt("dfs.client.retry.window.base", 10);
+        return FileSystem.newInstance(configuration);
+    }
+
+    /** A storage node refuses a missing token as it does an expired one. */
+    private static void invalidateTokens(FSDataInputStream stream) throws IOException {
+        ((HdfsDataInputStream) stream).getAllBlocks().forEach(block -> block.setBlockToken(new Token<>()));
+    }
+
+    private static void assertFinishesOnOldBytesOrFails(FSDataInputStream stream) throws IOException {
+        long remainingBytes = FILE_BYTES - stream.getPos();
+        ByteArrayOutputStream rest = new ByteArrayOutputStream();
+        try {
+            assertThat(stream.transferTo(rest)).isEqualTo(remainingBytes);
+        } catch (IOException e) {
+            // The client could not read an old block, and has noticed the different blocks.
+            assertThat(e).hasMessageContaining("has changed");
+        }
+        assertThat(rest.toByteArray()).doesNotContain(NEW_BYTE);
     }
 
     private static void writeFile(FileSystem fileSystem, Path path, byte value) throws IOException {
