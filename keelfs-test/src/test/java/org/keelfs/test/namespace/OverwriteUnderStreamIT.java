@@ -8,11 +8,13 @@ import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.security.token.Token;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,20 +93,24 @@ class OverwriteUnderStreamIT {
     void streamOpenedWhileABlockIsUnreportedNeverReturnsBytesOfTheNewFile() throws IOException {
         Path path = new Path("/unreported");
         try (FileSystem fileSystem = createFileSystem(1)) {
-            List<String> holders = List.of();
-            while (holders.size() < 2) {
+            List<LocatedBlock> blocks;
+            Optional<LocatedBlock> unreportedBlock;
+            do {
                 writeFile(fileSystem, path, OLD_BYTE);
                 try (HdfsDataInputStream stream = (HdfsDataInputStream) fileSystem.open(path)) {
-                    holders = stream.getAllBlocks().stream()
-                            .map(block -> block.getLocations()[0].getDatanodeUuid())
-                            .distinct()
-                            .toList();
+                    blocks = stream.getAllBlocks();
                 }
-            }
-            cluster.kill(holders.getLast());
+                String firstHolder = getHolder(blocks.getFirst());
+                unreportedBlock = blocks.stream()
+                        .filter(block -> !getHolder(block).equals(firstHolder))
+                        .findFirst();
+            } while (unreportedBlock.isEmpty());
+            cluster.kill(getHolder(unreportedBlock.get()));
             cluster.restart("metadata-0", "metadata-1");
             cluster.waitUntilWritable();
             try (FSDataInputStream stream = fileSystem.open(path)) {
+                assertThat(stream.readNBytes((int) unreportedBlock.get().getStartOffset()))
+                        .containsOnly(OLD_BYTE);
                 writeFile(fileSystem, path, NEW_BYTE);
                 assertFinishesOnOldBytesOrFails(stream);
             }
@@ -119,6 +125,10 @@ class OverwriteUnderStreamIT {
         configuration.setInt("dfs.replication", replication);
         configuration.setInt("dfs.client.retry.window.base", 10);
         return FileSystem.newInstance(configuration);
+    }
+
+    private static String getHolder(LocatedBlock block) {
+        return block.getLocations()[0].getDatanodeUuid();
     }
 
     /** A storage node refuses a missing token as it does an expired one. */
