@@ -122,7 +122,7 @@ final class AdminCalls {
                     createOperator(call),
                     AdminOperation.SAFE_MODE,
                     SafeModeRequest.newBuilder().setAction(action).build(),
-                    new RpcReply<>(call, result -> encodeSafeMode(action == SafeModeRequest.Action.ENTER)));
+                    RpcReply.ofMessage(call, result -> encodeSafeMode(action == SafeModeRequest.Action.ENTER)));
         }
     }
 
@@ -132,7 +132,7 @@ final class AdminCalls {
                     createOperator(call),
                     AdminOperation.CHECKPOINT,
                     com.google.protobuf.Empty.getDefaultInstance(),
-                    new RpcReply<>(
+                    RpcReply.ofMessage(
                             call,
                             result -> SaveNamespaceResponseProto.newBuilder()
                                     .setSaved(true)
@@ -156,11 +156,11 @@ final class AdminCalls {
     }
 
     private void queryLocal(RpcCall call, Function<ServerStatus, MessageLite> encoder) {
-        queryStatus(false, new RpcReply<>(call, encoder));
+        queryStatus(false, RpcReply.ofMessage(call, encoder));
     }
 
     private void queryActive(RpcCall call, boolean includeNodes, Function<ServerStatus, MessageLite> encoder) {
-        Reply<ServerStatus> reply = new RpcReply<>(call, encoder);
+        Reply<ServerStatus> reply = RpcReply.ofMessage(call, encoder);
         Runnable refusal =
                 () -> reply.fail(new ClientException(ErrorKind.STANDBY, "this server is not the active one"));
         queryStatus(

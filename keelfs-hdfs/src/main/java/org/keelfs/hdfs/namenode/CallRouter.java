@@ -1,12 +1,14 @@
 package org.keelfs.hdfs.namenode;
 
 import java.nio.ByteBuffer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.Empty;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
+import org.keelfs.hdfs.rpc.MessageWriter;
 import org.keelfs.hdfs.rpc.RpcCall;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.metadata.api.CallContext;
@@ -21,6 +23,15 @@ record CallRouter(RpcProtocol protocol, ClientService service) {
             Parser<Q> parser,
             Function<Q, ClientRequest<R>> decoder,
             Function<R, ? extends MessageLite> encoder) {
+        addFieldMethod(name, parser, decoder, (output, result) -> output.writeFields(encoder.apply(result)));
+    }
+
+    /** Adds a method whose {@code encoder} writes the response's fields itself. */
+    <Q extends MessageLite, R> void addFieldMethod(
+            String name,
+            Parser<Q> parser,
+            Function<Q, ClientRequest<R>> decoder,
+            BiConsumer<MessageWriter, R> encoder) {
         protocol.addMethod(
                 name,
                 parser,
@@ -31,7 +42,7 @@ record CallRouter(RpcProtocol protocol, ClientService service) {
     /** Adds a method whose response has no fields. */
     <Q extends MessageLite> void addVoidMethod(
             String name, Parser<Q> parser, Function<Q, ClientRequest<Done>> decoder) {
-        addMethod(name, parser, decoder, done -> Empty.getDefaultInstance());
+        addFieldMethod(name, parser, decoder, (_, _) -> {});
     }
 
     /** Adds a method whose response does not depend on the request or on the server's state. */

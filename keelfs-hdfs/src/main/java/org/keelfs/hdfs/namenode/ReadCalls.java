@@ -27,6 +27,7 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ContentSummaryProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DirectoryListingProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.QuotaUsageProto;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+import org.keelfs.hdfs.rpc.MessageWriter;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ContentSummary;
 import org.keelfs.metadata.api.DirectoryListing;
@@ -48,22 +49,21 @@ final class ReadCalls {
     void addMethods() {
         addStatusMethods();
         addSummaryMethods();
-        router.addMethod(
+        router.addFieldMethod(
                 "getBlockLocations",
                 GetBlockLocationsRequestProto.parser(),
                 request ->
                         new ClientRequest.GetBlockLocations(request.getSrc(), request.getOffset(), request.getLength()),
-                blocks -> GetBlockLocationsResponseProto.newBuilder()
-                        .setLocations(encoder.encodeBlocks(blocks))
-                        .build());
-        router.addMethod(
+                (output, blocks) ->
+                        encoder.writeBlocks(output, GetBlockLocationsResponseProto.LOCATIONS_FIELD_NUMBER, blocks));
+        router.addFieldMethod(
                 "getListing",
                 GetListingRequestProto.parser(),
                 request -> new ClientRequest.GetListing(
                         request.getSrc(),
                         ByteString.copyFrom(request.getStartAfter().asReadOnlyByteBuffer()),
                         request.getNeedLocation()),
-                listing -> listing.map(this::encodeListing).orElse(GetListingResponseProto.getDefaultInstance()));
+                (output, listing) -> listing.ifPresent(page -> writeListing(output, page)));
         router.addVoidMethod(
                 "checkAccess",
                 CheckAccessRequestProto.parser(),
@@ -82,21 +82,21 @@ final class ReadCalls {
     }
 
     private void addStatusMethods() {
-        router.addMethod(
+        router.addFieldMethod(
                 "getFileInfo",
                 GetFileInfoRequestProto.parser(),
                 request -> new ClientRequest.GetFileInfo(request.getSrc(), false, false),
-                this::encodeFileInfo);
-        router.addMethod(
+                this::writeFileInfo);
+        router.addFieldMethod(
                 "getFileLinkInfo",
                 GetFileLinkInfoRequestProto.parser(),
                 request -> new ClientRequest.GetFileInfo(request.getSrc(), false, false),
-                this::encodeFileInfo);
-        router.addMethod(
+                this::writeFileInfo);
+        router.addFieldMethod(
                 "getLocatedFileInfo",
                 GetLocatedFileInfoRequestProto.parser(),
                 request -> new ClientRequest.GetFileInfo(request.getSrc(), true, request.getNeedBlockToken()),
-                this::encodeFileInfo);
+                this::writeFileInfo);
         router.addMethod(
                 "isFileClosed",
                 IsFileClosedRequestProto.parser(),
@@ -126,19 +126,17 @@ final class ReadCalls {
     }
 
     /** The responses of the three status calls have the same single field, so one message type serves them all. */
-    private MessageLite encodeFileInfo(Optional<FileStatus> status) {
-        GetFileInfoResponseProto.Builder response = GetFileInfoResponseProto.newBuilder();
-        status.map(encoder::encodeStatus).ifPresent(response::setFs);
-        return response.build();
+    private void writeFileInfo(MessageWriter output, Optional<FileStatus> status) {
+        status.ifPresent(found -> encoder.writeStatus(output, GetFileInfoResponseProto.FS_FIELD_NUMBER, found));
     }
 
-    private GetListingResponseProto encodeListing(DirectoryListing listing) {
-        DirectoryListingProto.Builder page =
-                DirectoryListingProto.newBuilder().setRemainingEntries(listing.remainingCount());
+    private void writeListing(MessageWriter output, DirectoryListing listing) {
+        int message = output.beginMessage(GetListingResponseProto.DIRLIST_FIELD_NUMBER);
         for (FileStatus entry : listing.entries()) {
-            page.addPartialListing(encoder.encodeStatus(entry));
+            encoder.writeStatus(output, DirectoryListingProto.PARTIALLISTING_FIELD_NUMBER, entry);
         }
-        return GetListingResponseProto.newBuilder().setDirList(page).build();
+        output.writeInteger(DirectoryListingProto.REMAININGENTRIES_FIELD_NUMBER, listing.remainingCount());
+        output.endMessage(message);
     }
 
     private static MessageLite encodeSummary(ContentSummary summary) {

@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.namenode;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
@@ -7,33 +8,31 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto.FileType;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
 import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.keelfs.core.net.Port;
+import org.keelfs.hdfs.rpc.MessageWriter;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.NodeLocation;
 
-/** Converts the results that several calls share to Hadoop's messages. Thread-safe. */
+/** Writes the results that several calls share as fields of Hadoop's messages. Thread-safe. */
 final class ResultEncoder {
-    private static final TokenProto EMPTY_TOKEN = TokenProto.newBuilder()
-            .setIdentifier(ByteString.EMPTY)
-            .setPassword(ByteString.EMPTY)
-            .setKindBytes(ByteString.EMPTY)
-            .setServiceBytes(ByteString.EMPTY)
-            .build();
+    private static final byte[] EMPTY = {};
 
-    private record EncodedNode(NodeLocation location, DatanodeInfoProto info) {}
+    @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+    private record EncodedNode(NodeLocation location, byte[] info) {}
 
     private final Map<String, EncodedNode> encodedNodesByName = new ConcurrentHashMap<>();
-    private final ByteString poolId;
+    private final byte[] poolId;
 
     ResultEncoder(String poolId) {
-        this.poolId = ByteString.copyFromUtf8(poolId);
+        this.poolId = poolId.getBytes(StandardCharsets.UTF_8);
     }
 
     /** Converts between the two protobuf runtimes: ours, and the relocated one that Hadoop's messages use. */
@@ -41,7 +40,7 @@ final class ResultEncoder {
         return org.apache.hadoop.thirdparty.protobuf.UnsafeByteOperations.unsafeWrap(bytes.toByteArray());
     }
 
-    /** Returns a builder with the node's identity and rack. Its strings are stored encoded, to serialize quickly. */
+    /** Returns a builder with the node's identity and rack.  */
     static DatanodeInfoProto.Builder encodeNode(NodeLocation location) {
         ByteString host = ByteString.copyFromUtf8(location.host());
         String rack = location.rack().startsWith("/") ? location.rack() : "/" + location.rack();
@@ -56,69 +55,90 @@ final class ResultEncoder {
                 .setLocationBytes(ByteString.copyFromUtf8(rack));
     }
 
-    HdfsFileStatusProto encodeStatus(FileStatus status) {
-        HdfsFileStatusProto.Builder builder = HdfsFileStatusProto.newBuilder()
-                .setFileType(
-                        status.directory() ? HdfsFileStatusProto.FileType.IS_DIR : HdfsFileStatusProto.FileType.IS_FILE)
-                .setPath(encodeBytes(status.name()))
-                .setLength(status.length())
-                .setPermission(FsPermissionProto.newBuilder().setPerm(status.permission()))
-                .setOwner(status.owner())
-                .setGroup(status.group())
-                .setModificationTime(status.modificationTime())
-                .setAccessTime(status.accessTime())
-                .setBlockReplication(status.replication())
-                .setBlocksize(status.blockSize())
-                .setFileId(status.fileId())
-                .setChildrenNum(status.childCount());
+    void writeStatus(MessageWriter output, int fieldNumber, FileStatus status) {
+        int message = output.beginMessage(fieldNumber);
+        output.writeInteger(
+                HdfsFileStatusProto.FILETYPE_FIELD_NUMBER,
+                status.directory() ? FileType.IS_DIR_VALUE : FileType.IS_FILE_VALUE);
+        output.writeBytes(HdfsFileStatusProto.PATH_FIELD_NUMBER, status.name());
+        output.writeInteger(HdfsFileStatusProto.LENGTH_FIELD_NUMBER, status.length());
+        int permission = output.beginMessage(HdfsFileStatusProto.PERMISSION_FIELD_NUMBER);
+        output.writeInteger(FsPermissionProto.PERM_FIELD_NUMBER, status.permission());
+        output.endMessage(permission);
+        output.writeString(HdfsFileStatusProto.OWNER_FIELD_NUMBER, status.owner());
+        output.writeString(HdfsFileStatusProto.GROUP_FIELD_NUMBER, status.group());
+        output.writeInteger(HdfsFileStatusProto.MODIFICATION_TIME_FIELD_NUMBER, status.modificationTime());
+        output.writeInteger(HdfsFileStatusProto.ACCESS_TIME_FIELD_NUMBER, status.accessTime());
+        output.writeInteger(HdfsFileStatusProto.BLOCK_REPLICATION_FIELD_NUMBER, status.replication());
+        output.writeInteger(HdfsFileStatusProto.BLOCKSIZE_FIELD_NUMBER, status.blockSize());
         if (status.locations() != null) {
-            builder.setLocations(encodeBlocks(status.locations()));
+            writeBlocks(output, HdfsFileStatusProto.LOCATIONS_FIELD_NUMBER, status.locations());
         }
-        return builder.build();
+        output.writeInteger(HdfsFileStatusProto.FILEID_FIELD_NUMBER, status.fileId());
+        output.writeInteger(HdfsFileStatusProto.CHILDRENNUM_FIELD_NUMBER, status.childCount());
+        output.endMessage(message);
     }
 
-    LocatedBlocksProto encodeBlocks(LocatedBlocks blocks) {
-        LocatedBlocksProto.Builder builder = LocatedBlocksProto.newBuilder()
-                .setFileLength(blocks.fileLength())
-                .setUnderConstruction(blocks.underConstruction())
-                .setIsLastBlockComplete(blocks.lastBlockComplete());
+    void writeBlocks(MessageWriter output, int fieldNumber, LocatedBlocks blocks) {
+        int message = output.beginMessage(fieldNumber);
+        output.writeInteger(LocatedBlocksProto.FILELENGTH_FIELD_NUMBER, blocks.fileLength());
         LocatedBlock lastBlock = blocks.lastBlock();
+        com.google.protobuf.ByteString lastToken =
+                lastBlock == null ? com.google.protobuf.ByteString.EMPTY : lastBlock.issueToken();
         for (LocatedBlock block : blocks.blocks()) {
-            LocatedBlockProto encoded = encodeBlock(block);
-            builder.addBlocks(encoded);
-            if (block == lastBlock) {
-                builder.setLastBlock(encoded);
-            }
+            writeBlock(
+                    output,
+                    LocatedBlocksProto.BLOCKS_FIELD_NUMBER,
+                    block,
+                    block == lastBlock ? lastToken : block.issueToken());
         }
-        if (lastBlock != null && !builder.hasLastBlock()) {
-            builder.setLastBlock(encodeBlock(lastBlock));
+        output.writeBoolean(LocatedBlocksProto.UNDERCONSTRUCTION_FIELD_NUMBER, blocks.underConstruction());
+        if (lastBlock != null) {
+            writeBlock(output, LocatedBlocksProto.LASTBLOCK_FIELD_NUMBER, lastBlock, lastToken);
         }
-        return builder.build();
+        output.writeBoolean(LocatedBlocksProto.ISLASTBLOCKCOMPLETE_FIELD_NUMBER, blocks.lastBlockComplete());
+        output.endMessage(message);
     }
 
-    LocatedBlockProto encodeBlock(LocatedBlock block) {
-        LocatedBlockProto.Builder builder = LocatedBlockProto.newBuilder()
-                .setB(ExtendedBlockProto.newBuilder()
-                        .setPoolIdBytes(poolId)
-                        .setBlockId(block.block().blockId())
-                        .setGenerationStamp(block.block().generation())
-                        .setNumBytes(block.block().length()))
-                .setOffset(block.offset())
-                .setCorrupt(false)
-                .setBlockToken(EMPTY_TOKEN.toBuilder().setIdentifier(encodeBytes(block.issueToken())));
+    void writeBlock(MessageWriter output, int fieldNumber, LocatedBlock block) {
+        writeBlock(output, fieldNumber, block, block.issueToken());
+    }
+
+    private void writeBlock(
+            MessageWriter output, int fieldNumber, LocatedBlock block, com.google.protobuf.ByteString token) {
+        int message = output.beginMessage(fieldNumber);
+        int version = output.beginMessage(LocatedBlockProto.B_FIELD_NUMBER);
+        output.writeBytes(ExtendedBlockProto.POOLID_FIELD_NUMBER, poolId);
+        output.writeInteger(
+                ExtendedBlockProto.BLOCKID_FIELD_NUMBER, block.block().blockId());
+        output.writeInteger(
+                ExtendedBlockProto.GENERATIONSTAMP_FIELD_NUMBER, block.block().generation());
+        output.writeInteger(
+                ExtendedBlockProto.NUMBYTES_FIELD_NUMBER, block.block().length());
+        output.endMessage(version);
+        output.writeInteger(LocatedBlockProto.OFFSET_FIELD_NUMBER, block.offset());
         for (NodeLocation node : block.nodes()) {
-            // A storage node chooses the volume itself, but the client's pipeline recovery needs an id for each node.
-            builder.addLocs(getEncodedNode(node))
-                    .addStorageTypes(StorageTypeProto.DISK)
-                    .addStorageIDs("");
+            output.writeBytes(LocatedBlockProto.LOCS_FIELD_NUMBER, getEncodedNode(node));
         }
-        return builder.build();
+        output.writeBoolean(LocatedBlockProto.CORRUPT_FIELD_NUMBER, false);
+        int tokenMessage = output.beginMessage(LocatedBlockProto.BLOCKTOKEN_FIELD_NUMBER);
+        output.writeBytes(TokenProto.IDENTIFIER_FIELD_NUMBER, token);
+        output.writeBytes(TokenProto.PASSWORD_FIELD_NUMBER, EMPTY);
+        output.writeBytes(TokenProto.KIND_FIELD_NUMBER, EMPTY);
+        output.writeBytes(TokenProto.SERVICE_FIELD_NUMBER, EMPTY);
+        output.endMessage(tokenMessage);
+        for (int index = 0; index < block.nodes().size(); index++) {
+            output.writeInteger(LocatedBlockProto.STORAGETYPES_FIELD_NUMBER, StorageTypeProto.DISK_VALUE);
+            // A storage node chooses the volume itself, but the client's pipeline recovery needs an id for each node.
+            output.writeBytes(LocatedBlockProto.STORAGEIDS_FIELD_NUMBER, EMPTY);
+        }
+        output.endMessage(message);
     }
 
-    private DatanodeInfoProto getEncodedNode(NodeLocation location) {
+    private byte[] getEncodedNode(NodeLocation location) {
         EncodedNode node = encodedNodesByName.get(location.name());
         if (node == null || !node.location().equals(location)) {
-            node = new EncodedNode(location, encodeNode(location).build());
+            node = new EncodedNode(location, encodeNode(location).build().toByteArray());
             encodedNodesByName.put(location.name(), node);
         }
         return node.info();

@@ -26,6 +26,7 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Update
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.keelfs.hdfs.rpc.MessageWriter;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
@@ -47,21 +48,19 @@ final class WriteCalls {
     }
 
     private void addFileMethods() {
-        router.addMethod(
+        router.addFieldMethod(
                 "create",
                 CreateRequestProto.parser(),
                 WriteCalls::decodeCreate,
-                status -> CreateResponseProto.newBuilder()
-                        .setFs(encoder.encodeStatus(status))
-                        .build());
-        router.addMethod(
+                (output, status) -> encoder.writeStatus(output, CreateResponseProto.FS_FIELD_NUMBER, status));
+        router.addFieldMethod(
                 "append",
                 AppendRequestProto.parser(),
                 request -> new ClientRequest.Append(
                         request.getSrc(),
                         request.getClientName(),
                         (request.getFlag() & CreateFlagProto.NEW_BLOCK_VALUE) != 0),
-                this::encodeAppend);
+                this::writeAppend);
         router.addVoidMethod(
                 "fsync",
                 FsyncRequestProto.parser(),
@@ -89,7 +88,7 @@ final class WriteCalls {
     }
 
     private void addBlockMethods() {
-        router.addMethod(
+        router.addFieldMethod(
                 "addBlock",
                 AddBlockRequestProto.parser(),
                 request -> new ClientRequest.AddBlock(
@@ -98,9 +97,7 @@ final class WriteCalls {
                         request.getClientName(),
                         request.hasPrevious() ? decodeBlock(request.getPrevious()) : null,
                         decodeNodeNames(request.getExcludeNodesList())),
-                block -> AddBlockResponseProto.newBuilder()
-                        .setBlock(encoder.encodeBlock(block))
-                        .build());
+                (output, block) -> encoder.writeBlock(output, AddBlockResponseProto.BLOCK_FIELD_NUMBER, block));
         router.addVoidMethod(
                 "abandonBlock",
                 AbandonBlockRequestProto.parser(),
@@ -116,7 +113,7 @@ final class WriteCalls {
     }
 
     private void addRecoveryMethods() {
-        router.addMethod(
+        router.addFieldMethod(
                 "getAdditionalDatanode",
                 GetAdditionalDatanodeRequestProto.parser(),
                 request -> new ClientRequest.GetAdditionalNodes(
@@ -127,17 +124,15 @@ final class WriteCalls {
                         decodeNodeNames(request.getExistingsList()),
                         decodeNodeNames(request.getExcludesList()),
                         request.getNumAdditionalNodes()),
-                block -> GetAdditionalDatanodeResponseProto.newBuilder()
-                        .setBlock(encoder.encodeBlock(block))
-                        .build());
-        router.addMethod(
+                (output, block) ->
+                        encoder.writeBlock(output, GetAdditionalDatanodeResponseProto.BLOCK_FIELD_NUMBER, block));
+        router.addFieldMethod(
                 "updateBlockForPipeline",
                 UpdateBlockForPipelineRequestProto.parser(),
                 request -> new ClientRequest.UpdateBlockForPipeline(
                         request.getClientName(), decodeBlock(request.getBlock())),
-                block -> UpdateBlockForPipelineResponseProto.newBuilder()
-                        .setBlock(encoder.encodeBlock(block))
-                        .build());
+                (output, block) ->
+                        encoder.writeBlock(output, UpdateBlockForPipelineResponseProto.BLOCK_FIELD_NUMBER, block));
         router.addVoidMethod(
                 "updatePipeline",
                 UpdatePipelineRequestProto.parser(),
@@ -172,13 +167,11 @@ final class WriteCalls {
                 request.getBlockSize());
     }
 
-    private AppendResponseProto encodeAppend(AppendResult result) {
-        AppendResponseProto.Builder response =
-                AppendResponseProto.newBuilder().setStat(encoder.encodeStatus(result.status()));
+    private void writeAppend(MessageWriter output, AppendResult result) {
         if (result.lastBlock() != null) {
-            response.setBlock(encoder.encodeBlock(result.lastBlock()));
+            encoder.writeBlock(output, AppendResponseProto.BLOCK_FIELD_NUMBER, result.lastBlock());
         }
-        return response.build();
+        encoder.writeStatus(output, AppendResponseProto.STAT_FIELD_NUMBER, result.status());
     }
 
     private static BlockVersion decodeBlock(ExtendedBlockProto block) {

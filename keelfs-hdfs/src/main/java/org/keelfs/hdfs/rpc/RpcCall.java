@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.rpc;
 
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto;
@@ -38,6 +39,11 @@ public final class RpcCall {
      * calling thread pays for neither building nor serializing the response.
      */
     public void respond(Supplier<? extends MessageLite> encoder) {
+        respondWithFields(output -> output.writeFields(encoder.get()));
+    }
+
+    /** Like {@link #respond}, with an encoder that writes the response's fields itself. */
+    public void respondWithFields(Consumer<MessageWriter> encoder) {
         connection.execute(() -> connection.writeResponse(this, encoder));
     }
 

@@ -17,11 +17,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.IpcConnectionContextProto;
 import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcKindProto;
@@ -31,8 +32,8 @@ import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.Rpc
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcSaslProto;
 import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
+import org.apache.hadoop.thirdparty.protobuf.CodedOutputStream;
 import org.apache.hadoop.thirdparty.protobuf.ExtensionRegistryLite;
-import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,13 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
     private static final int CLIENT_ID_BYTES = 16;
     private static final int MAX_USER_BYTES = 255;
     private static final int INVALID_CALL_ID = -1;
+
+    private static final FastThreadLocal<MessageWriter> WRITERS = new FastThreadLocal<>() {
+        @Override
+        protected MessageWriter initialValue() {
+            return new MessageWriter();
+        }
+    };
 
     private enum State {
         AWAITING_PREAMBLE,
@@ -303,47 +311,57 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    void writeResponse(RpcCall call, Supplier<? extends MessageLite> encoder) {
+    void writeResponse(RpcCall call, Consumer<MessageWriter> encoder) {
         if (state == State.CLOSED) {
             return;
         }
-        MessageLite response;
+        MessageWriter output = WRITERS.get();
+        output.endMessage(beginHeader(output, call, RpcStatusProto.SUCCESS));
         try {
-            response = encoder.get();
+            int response = output.beginDelimitedMessage();
+            encoder.accept(output);
+            output.endMessage(response);
         } catch (RuntimeException e) {
+            output.clear();
             LOG.error("Could not encode a response to {}", clientHost, e);
             writeError(call, ERROR_SERIALIZING_RESPONSE, SERVER_EXCEPTION, e.toString());
             return;
         }
-        writeFrame(call, createHeader(call).setStatus(RpcStatusProto.SUCCESS).build(), response);
+        writeFrame(call, output);
     }
 
     void writeError(RpcCall call, RpcErrorCodeProto errorCode, String exceptionClassName, String message) {
         if (state != State.CLOSED) {
             counters.recordError();
-            writeFrame(
-                    call,
-                    createHeader(call)
-                            .setStatus(RpcStatusProto.ERROR)
-                            .setErrorDetail(errorCode)
-                            .setExceptionClassName(exceptionClassName)
-                            .setErrorMsg(message)
-                            .build());
+            MessageWriter output = WRITERS.get();
+            int header = beginHeader(output, call, RpcStatusProto.ERROR);
+            output.writeInteger(RpcResponseHeaderProto.ERRORDETAIL_FIELD_NUMBER, errorCode.getNumber());
+            output.writeString(RpcResponseHeaderProto.EXCEPTIONCLASSNAME_FIELD_NUMBER, exceptionClassName);
+            output.writeString(RpcResponseHeaderProto.ERRORMSG_FIELD_NUMBER, message);
+            output.endMessage(header);
+            writeFrame(call, output);
         }
     }
 
-    private static RpcResponseHeaderProto.Builder createHeader(RpcCall call) {
+    /** Starts the response's header, and returns the argument of {@link MessageWriter#endMessage}. */
+    private static int beginHeader(MessageWriter output, RpcCall call, RpcStatusProto status) {
         RpcRequestHeaderProto request = call.getHeader();
-        return RpcResponseHeaderProto.newBuilder()
-                .setCallId(request.getCallId())
-                .setServerIpcVersionNum(RpcFrames.VERSION)
-                .setClientId(request.getClientId())
-                .setRetryCount(request.getRetryCount());
+        int header = output.beginDelimitedMessage();
+        output.writeInteger(RpcResponseHeaderProto.CALLID_FIELD_NUMBER, request.getCallId());
+        output.writeInteger(RpcResponseHeaderProto.STATUS_FIELD_NUMBER, status.getNumber());
+        output.writeInteger(RpcResponseHeaderProto.SERVERIPCVERSIONNUM_FIELD_NUMBER, RpcFrames.VERSION);
+        output.writeBytes(
+                RpcResponseHeaderProto.CLIENTID_FIELD_NUMBER,
+                request.getClientId().toByteArray());
+        // The field is a sint32.
+        output.writeInteger(
+                RpcResponseHeaderProto.RETRYCOUNT_FIELD_NUMBER,
+                Integer.toUnsignedLong(CodedOutputStream.encodeZigZag32(request.getRetryCount())));
+        return header;
     }
 
-    private void writeFrame(RpcCall call, MessageLite... messages) {
-
-        channel.write(RpcFrames.encodeFrame(channel.alloc(), messages), channel.voidPromise());
+    private void writeFrame(RpcCall call, MessageWriter output) {
+        channel.write(output.takeFrame(channel.alloc()), channel.voidPromise());
         counters.recordCall(System.nanoTime() - call.getStartNanos());
         pendingCallCount--;
         pendingRequestBytes -= call.getRequestBytes();
