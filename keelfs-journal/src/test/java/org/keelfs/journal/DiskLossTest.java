@@ -77,6 +77,7 @@ class DiskLossTest {
 
         cluster.startJournalNode(0);
         cluster.startJournalNode(1);
+        cluster.startServer(0);
         cluster.startServer(1);
 
         assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);

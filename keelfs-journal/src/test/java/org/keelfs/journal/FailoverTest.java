@@ -248,11 +248,14 @@ class FailoverTest {
                 simulation.getNetwork().block(cluster.journalMachines.get(2), source);
             }
         });
-        cluster.startStoppedNodes();
+        cluster.startStoppedJournalNodes();
+        cluster.startServer(0);
 
-        simulation.runFor(Duration.ofSeconds(1));
+        simulation.runFor(Duration.ofMinutes(1));
         assertThat(cluster.findActiveServer()).isEmpty();
 
+        simulation.getNetwork().setMessageObserver((_, _, _) -> {});
+        simulation.getNetwork().heal();
         assertThat(cluster.awaitActiveServer().hasQuorum()).isTrue();
     }
 
@@ -279,7 +282,7 @@ class FailoverTest {
     private static SimulatedJournal createUnequalLogs(long seed) {
         SimulatedJournal unequal = SimulatedJournal.startDefault(seed);
         unequal.writeRecords(2);
-        unequal.awaitConvergence();
+        unequal.runPastTimeouts();
         unequal.journalMachines.get(0).crash();
         unequal.writeRecords(1);
         unequal.journalMachines.get(1).crash();
@@ -295,6 +298,7 @@ class FailoverTest {
         SimulatedNode victim = unequal.journalMachines.get((absentIndex + 2) % 3);
         victim.losePowerAfterDiskOperations(operationCount);
         unequal.startServer(0);
+        unequal.startServer(1);
         unequal.simulation.runUntil(() -> !victim.isRunning());
         unequal.simulation.getNodes().forEach(SimulatedNode::losePower);
     }

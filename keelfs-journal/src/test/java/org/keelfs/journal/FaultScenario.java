@@ -21,15 +21,15 @@ import org.keelfs.sim.Simulation;
  */
 final class FaultScenario {
     private static final int FAULT_COUNT = 40;
-    private static final int FAULT_KIND_COUNT = 36;
+    private static final int FAULT_KIND_COUNT = 42;
 
     private final SimulatedJournal cluster;
     private final Simulation simulation;
     private final SimulatedNetwork network;
     private final RandomGenerator random;
     private final Map<Integer, SimulatedDisk.Snapshot> snapshots = new HashMap<>();
-    /** The nodes that have lost their disks and not caught up since. */
-    private final List<Integer> emptiedNodes = new ArrayList<>();
+    /** The nodes that have lost some or all of their disks and not caught up since. */
+    private final List<Integer> tamperedNodes = new ArrayList<>();
 
     FaultScenario(long seed) {
         cluster = new SimulatedJournal(seed, seed % 4 == 0 ? 5 : 3, seed % 3 == 0 ? 3 : 2);
@@ -56,7 +56,7 @@ final class FaultScenario {
             } else {
                 simulation.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(minGapExponent, 12))));
             }
-            emptiedNodes.removeIf(this::hasRecovered);
+            tamperedNodes.removeIf(this::hasRecovered);
             injectFault(choose(faultKinds));
         }
         removeFaults();
@@ -113,7 +113,9 @@ final class FaultScenario {
                 cluster.journalMachines.forEach(SimulatedNode::losePower);
                 cluster.startStoppedJournalNodes();
             }
-            case 15, 22, 23 -> eraseDisk(journalIndex);
+            case 15, 22, 23 ->
+                tamperWithDisk(
+                        journalIndex, cluster.journalMachines.get(journalIndex).getDisk()::erase);
             case 16 -> restoreOldDisk(journalIndex);
             case 17 -> corruptFile(journalIndex);
             case 18, 19 -> cluster.startStoppedNodes();
@@ -124,6 +126,14 @@ final class FaultScenario {
                 choose(cluster.serverMachines).crash();
                 cluster.startStoppedNodes();
             }
+            case 28, 29, 30 -> restoreOldDiskWithLaggingPeers(journalIndex);
+            case 31 -> {
+                SimulatedNode server = choose(cluster.serverMachines);
+                server.losePower();
+                server.getDisk().erase();
+            }
+            case 32 -> choose(cluster.serverMachines).getDisk().failOperations(Path.of("/"));
+            case 33 -> delayAppendsAcrossElection();
             default -> repartition();
         }
     }
@@ -143,21 +153,48 @@ final class FaultScenario {
         network.heal();
         for (SimulatedNode node : simulation.getNodes()) {
             node.resume();
+            node.getDisk().clearFaults();
             // Disarms a pending crash.
             node.crashAfterDiskOperations(Integer.MAX_VALUE);
         }
         cluster.startStoppedNodes();
     }
 
-    /** An empty disk is safe under any other faults, for a minority of nodes. */
-    private void eraseDisk(int index) {
-        if (emptiedNodes.size() < cluster.journalMachines.size() / 2) {
-            SimulatedNode machine = cluster.journalMachines.get(index);
-            machine.losePower();
-            machine.getDisk().erase();
-            cluster.startJournalNode(index);
-            emptiedNodes.add(index);
+    /** Holds back the active's appends to some nodes, so that they arrive after those nodes' next promise. */
+    private void delayAppendsAcrossElection() {
+        SimulatedNode server = choose(cluster.serverMachines);
+        network.partition(List.of(server), cluster.journalMachines);
+        long epoch = findHighestEpoch();
+        simulation.tryRunUntil(() -> findHighestEpoch() > epoch, Duration.ofSeconds(2));
+        cluster.journalMachines.forEach(node -> network.unblock(server, node));
+    }
+
+    /** Leaves only the node with the old disk and the nodes that have missed its last promises and records reachable. */
+    private void restoreOldDiskWithLaggingPeers(int index) {
+        SimulatedNode machine = cluster.journalMachines.get(index);
+        List<SimulatedNode> peers =
+                cluster.journalMachines.stream().filter(peer -> peer != machine).toList();
+        SimulatedNode server = choose(cluster.serverMachines);
+        removeFaults();
+        peers.subList(0, peers.size() / 2).forEach(network::isolate);
+        if (random.nextBoolean()) {
+            network.isolate(server);
         }
+        SimulatedDisk.Snapshot snapshot = machine.getDisk().createSnapshot();
+        simulation.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(3, 12))));
+        simulation.getNodes().forEach(network::resetConnections);
+        network.heal();
+        peers.subList(peers.size() / 2, peers.size()).forEach(network::isolate);
+        for (SimulatedNode other : cluster.serverMachines) {
+            switch (random.nextInt(4)) {
+                case 0 -> network.isolate(other);
+                case 1, 2 -> other.losePower();
+                default -> {}
+            }
+        }
+        tamperWithDisk(index, () -> machine.getDisk().restore(snapshot));
+        cluster.startStoppedNodes();
+        simulation.runFor(Duration.ofMillis(random.nextInt(3000)));
     }
 
     private void restoreOldDisk(int index) {
@@ -182,18 +219,14 @@ final class FaultScenario {
         });
     }
 
-    /** A loss that the node cannot see is safe while the others are reachable, even if the active dies with it. */
+    /** An empty, old or damaged disk is safe under any other faults, for a minority of nodes. */
     private void tamperWithDisk(int index, Runnable change) {
-        removeFaults();
-        cluster.journalMachines.forEach(machine -> machine.setWorkerDelay(Duration.ZERO, Duration.ofMillis(3)));
-        awaitAdmissions();
-        cluster.journalMachines.get(index).crash();
-        change.run();
-        if (random.nextBoolean()) {
-            cluster.serverMachines.forEach(SimulatedNode::crash);
+        if (tamperedNodes.size() < cluster.journalMachines.size() / 2) {
+            cluster.journalMachines.get(index).losePower();
+            change.run();
+            cluster.startJournalNode(index);
+            tamperedNodes.add(index);
         }
-        cluster.startStoppedNodes();
-        awaitAdmissions();
     }
 
     private void awaitAdmissions() {

@@ -42,9 +42,9 @@ final class SimulatedJournal {
                 "cluster.id",
                 "test",
                 "cluster.journal-nodes",
-                journalMachines.stream()
-                        .map(machine -> machine.getAddress().toString())
-                        .collect(Collectors.joining(",")),
+                formatAddresses(journalMachines),
+                "cluster.metadata-servers",
+                formatAddresses(serverMachines),
                 JournalSettings.SEGMENT_SIZE.name(),
                 "1KiB"));
         for (int index = 0; index < journalNodeCount; index++) {
@@ -168,6 +168,10 @@ final class SimulatedJournal {
     /** Runs long enough for every timeout, and for marks and checkpoints to be exchanged and saved. */
     void runPastTimeouts() {
         simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    private static String formatAddresses(List<SimulatedNode> machines) {
+        return machines.stream().map(machine -> machine.getAddress().toString()).collect(Collectors.joining(","));
     }
 
     private List<SimulatedNode> createMachines(String prefix, int count) {

@@ -20,5 +20,6 @@ import picocli.CommandLine.Command;
             DecommissionCommand.class,
             DeclareLostCommand.class,
             RestoreTrashCommand.class,
+            TrustJournalCommand.class,
         })
 public final class AdminCommand {}

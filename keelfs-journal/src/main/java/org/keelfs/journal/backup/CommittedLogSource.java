@@ -2,19 +2,16 @@ package org.keelfs.journal.backup;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.Position;
-import org.keelfs.journal.protocol.LinkObserver;
 import org.keelfs.journal.protocol.LogReader;
-import org.keelfs.journal.protocol.MarkTable;
+import org.keelfs.journal.protocol.MajorityWait;
 import org.keelfs.journal.protocol.NodeLink;
 import org.keelfs.journal.protocol.NodeLinks;
 import org.keelfs.journal.protocol.Positions;
-import org.keelfs.journal.protocol.Ticks;
 
 /**
  * Reads the committed log for a backup. It needs no metadata server and no voting node, so it also works on what is left
@@ -24,13 +21,14 @@ public final class CommittedLogSource implements AutoCloseable {
     private final EventLoop eventLoop;
     private final NodeLinks links;
     private final LogReader reader;
-    private final CompletableFuture<Void> connected = new CompletableFuture<>();
+    private final CompletableFuture<Void> connected;
 
     public CommittedLogSource(NodeRuntime runtime, Configuration configuration) {
         eventLoop = runtime.getEventLoop("journal-backup");
-        MarkTable marks =
-                new MarkTable(configuration.get(ClusterSettings.JOURNAL_NODES).size());
-        links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new ConnectionWait());
+        // During the wait, the writer tells the nodes of every commit that preceded the backup.
+        MajorityWait wait = new MajorityWait(runtime.getNetwork(), eventLoop, configuration, _ -> {});
+        links = wait.getLinks();
+        connected = wait.getCompletion();
         reader = new LogReader(links);
         eventLoop.execute(links::start);
     }
@@ -55,18 +53,5 @@ public final class CommittedLogSource implements AutoCloseable {
     @Override
     public void close() {
         eventLoop.execute(links::close);
-    }
-
-    /** Waits one election timeout, in which the writer tells the nodes of every commit that preceded the backup. */
-    private final class ConnectionWait implements LinkObserver {
-        private int connectedTickCount;
-
-        @Override
-        public void onTick() {
-            if (links.count(NodeLink::isReachable) >= links.getMajority()
-                    && ++connectedTickCount == Ticks.PER_ELECTION_TIMEOUT) {
-                connected.complete(null);
-            }
-        }
     }
 }

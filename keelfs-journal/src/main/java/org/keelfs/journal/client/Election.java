@@ -17,6 +17,8 @@ import org.keelfs.journal.protocol.Ticks;
  *
  * <p>A majority promises the epoch, and then confirms it on the same connections. Without the confirmation, a node could
  * promise, lose its disk and be readmitted by the old writer before the rest of the majority had promised.
+ *
+ * <p>Unless every node has promised, the epoch is won only once the server's witness covers it.
  */
 final class Election {
     enum Phase {
@@ -31,18 +33,20 @@ final class Election {
 
     private final NodeLinks links;
     private final long epoch;
-    private final long admissionTickCount;
+    private final WitnessStore witness;
     private final BitSet asked = new BitSet();
     private final BitSet promised = new BitSet();
+    private final BitSet promisedLate = new BitSet();
     private final BitSet confirmed = new BitSet();
     private Phase phase = Phase.PREPARING;
     private Position bestPosition = Positions.ORIGIN;
     private long tickCount;
 
-    Election(NodeLinks links, long admissionTickCount) {
+    Election(NodeLinks links, WitnessStore witness) {
         this.links = links;
-        this.epoch = links.getHighestPromisedEpoch() + 1;
-        this.admissionTickCount = admissionTickCount;
+        this.epoch =
+                Math.max(links.getHighestPromisedEpoch(), witness.getCurrent().getEpoch()) + 1;
+        this.witness = witness;
         links.getAll().stream().filter(NodeLink::isVoting).forEach(this::requestPromise);
     }
 
@@ -69,6 +73,19 @@ final class Election {
         updatePhase();
     }
 
+    void onWitnessSaved() {
+        updatePhase();
+    }
+
+    /** Describes why the election is lost. */
+    String getFailureReason() {
+        return promised.cardinality() >= links.getMajority() && !isQuorum(promised)
+                ? "the journal nodes " + promised
+                        + " promised it, but one has restarted and may have an old disk. Start"
+                        + " the other journal nodes or every metadata server, or see 'keelfs admin trust-journal'"
+                : "no majority promised it";
+    }
+
     void onReport(NodeLink link) {
         NodeReport report = link.getReport();
         if (phase == Phase.PREPARING
@@ -93,6 +110,8 @@ final class Election {
         } else if (phase == Phase.PREPARING) {
             promised.set(index);
             bestPosition = Positions.max(bestPosition, promise.getLast());
+        } else {
+            promisedLate.set(index);
         }
         updatePhase();
     }
@@ -105,6 +124,7 @@ final class Election {
     private void forget(NodeLink link) {
         asked.clear(link.getIndex());
         promised.clear(link.getIndex());
+        promisedLate.clear(link.getIndex());
         confirmed.clear(link.getIndex());
     }
 
@@ -112,27 +132,47 @@ final class Election {
         BitSet possibleVoters = phase == Phase.PREPARING ? asked : promised;
         if (links.count(link -> link.isVoting() && possibleVoters.get(link.getIndex())) < links.getMajority()
                 || links.getHighestPromisedEpoch() > epoch
-                || (phase != Phase.WON && tickCount > admissionTickCount + TIMEOUT_TICK_COUNT)) {
+                || (phase != Phase.WON && isTimedOut(possibleVoters))) {
             phase = Phase.LOST;
         } else if (phase == Phase.PREPARING && isQuorum(promised)) {
             phase = Phase.CONFIRMING;
             getVoters().forEach(link -> sendPrepare(link, true));
-        } else if (phase == Phase.CONFIRMING && isQuorum(confirmed)) {
+            witness.raise(epoch, Positions.ORIGIN);
+        } else if (phase == Phase.CONFIRMING && isQuorum(confirmed) && isEpochRecorded()) {
             phase = Phase.WON;
         }
     }
 
+    /** With every node reachable, an election that lacks a needed node is repeated early in a higher epoch. */
+    private boolean isTimedOut(BitSet possibleVoters) {
+        return tickCount > TIMEOUT_TICK_COUNT
+                || (tickCount > Ticks.PER_ELECTION_TIMEOUT
+                        && links.count(NodeLink::isReachable) == links.getAll().size()
+                        && (!isQuorum(possibleVoters) || witness.isFailing()));
+    }
+
     /**
      * A restarted node may have an old disk that no mark reveals, and so have forgotten records or a promise. If the
-     * majority depends on one, the other nodes' answers are awaited too, up to the admission timeout.
+     * majority depends on one, it needs the other nodes' answers too, or every server's witness. No timeout replaces
+     * them (invariant I2).
      */
     private boolean isQuorum(BitSet answered) {
-        int admittedCount = links.count(
-                link -> answered.get(link.getIndex()) && link.getReport().getAdmitted());
+        int verifiedCount = links.count(link -> answered.get(link.getIndex()) && isVerified(link.getReport()));
         int awaitedCount =
                 links.count(link -> !answered.get(link.getIndex()) && (link.isVoting() || !link.isReachable()));
         return answered.cardinality() >= links.getMajority()
-                && (admittedCount >= links.getMajority() || awaitedCount == 0 || tickCount > admissionTickCount);
+                && (verifiedCount >= links.getMajority() || awaitedCount == 0);
+    }
+
+    private boolean isVerified(NodeReport report) {
+        return report.getAdmitted()
+                || (report.hasWitnessed() && !Positions.isBefore(bestPosition, report.getWitnessed()));
+    }
+
+    private boolean isEpochRecorded() {
+        return promised.cardinality() + promisedLate.cardinality()
+                        == links.getAll().size()
+                || witness.getDurable().getEpoch() >= epoch;
     }
 
     private void requestPromise(NodeLink link) {

@@ -6,6 +6,7 @@ import org.keelfs.journal.proto.Append;
 import org.keelfs.journal.proto.AppendReply;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.LogRequest;
+import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.protocol.LogProtocol;
 import org.keelfs.journal.protocol.NodeLink;
@@ -19,6 +20,8 @@ final class Follower {
     private final long epoch;
     private final BatchWindow window;
     private final long firstRound;
+    /** Whether the node voted for this epoch on this connection. */
+    private final boolean trusted;
     /** Everything that this writer can have sent to the node before this connection. */
     private final long admissionId;
 
@@ -31,9 +34,6 @@ final class Follower {
     private long nextId;
     /** A gap reported for an earlier round concerns batches that have been sent again since. */
     private long streamStartRound;
-
-    private boolean trusted;
-    private long tickCount;
 
     Follower(NodeLink link, long epoch, BatchWindow window, long firstRound, boolean trusted) {
         this.link = link;
@@ -49,7 +49,8 @@ final class Follower {
 
     /** Returns whether the node's acknowledgements count towards a majority. */
     boolean isVoter() {
-        return link.getReport().getVoting() && (trusted || link.getReport().getAdmitted());
+        NodeReport report = link.getReport();
+        return report.getVoting() && (trusted || report.getAdmitted() || report.hasWitnessed());
     }
 
     /** Returns the last transaction up to which the node's durable log equals the writer's, or 0 if that is unknown. */
@@ -61,8 +62,7 @@ final class Follower {
         return acknowledgedRound;
     }
 
-    void tick(long admissionTickCount, long nextRound) {
-        trusted |= ++tickCount > admissionTickCount;
+    void tick(long nextRound) {
         if (nextId == 0) {
             startStream(nextRound);
         }

@@ -36,9 +36,9 @@ public final class JournalClient implements Journal {
 
     private final EventLoop eventLoop;
     private final int serverIndex;
-    private final long admissionTickCount;
     private final JournalListener listener;
     private final MarkStore markStore;
+    private final WitnessStore witness;
     private final NodeLinks links;
     private final LogReader reader;
     private final Tailer tailer;
@@ -58,10 +58,10 @@ public final class JournalClient implements Journal {
         this.eventLoop = eventLoop;
         this.serverIndex = serverIndex;
         this.listener = listener;
-        admissionTickCount = Ticks.getAdmissionTickCount(configuration);
         MarkTable marks =
                 new MarkTable(configuration.get(ClusterSettings.JOURNAL_NODES).size());
         markStore = new MarkStore(runtime, eventLoop, stateDirectory, marks);
+        witness = new WitnessStore(runtime, eventLoop, stateDirectory, this::handleWitnessSaved);
         links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new EventDispatcher());
         reader = new LogReader(links);
         tailer = new Tailer(eventLoop, reader, listener, this::advanceRole, this::requireReload);
@@ -71,7 +71,7 @@ public final class JournalClient implements Journal {
     /**
      * Connects to the journal nodes. Call {@link #startTailing} once the state is loaded.
      *
-     * @param stateDirectory where the high-water marks are kept; its loss is tolerated
+     * @param stateDirectory where the high-water marks and the witness are kept; its loss is tolerated
      */
     public static Journal start(
             NodeRuntime runtime,
@@ -82,7 +82,7 @@ public final class JournalClient implements Journal {
             JournalListener listener) {
         JournalClient client =
                 new JournalClient(runtime, eventLoop, configuration, serverIndex, stateDirectory, listener);
-        client.markStore.load(client.links::start);
+        client.markStore.load(() -> client.witness.load(client.links::start));
         return client;
     }
 
@@ -172,6 +172,7 @@ public final class JournalClient implements Journal {
             writing.writer.close();
         }
         role = new Inactive();
+        witness.close();
         tailer.close();
         links.close();
     }
@@ -184,7 +185,8 @@ public final class JournalClient implements Journal {
 
     private static NodeStatus describeNode(NodeLink link) {
         NodeReport report = link.getReport();
-        NodeState reachableState = report.getVoting() ? NodeState.VOTING : NodeState.RECOVERING;
+        NodeState votingState = report.getAdmitted() || report.hasWitnessed() ? NodeState.VOTING : NodeState.UNVERIFIED;
+        NodeState reachableState = report.getVoting() ? votingState : NodeState.RECOVERING;
         return new NodeStatus(
                 link.getIndex(),
                 link.isReachable() ? reachableState : NodeState.UNREACHABLE,
@@ -204,6 +206,17 @@ public final class JournalClient implements Journal {
         role.advance();
     }
 
+    private void handleWitnessSaved() {
+        role.onWitnessSaved();
+        advanceRole();
+    }
+
+    private boolean isEligible() {
+        return readiness != Readiness.NOT_ELIGIBLE
+                && (!witness.isFailing()
+                        || links.count(NodeLink::isVoting) == links.getAll().size());
+    }
+
     private void abandonElection(long epoch, String reason) {
         LOG.info("Giving up epoch {}: {}", epoch, reason);
         candidacy.onElectionLost();
@@ -218,6 +231,8 @@ public final class JournalClient implements Journal {
 
     /** Receives the events of the links. After each, {@link #advance} decides on the next role. */
     private interface Role extends LinkObserver {
+        default void onWitnessSaved() {}
+
         default void advance() {}
     }
 
@@ -248,8 +263,8 @@ public final class JournalClient implements Journal {
                 caughtUp = true;
                 listener.onCaughtUp();
                 advanceRole();
-            } else if (readiness != Readiness.NOT_ELIGIBLE && candidacy.isElectionDue()) {
-                role = new Candidate(new Election(links, admissionTickCount));
+            } else if (isEligible() && candidacy.isElectionDue()) {
+                role = new Candidate(new Election(links, witness));
             }
         }
     }
@@ -290,9 +305,14 @@ public final class JournalClient implements Journal {
         }
 
         @Override
+        public void onWitnessSaved() {
+            election.onWitnessSaved();
+        }
+
+        @Override
         public void advance() {
             if (election.getPhase() == Election.Phase.LOST) {
-                abandonElection(election.getEpoch(), "no majority promised it");
+                abandonElection(election.getEpoch(), election.getFailureReason());
             } else if (election.getPhase() == Election.Phase.WON && !adopting) {
                 adopting = true;
                 adoptLog(election.getBestPosition());
@@ -329,8 +349,7 @@ public final class JournalClient implements Journal {
             batches.add(Positions.startBatch(election.getEpoch(), best)
                     .addRecords(ByteString.EMPTY)
                     .build());
-            role = new Elected(
-                    new QuorumWriter(eventLoop, links, admissionTickCount, batches, election.getVoters()), batches);
+            role = new Elected(new QuorumWriter(eventLoop, links, witness, batches, election.getVoters()), batches);
         }
     }
 
@@ -365,6 +384,11 @@ public final class JournalClient implements Journal {
         @Override
         public void onDisconnected(NodeLink link) {
             writer.onDisconnected(link);
+        }
+
+        @Override
+        public void onWitnessSaved() {
+            writer.onWitnessSaved();
         }
     }
 
@@ -456,7 +480,10 @@ public final class JournalClient implements Journal {
     private final class EventDispatcher implements LinkObserver {
         @Override
         public void completeHeartbeat(Heartbeat.Builder heartbeat) {
-            role.completeHeartbeat(heartbeat.setServerIndex(serverIndex).setRank(caughtUp ? readiness.getRank() : 0));
+            role.completeHeartbeat(heartbeat
+                    .setServerIndex(serverIndex)
+                    .setRank(caughtUp && isEligible() ? readiness.getRank() : 0)
+                    .setWitness(witness.getCurrent()));
         }
 
         @Override
@@ -464,6 +491,7 @@ public final class JournalClient implements Journal {
             if (++tickCount % TICKS_PER_MARK_SAVE == 0) {
                 markStore.save();
             }
+            witness.onTick();
             candidacy.onTick();
             role.onTick();
             advanceRole();
@@ -471,6 +499,7 @@ public final class JournalClient implements Journal {
 
         @Override
         public void onReport(NodeLink link) {
+            witness.completeFrom(links);
             role.onReport(link);
             advanceRole();
         }

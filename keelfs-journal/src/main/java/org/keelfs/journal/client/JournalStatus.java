@@ -22,6 +22,8 @@ public record JournalStatus(
         UNREACHABLE,
         /** Its disk was empty, old or damaged, and it does not vote until it has caught up. */
         RECOVERING,
+        /** It has restarted, and counts only together with all other nodes until its disk is verified. */
+        UNVERIFIED,
         VOTING
     }
 

@@ -1,6 +1,7 @@
 package org.keelfs.journal.client;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,10 +23,16 @@ import org.keelfs.journal.protocol.Ticks;
 /**
  * Replicates the records of one epoch in pipelined rounds, and releases the actions that wait for them (invariant I1).
  * The caller passes in events, and then reads the state.
+ *
+ * <p>A position is committed when every node has it, or a majority has it and the server's witness covers it. So one
+ * node that later returns with an old disk cannot hide it from a majority (invariant I11).
  */
 final class QuorumWriter {
     /** Further records wait for the next round, so batches grow with load. */
     private static final int MAX_ROUNDS_IN_FLIGHT = 8;
+
+    /** How long the slowest node is awaited before the witness is saved instead. A healthy node answers sooner. */
+    private static final Duration WITNESS_DELAY = Duration.ofMillis(1);
 
     /** The actions that wait for one round. */
     private record Gate(long round, long transactionId, long appendedBytes, List<Runnable> actions) {}
@@ -33,18 +40,27 @@ final class QuorumWriter {
     private final EventLoop eventLoop;
     private final NodeLinks links;
     private final long epoch;
-    private final long admissionTickCount;
+    private final WitnessStore witness;
     private final BatchWindow window;
     private final NavigableMap<Integer, Follower> followers = new TreeMap<>();
     private final Queue<Gate> gates = new ArrayDeque<>();
     private final List<ByteString> pendingRecords = new ArrayList<>();
     private List<Runnable> pendingActions = new ArrayList<>();
     private Position committed;
+    /** The last transaction that a majority of voters has had at one time. */
+    private long majorityId;
+    /** The last transaction that every node has had at one time. */
+    private long unanimousId;
+
+    private boolean witnessScheduled;
     private long appendedBytes;
     private long committedBytes;
     private long round;
     private long confirmedRound;
     private int unconfirmedTickCount;
+    /** For how long the commit position has stood still behind {@code majorityId}. */
+    private int uncommittedTickCount;
+
     private boolean superseded;
     private boolean flushScheduled;
     private boolean closed;
@@ -56,12 +72,12 @@ final class QuorumWriter {
     QuorumWriter(
             EventLoop eventLoop,
             NodeLinks links,
-            long admissionTickCount,
+            WitnessStore witness,
             List<Batch> initialBatches,
             List<NodeLink> voters) {
         this.eventLoop = eventLoop;
         this.links = links;
-        this.admissionTickCount = admissionTickCount;
+        this.witness = witness;
         this.epoch = initialBatches.getLast().getEpoch();
         this.committed = Positions.getPrevious(initialBatches.getFirst());
         this.window = new BatchWindow(committed);
@@ -86,8 +102,10 @@ final class QuorumWriter {
         return appendedBytes - committedBytes;
     }
 
+    /** A writer that needs its witness and cannot save it has no quorum either, so that another server takes over. */
     boolean hasQuorum() {
-        return unconfirmedTickCount <= Ticks.PER_ELECTION_TIMEOUT;
+        return unconfirmedTickCount <= Ticks.PER_ELECTION_TIMEOUT
+                && !(witness.isFailing() && uncommittedTickCount > Ticks.PER_ELECTION_TIMEOUT);
     }
 
     /** Returns whether a node has promised a higher epoch. */
@@ -123,7 +141,8 @@ final class QuorumWriter {
 
     void onTick() {
         unconfirmedTickCount++;
-        followers.values().forEach(follower -> follower.tick(admissionTickCount, round + 1));
+        uncommittedTickCount = majorityId > committed.getTransactionId() ? uncommittedTickCount + 1 : 0;
+        followers.values().forEach(follower -> follower.tick(round + 1));
         // It has no batches, so it is answered without a sync: a slow disk does not look like a lost majority.
         sendRound(false);
         flush();
@@ -137,6 +156,8 @@ final class QuorumWriter {
 
     void onDisconnected(NodeLink link) {
         followers.remove(link.getIndex());
+        // The witness must cover the node's acknowledgements before its next process can hear from this server.
+        advanceCommit();
     }
 
     void onAppendReply(NodeLink link, AppendReply reply) {
@@ -151,6 +172,11 @@ final class QuorumWriter {
         follower.onReply(reply);
         advanceCommit();
         flush();
+        releaseGates();
+    }
+
+    void onWitnessSaved() {
+        advanceCommit();
         releaseGates();
     }
 
@@ -210,16 +236,50 @@ final class QuorumWriter {
             confirmedRound = majorityRound;
             unconfirmedTickCount = 0;
         }
-        long majorityId = findMajorityValue(Follower::getMatchedId);
-        if (majorityId > committed.getTransactionId()) {
-            committed = Positions.of(epoch, majorityId);
-        }
-        long replicatedEverywhereId = Long.MAX_VALUE;
+        majorityId = Math.max(majorityId, findMajorityValue(Follower::getMatchedId));
+        long lowestMatchedId = followers.size() == links.getAll().size() ? majorityId : 0;
         for (Follower follower : followers.values()) {
-            replicatedEverywhereId = Math.min(replicatedEverywhereId, follower.getMatchedId());
+            lowestMatchedId = Math.min(lowestMatchedId, follower.getMatchedId());
         }
-        window.trim(
-                followers.size() == links.getAll().size() ? replicatedEverywhereId : 0, committed.getTransactionId());
+        unanimousId = Math.max(unanimousId, lowestMatchedId);
+        Position witnessed = witness.getDurable().getPosition();
+        long witnessedId = witnessed.getEpoch() == epoch ? witnessed.getTransactionId() : 0;
+        long committedId = Math.min(majorityId, Math.max(unanimousId, witnessedId));
+        if (committedId > committed.getTransactionId()) {
+            committed = Positions.of(epoch, committedId);
+            uncommittedTickCount = 0;
+        }
+        if (majorityId > committed.getTransactionId()) {
+            if (followers.size() < links.getAll().size() || unanimousId < witnessedId) {
+                raiseWitness();
+            } else {
+                scheduleWitness();
+            }
+        }
+        window.trim(lowestMatchedId, committed.getTransactionId());
+    }
+
+    private void scheduleWitness() {
+        if (witnessScheduled) {
+            return;
+        }
+        witnessScheduled = true;
+        long awaitedId = majorityId;
+        eventLoop.schedule(WITNESS_DELAY, () -> {
+            witnessScheduled = false;
+            if (closed) {
+                return;
+            }
+            if (awaitedId > committed.getTransactionId()) {
+                raiseWitness();
+            } else if (majorityId > committed.getTransactionId()) {
+                scheduleWitness();
+            }
+        });
+    }
+
+    private void raiseWitness() {
+        witness.raise(epoch, Positions.of(epoch, majorityId));
     }
 
     /** Returns the highest value that a majority of all nodes has reached, counting only voters. */

@@ -65,7 +65,10 @@ public final class JournalNode implements AutoCloseable {
                 configuration.get(JournalSettings.SEGMENT_SIZE));
         replica = new LogReplica(runtime, log, directory.getStateFile(), state, marks, new ReplicaObserver());
         reads = new ReadService(replica);
-        logService = new LogService(replica, reads);
+        logService = new LogService(
+                replica,
+                reads,
+                configuration.get(ClusterSettings.METADATA_SERVERS).size());
         catchUp =
                 new PeerCatchUp(runtime, eventLoop, configuration, replica, marks, checkpoints::getNewestTransactionId);
         status = createStatus();

@@ -28,12 +28,14 @@ final class LogService {
 
     private final LogReplica replica;
     private final ReadService reads;
+    private final WitnessCollector witnesses;
     private final List<Session> sessions = new ArrayList<>();
     private final WriterMonitor writerMonitor = new WriterMonitor(sessions);
 
-    LogService(LogReplica replica, ReadService reads) {
+    LogService(LogReplica replica, ReadService reads, int serverCount) {
         this.replica = replica;
         this.reads = reads;
+        this.witnesses = new WitnessCollector(replica, serverCount);
     }
 
     ConnectionHandler<LogRequest> accept(Connection<LogReply> connection) {
@@ -94,6 +96,7 @@ final class LogService {
         if (session.isClosed()) {
             return;
         }
+        witnesses.onHeartbeat(heartbeat);
         if (heartbeat.getClaimedEpoch() != replica.getPromisedEpoch()) {
             releaseWriter(session);
         } else if (heartbeat.getClaimedEpoch() > 0) {
@@ -186,6 +189,7 @@ final class LogService {
     private NodeReport createReport() {
         NodeReport.Builder report = replica.createReport();
         writerMonitor.completeReport(report);
+        witnesses.completeReport(report);
         return report.build();
     }
 }

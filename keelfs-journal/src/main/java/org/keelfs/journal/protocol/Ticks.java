@@ -16,8 +16,4 @@ public final class Ticks {
     public static Duration getInterval(Configuration configuration) {
         return configuration.get(JournalSettings.ELECTION_TIMEOUT).dividedBy(PER_ELECTION_TIMEOUT);
     }
-
-    public static long getAdmissionTickCount(Configuration configuration) {
-        return configuration.get(JournalSettings.ADMISSION_TIMEOUT).dividedBy(getInterval(configuration));
-    }
 }

@@ -82,6 +82,22 @@ class JournalFaultIT {
     }
 
     @Test
+    void restartedNodeNeedsOperatorWhileJournalNodeAndServerAreDown() throws Exception {
+        cluster.writeFiles(1);
+        cluster.nodes.kill("journal-2");
+        cluster.nodes.kill("metadata-0");
+        cluster.nodes.kill("journal-1");
+        cluster.nodes.restart("journal-1");
+        FutureTask<Path> write = new FutureTask<>(() -> cluster.writeFiles(1));
+        Thread.ofVirtual().start(write);
+        assertThatThrownBy(() -> write.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+
+        cluster.runSuccessfully("admin", "trust-journal", "--reason", "rack destroyed", "--yes");
+
+        assertThat(cluster.fileSystem.exists(write.get())).isTrue();
+    }
+
+    @Test
     void resumedActiveAnswersNothingStale() throws Exception {
         String pausedName = cluster.nodes.getActiveServerName();
         ClientProtocol pausedServer = connectDirectly(pausedName);

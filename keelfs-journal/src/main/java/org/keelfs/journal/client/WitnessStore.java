@@ -1,0 +1,185 @@
+package org.keelfs.journal.client;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.concurrent.Executor;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.DiskFile;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.disk.Envelope;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.proto.Witness;
+import org.keelfs.journal.protocol.NodeLink;
+import org.keelfs.journal.protocol.NodeLinks;
+import org.keelfs.journal.protocol.Positions;
+import org.keelfs.journal.protocol.Ticks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A metadata server's {@link Witness}: the last epoch and position that it has relied on without an answer from every
+ * journal node. It is what reveals a journal node's old disk while another node is unreachable (invariants I2 and I11).
+ *
+ * <p>The file is one sector that is overwritten in place, so a save is one sync. A missing or damaged file makes the
+ * witness incomplete, which delays an election at worst. Confined to one event loop.
+ */
+final class WitnessStore {
+    private static final Logger LOG = LoggerFactory.getLogger(WitnessStore.class);
+    private static final int SAVE_TIMEOUT_TICK_COUNT = 4 * Ticks.PER_ELECTION_TIMEOUT;
+
+    private final Disk disk;
+    private final EventLoop eventLoop;
+    private final Executor worker;
+    private final Path directory;
+    private final Path file;
+    private final Runnable saveListener;
+    private Witness current = Witness.getDefaultInstance();
+    private Witness durable = Witness.getDefaultInstance();
+    private boolean saving;
+    private int savingTickCount;
+    private boolean lastSaveFailed;
+    private boolean closed;
+    /** Confined to the worker. */
+    private boolean initialized;
+
+    /** {@code saveListener} runs on the event loop when {@link #getDurable} has changed. */
+    WitnessStore(NodeRuntime runtime, EventLoop eventLoop, Path directory, Runnable saveListener) {
+        this.disk = runtime.getDisk();
+        this.eventLoop = eventLoop;
+        // One thread for the whole process, so that a load follows the last save of a closed store.
+        this.worker = runtime.getWorkerPool("journal-witness", 1);
+        this.directory = directory;
+        this.file = directory.resolve("journal-witness");
+        this.saveListener = saveListener;
+    }
+
+    /** Reads the file, and then runs {@code callback} on the event loop. */
+    void load(Runnable callback) {
+        worker.execute(() -> {
+            Witness stored = read();
+            eventLoop.execute(() -> {
+                // The file may not have been synced, so it is saved again before anything relies on it.
+                update(stored);
+                callback.run();
+            });
+        });
+    }
+
+    Witness getCurrent() {
+        return current;
+    }
+
+    Witness getDurable() {
+        return durable;
+    }
+
+    /** Returns whether the disk fails or hangs, so that this server can only work with every journal node. */
+    boolean isFailing() {
+        return lastSaveFailed || savingTickCount > SAVE_TIMEOUT_TICK_COUNT;
+    }
+
+    /** Raises the witness to at least {@code epoch} and {@code position}, and starts saving it. */
+    void raise(long epoch, Position position) {
+        update(createRaised(epoch, position).build());
+    }
+
+    /** Completes the witness once the admitted nodes bound all that this server did before it lost its file. */
+    void completeFrom(NodeLinks links) {
+        if (current.getComplete()
+                || links.count(link -> link.isVoting() && link.getReport().getAdmitted()) < links.getMajority()) {
+            return;
+        }
+        Position highestPosition = links.getAll().stream()
+                .filter(NodeLink::isVoting)
+                .map(link -> link.getReport().getDurable())
+                .reduce(Positions.ORIGIN, Positions::max);
+        update(createRaised(links.getHighestPromisedEpoch(), highestPosition)
+                .setComplete(true)
+                .build());
+    }
+
+    /** Repeats a failed save. */
+    void onTick() {
+        savingTickCount = saving ? savingTickCount + 1 : 0;
+        startSave();
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private Witness.Builder createRaised(long epoch, Position position) {
+        return current.toBuilder()
+                .setEpoch(Math.max(current.getEpoch(), epoch))
+                .setPosition(Positions.max(current.getPosition(), position));
+    }
+
+    private void update(Witness witness) {
+        current = witness;
+        if (!lastSaveFailed) {
+            startSave();
+        }
+    }
+
+    private void startSave() {
+        if (saving || closed || current.equals(durable)) {
+            return;
+        }
+        saving = true;
+        Witness snapshot = current;
+        worker.execute(() -> {
+            try {
+                write(snapshot);
+                eventLoop.execute(() -> finishSave(snapshot));
+            } catch (IOException e) {
+                eventLoop.execute(() -> failSave(e));
+            }
+        });
+    }
+
+    private void finishSave(Witness snapshot) {
+        saving = false;
+        savingTickCount = 0;
+        lastSaveFailed = false;
+        durable = snapshot;
+        startSave();
+        saveListener.run();
+    }
+
+    private void failSave(IOException cause) {
+        if (!lastSaveFailed) {
+            LOG.error("Cannot save {}, so this server can be active only with every journal node", file, cause);
+        }
+        saving = false;
+        lastSaveFailed = true;
+    }
+
+    private Witness read() {
+        try {
+            if (disk.exists(file)) {
+                return Envelope.decode(file, disk.readAllBytes(file), Witness.parser());
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot load {}; it is rebuilt from the journal nodes: {}", file, e.toString());
+        }
+        return Witness.getDefaultInstance();
+    }
+
+    private void write(Witness snapshot) throws IOException {
+        byte[] contents = Envelope.encode(snapshot);
+        boolean overwrites = initialized;
+        initialized = false;
+        if (overwrites) {
+            try (DiskFile openFile = disk.open(file, Disk.OpenMode.WRITE)) {
+                openFile.write(ByteBuffer.wrap(contents), 0);
+                openFile.sync();
+            }
+        } else {
+            disk.createDirectories(directory);
+            disk.replaceFile(file, contents);
+        }
+        initialized = true;
+    }
+}

@@ -1,0 +1,138 @@
+package org.keelfs.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.journal.client.JournalStatus.NodeState;
+import org.keelfs.journal.client.JournalStatus.NodeStatus;
+import org.keelfs.journal.client.WitnessWaiver;
+import org.keelfs.sim.SimulatedDisk;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.Simulation;
+
+/** Restarted journal nodes that must form a majority while another is unreachable (invariants I2 and I11). */
+class WitnessTest {
+    private static final Duration LONGER_THAN_ANY_TIMEOUT = Duration.ofMinutes(2);
+    private static final Path ROOT = Path.of("/");
+
+    private final SimulatedJournal cluster = SimulatedJournal.startDefault(5);
+    private final Simulation simulation = cluster.simulation;
+    private final SimulatedDisk firstDisk = cluster.journalMachines.get(0).getDisk();
+    private final SimulatedDisk activeDisk = cluster.serverMachines.get(0).getDisk();
+
+    @BeforeEach
+    void completeWitnesses() {
+        cluster.runPastTimeouts();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"intact", "empty", "damaged", "absent"})
+    void oldDiskThatNoMarkRevealsFormsNoMajorityWithLaggingNode(String witnessState) {
+        simulation.getNetwork().isolate(cluster.journalMachines.get(1));
+        SimulatedDisk.Snapshot oldDisk = firstDisk.createSnapshot();
+        long lastId = cluster.writeRecords(1);
+        simulation.getNodes().forEach(SimulatedNode::losePower);
+        simulation.getNetwork().heal();
+        firstDisk.restore(oldDisk);
+        if (witnessState.equals("empty")) {
+            activeDisk.erase();
+        } else if (witnessState.equals("damaged")) {
+            activeDisk.findFiles(ROOT).forEach(file -> activeDisk.corrupt(file, 13));
+        }
+
+        startFirstTwoNodes();
+        cluster.startServer(1);
+        if (!witnessState.equals("absent")) {
+            cluster.startServer(0);
+        }
+        simulation.runFor(LONGER_THAN_ANY_TIMEOUT);
+        assertThat(cluster.findActiveServer()).isEmpty();
+
+        cluster.startJournalNode(2);
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+    @Test
+    void forgottenPromiseDoesNotReviveDeposedWriter() {
+        ModelServer deposed = cluster.getServer(0);
+        cluster.serverMachines.get(0).pause();
+        simulation.getNetwork().isolate(cluster.journalMachines.get(1));
+        SimulatedDisk.Snapshot oldDisk = firstDisk.createSnapshot();
+        cluster.writeRecords(1);
+        cluster.journalMachines.forEach(SimulatedNode::crash);
+        cluster.serverMachines.get(1).crash();
+        simulation.getNodes().forEach(simulation.getNetwork()::resetConnections);
+        simulation.getNetwork().heal();
+        firstDisk.restore(oldDisk);
+        startFirstTwoNodes();
+
+        cluster.serverMachines.get(0).resume();
+        CompletableFuture<Long> staleRead = deposed.read();
+        simulation.runFor(LONGER_THAN_ANY_TIMEOUT);
+
+        assertThat(staleRead).isNotDone();
+    }
+
+    @Test
+    void majorityStartsAtOnceAfterTotalPowerLossWithOneNodeGone() {
+        long lastId = cluster.writeRecords(10);
+        simulation.getNodes().forEach(SimulatedNode::losePower);
+
+        startFirstTwoNodes();
+        cluster.startServer(0);
+        cluster.startServer(1);
+        simulation.runFor(Duration.ofMillis(400));
+
+        assertThat(cluster.findActiveServer().orElseThrow().getCommittedRecordId())
+                .isEqualTo(lastId);
+    }
+
+    @Test
+    void operatorStartsMajorityWithoutWitnessOfLostServer() {
+        long lastId = cluster.writeRecords(10);
+        simulation.getNodes().forEach(SimulatedNode::losePower);
+        startFirstTwoNodes();
+        cluster.startServer(1);
+        cluster.runPastTimeouts();
+        assertThat(cluster.getServer(1).getJournal().getStatus().nodes())
+                .extracting(NodeStatus::state)
+                .containsExactly(NodeState.UNVERIFIED, NodeState.UNVERIFIED, NodeState.UNREACHABLE);
+
+        var trustedIndexes =
+                WitnessWaiver.send(simulation.getNode("operator").start(), cluster.configuration, "root", "fire");
+
+        assertThat(simulation.awaitResult(trustedIndexes)).containsExactly(0, 1);
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+    @Test
+    void commitsWithoutWitnessWhileEveryNodeAnswers() {
+        activeDisk.failOperations(ROOT);
+
+        cluster.writeRecords(100);
+
+        assertThat(cluster.history.getPromotionCount()).isEqualTo(1);
+    }
+
+    @Test
+    void activeThatCannotSaveNeededWitnessIsReplaced() {
+        activeDisk.failOperations(ROOT);
+        cluster.journalMachines.get(2).crash();
+
+        CompletableFuture<Long> write = cluster.startWrite(cluster.getServer(0));
+        simulation.runUntil(cluster.getServer(1)::isActive);
+
+        assertThat(write).isNotDone();
+    }
+
+    private void startFirstTwoNodes() {
+        cluster.startJournalNode(0);
+        cluster.startJournalNode(1);
+    }
+}
