@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.keelfs.cli.Keelfs;
@@ -28,6 +27,9 @@ import org.keelfs.test.blackbox.history.JsonLines;
 final class FaultInjector {
     private static final int MAX_FAULT_MILLIS = 1500;
     private static final int MAX_GAP_MILLIS = 1500;
+
+    /** A repair deadline is checked only if the outage outlasts it. */
+    private static final Duration DEADLINE_MARGIN = Duration.ofSeconds(1);
 
     private interface Step {
         void run() throws IOException, InterruptedException;
@@ -76,15 +78,11 @@ final class FaultInjector {
             cluster.waitUntilWritable();
             requireAllRunning();
         }
-        List<String> storageNodes = List.of(drawNodes(
-                NodeKind.STORAGE_NODE,
-                cluster.getNodeNames(NodeKind.STORAGE_NODE).size()));
         // A node has at most one replica of each block.
-        long blockCount = cluster.getAdminClient().getActiveStatus().getBlockCount();
         Duration repairTime = parameters.computeRepairTime(
-                LongStream.generate(() -> Content.BLOCK_BYTES).limit(blockCount),
-                storageNodes.subList(1, storageNodes.size()));
-        killNodes(() -> Thread.sleep(repairTime), storageNodes.getFirst());
+                cluster.getAdminClient().getActiveStatus().getBlockCount() * Content.BLOCK_BYTES,
+                cluster.getNodeNames(NodeKind.STORAGE_NODE).size() - 1);
+        killNodes(() -> Thread.sleep(repairTime.plus(DEADLINE_MARGIN)), drawNodes(NodeKind.STORAGE_NODE, 1));
         cluster.waitUntilWritable();
         requireAllRunning();
     }

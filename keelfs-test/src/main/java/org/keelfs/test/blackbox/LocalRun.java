@@ -14,7 +14,8 @@ import org.keelfs.test.blackbox.workload.Workload;
 
 /** The black-box test on one machine. */
 final class LocalRun {
-    private static final ClusterParameters PARAMETERS = new ClusterParameters(5, Duration.ofSeconds(8), 100_000_000);
+    private static final ClusterParameters PARAMETERS =
+            new ClusterParameters(ClusterSpec.DEFAULT.rackCount(), Duration.ofSeconds(8), 100_000_000);
 
     private static final Map<String, String> SETTINGS = Map.of(
             "storage.log-replica-changes",
@@ -34,10 +35,7 @@ final class LocalRun {
         Files.createDirectories(directory.path());
         try (JsonLines<Fault> faultLog = new JsonLines<>(directory.getFaultFile());
                 LocalCluster cluster = LocalCluster.start(
-                        directory.getClusterDirectory(),
-                        ClusterSpec.DEFAULT
-                                .withStorageNodes(6, PARAMETERS.rackCount())
-                                .withSettings(SETTINGS));
+                        directory.getClusterDirectory(), ClusterSpec.DEFAULT.withSettings(SETTINGS));
                 Workload workload = new Workload(
                         cluster.createClientConfiguration(), "/blackbox", directory.getHistoryFile(), seed)) {
             workload.startClients(maxThinkTime);

@@ -1,10 +1,6 @@
 package org.keelfs.test.blackbox.checker;
 
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /**
  * The settings of the tested cluster on which P3 and P5 depend.
@@ -22,24 +18,11 @@ public record ClusterParameters(int rackCount, Duration absenceTimeout, long rep
 
     private static final Duration REACTION_TIME = Duration.ofSeconds(10);
     private static final double BANDWIDTH_MARGIN = 1.25;
-    private static final double MIN_COPY_SECONDS = 0.04;
 
-    /** The highest replication of the workload. */
-    private static final int MAX_REPLICATION = 4;
-
-    /** Returns the time that P5 states for copying replicas of {@code missingLengths} among {@code runningNodes}. */
-    public Duration computeRepairTime(LongStream missingLengths, List<String> runningNodes) {
-        double copySeconds = missingLengths
-                .mapToDouble(length -> Math.max(MIN_COPY_SECONDS, (double) length / repairBytesPerSecond))
-                .sum();
-        // With few racks, the rack rule can send every copy to the smallest rack.
-        long participantCount = rackCount > MAX_REPLICATION
-                ? runningNodes.size()
-                : Collections.min(runningNodes.stream()
-                        .collect(Collectors.groupingBy(this::getRack, Collectors.counting()))
-                        .values());
-        return absenceTimeout.plus(REACTION_TIME).plusMillis((long)
-                (1000 * BANDWIDTH_MARGIN * copySeconds / participantCount));
+    /** Returns the time that P5 states for copying {@code missingBytes} among {@code runningNodeCount} nodes. */
+    public Duration computeRepairTime(long missingBytes, int runningNodeCount) {
+        double copySeconds = BANDWIDTH_MARGIN * missingBytes / repairBytesPerSecond / runningNodeCount;
+        return absenceTimeout.plus(REACTION_TIME).plusMillis((long) (1000 * copySeconds));
     }
 
     int getRack(String node) {

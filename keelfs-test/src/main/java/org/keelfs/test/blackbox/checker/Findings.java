@@ -15,13 +15,17 @@ public final class Findings {
     public enum Promise {
         LINEARIZABLE_NAMESPACE,
         SAFE_MODE_REFUSES_CHANGES,
+        SAFE_MODE_SERVES_READS,
+        SAFE_MODE_SENDS_NO_ORDERS,
         SAVED_BYTES_SURVIVE,
+        CLOSED_BLOCKS_HAVE_MINIMUM_REPLICAS,
         READS_ARE_CURRENT,
         WRITER_IS_FENCED,
         RECOVERY_FINISHES,
         COPIES_ARE_JUSTIFIED,
         DELETES_ARE_JUSTIFIED,
-        REPAIR_IS_ON_TIME
+        REPAIR_IS_ON_TIME,
+        CALLS_FAIL_ONLY_IN_FAULTS
     }
 
     private final SortedMap<Promise, List<String>> violations = new TreeMap<>();

@@ -100,7 +100,7 @@ final class OrderChecker {
                     .ifPresentOrElse(
                             earlier ->
                                     checkDeficit(order, earlier, earlier.untilMicros() - CLOCK_SKEW_MICROS, findings),
-                            () -> findings.incrementCount("delayed copies not judged"));
+                            () -> checkDeficit(order, current, order.timeMicros(), findings));
         }
     }
 

@@ -15,7 +15,7 @@ import org.keelfs.test.blackbox.history.Fault;
  */
 record RepairChecker(
         ClusterParameters parameters, List<CurrentBlock> blocks, ReplicaTimeline timeline, List<Fault> faults) {
-    void checkRepairs(Set<String> storageNodes, long runEndMicros, Findings findings) {
+    void checkRepairs(int storageNodeCount, long runEndMicros, Findings findings) {
         long[] boundaries = LongStream.concat(
                         faults.stream().flatMapToLong(fault -> LongStream.of(fault.startMicros(), fault.endMicros())),
                         LongStream.of(runEndMicros))
@@ -34,19 +34,19 @@ record RepairChecker(
                     && ongoing.stream()
                             .allMatch(fault -> fault.affectsOnlyStorage() && fault.kind() != Fault.Kind.SLOW_DISK)
                     && endMicros - startMicros > parameters.getAbsenceTimeoutMicros()) {
-                checkPeriod(startMicros, endMicros, downNodes, storageNodes, findings);
+                checkPeriod(startMicros, endMicros, downNodes, storageNodeCount, findings);
             }
         }
     }
 
     private void checkPeriod(
-            long startMicros, long endMicros, Set<String> downNodes, Set<String> storageNodes, Findings findings) {
-        Duration statedTime = parameters.computeRepairTime(
-                blocks.stream()
-                        .filter(current -> current.contains(startMicros))
-                        .flatMapToLong(current -> LongStream.generate(current.block()::length)
-                                .limit(countMissing(current, startMicros, startMicros, downNodes))),
-                storageNodes.stream().filter(node -> !downNodes.contains(node)).toList());
+            long startMicros, long endMicros, Set<String> downNodes, int storageNodeCount, Findings findings) {
+        long missingBytes = blocks.stream()
+                .filter(current -> current.contains(startMicros))
+                .mapToLong(current ->
+                        current.block().length() * countMissing(current, startMicros, startMicros, downNodes))
+                .sum();
+        Duration statedTime = parameters.computeRepairTime(missingBytes, storageNodeCount - downNodes.size());
         long statedMicros = statedTime.toNanos() / 1000;
         for (CurrentBlock current : blocks) {
             long sinceMicros = Math.max(startMicros, current.fromMicros());

@@ -10,6 +10,9 @@ import java.util.List;
  * @param endMicros a time at or after the undoing (for safe mode: before that was requested)
  */
 public record Fault(Kind kind, List<String> nodes, long startMicros, long endMicros) {
+    /** The time after a fault in which its nodes start and report. */
+    private static final long RECOVERY_MICROS = 10_000_000;
+
     /** The kinds of fault. */
     public enum Kind {
         KILL,
@@ -18,14 +21,25 @@ public record Fault(Kind kind, List<String> nodes, long startMicros, long endMic
         POWER_LOSS,
         PARTITION,
         SLOW_DISK,
-        /** The node returns with an empty disk. */
+        /** The node returns with an empty disk, or with an earlier copy of its disk. */
         REPLACE,
+        /** Bytes of replica files are changed while the node runs. */
+        CORRUPTION,
+        /** One step of a rolling restart: from before the node stops until the cluster is healthy. */
+        ROLLING_RESTART,
         PLANNED_FAILOVER,
         MANUAL_SAFE_MODE
     }
 
     public boolean overlaps(long fromMicros, long untilMicros) {
         return startMicros <= untilMicros && fromMicros <= endMicros;
+    }
+
+    /** Returns whether the fault or the recovery from it overlaps the interval. Planned actions must disturb nothing. */
+    public boolean mayDisturb(long fromMicros, long untilMicros) {
+        boolean isPlanned =
+                kind == Kind.ROLLING_RESTART || kind == Kind.PLANNED_FAILOVER || kind == Kind.MANUAL_SAFE_MODE;
+        return !isPlanned && overlaps(fromMicros - RECOVERY_MICROS, untilMicros);
     }
 
     public boolean affectsStorage() {

@@ -14,6 +14,11 @@ public record Operation(String client, long startMicros, long endMicros, Request
         return outcome() == Reply.Outcome.OK;
     }
 
+    /** Returns whether the client sends each call once to one server, instead of retrying and failing over. */
+    public boolean usesPinnedClient() {
+        return client.startsWith("pinned");
+    }
+
     /** Returns the time by which the call has had its effect, if it ever has one. */
     public long effectDeadlineMicros() {
         return outcome() == Reply.Outcome.UNKNOWN ? Long.MAX_VALUE : endMicros;

@@ -1,6 +1,7 @@
 package org.keelfs.test.blackbox.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.test.blackbox.checker.Findings.Promise.CALLS_FAIL_ONLY_IN_FAULTS;
 import static org.keelfs.test.blackbox.checker.Findings.Promise.READS_ARE_CURRENT;
 import static org.keelfs.test.blackbox.checker.Findings.Promise.RECOVERY_FINISHES;
 import static org.keelfs.test.blackbox.checker.Findings.Promise.SAVED_BYTES_SURVIVE;
@@ -94,7 +95,7 @@ class FileCheckerTest {
     @Test
     void detectsFileThatStaysUnreadable() {
         run.addCall(10, Request.forFile(Kind.FINAL_READ, PATH), Reply.ofText(Outcome.UNKNOWN, ""));
-        assertThat(run.findViolatedPromises()).containsExactly(SAVED_BYTES_SURVIVE);
+        assertThat(run.findViolatedPromises()).containsExactly(SAVED_BYTES_SURVIVE, CALLS_FAIL_ONLY_IN_FAULTS);
     }
 
     @Test
@@ -107,7 +108,23 @@ class FileCheckerTest {
     @Test
     void detectsRecoveryThatTimesOut() {
         run.addCall(10, 200, Request.forFile(Kind.RECOVER, PATH), Reply.ofText(Outcome.UNKNOWN, ""));
-        assertThat(run.findViolatedPromises()).containsExactly(RECOVERY_FINISHES);
+        assertThat(run.findViolatedPromises()).containsExactly(RECOVERY_FINISHES, CALLS_FAIL_ONLY_IN_FAULTS);
+    }
+
+    @Test
+    void detectsFailureInRollingRestart() {
+        run.addFault(7, 12, Fault.Kind.ROLLING_RESTART, "storage-0");
+        run.addCall(10, Request.forFile(Kind.HFLUSH, PATH), Reply.ofText(Outcome.UNKNOWN, ""));
+        assertThat(run.findViolatedPromises()).containsExactly(CALLS_FAIL_ONLY_IN_FAULTS);
+    }
+
+    @Test
+    void acceptsLateFailureOfStreamButNotOfNewRead() {
+        run.addFault(7, 8, Fault.Kind.KILL, "storage-0");
+        run.addCall(30, Request.forFile(Kind.HFLUSH, PATH), Reply.ofText(Outcome.UNKNOWN, ""));
+        assertThat(run.findViolatedPromises()).isEmpty();
+        run.addCall(31, Request.forFile(Kind.READ, PATH), Reply.ofText(Outcome.UNKNOWN, ""));
+        assertThat(run.findViolatedPromises()).containsExactly(CALLS_FAIL_ONLY_IN_FAULTS);
     }
 
     private void addRead(int time, Kind kind, int poolOffset, int length) {

@@ -2,7 +2,6 @@ package org.keelfs.test.blackbox.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.blackbox.checker.Findings.Promise.LINEARIZABLE_NAMESPACE;
-import static org.keelfs.test.blackbox.checker.Findings.Promise.SAFE_MODE_REFUSES_CHANGES;
 
 import org.junit.jupiter.api.Test;
 import org.keelfs.test.blackbox.history.Fault;
@@ -34,6 +33,7 @@ class LinearizabilityCheckerTest {
 
     @Test
     void detectsReadOfChangeThatIsLaterRolledBack() {
+        run.addFault(1, 2, Fault.Kind.KILL, "metadata-0");
         run.addCall(1, MAKE_DIRECTORY, Reply.ofText(Outcome.UNKNOWN, ""));
         addListing(2, "d0=7");
         addListing(3, "");
@@ -42,6 +42,7 @@ class LinearizabilityCheckerTest {
 
     @Test
     void acceptsLateEffectOfUnknownOutcome() {
+        run.addFault(1, 2, Fault.Kind.KILL, "metadata-0");
         run.addCall(1, MAKE_DIRECTORY, Reply.ofText(Outcome.UNKNOWN, ""));
         addListing(2, "");
         addListing(3, "d0=7");
@@ -69,13 +70,6 @@ class LinearizabilityCheckerTest {
         run.addCall(2, RENAME, Reply.OK);
         addListing(6, "d0=7,d1=7");
         assertThat(run.findViolatedPromises()).containsExactly(LINEARIZABLE_NAMESPACE);
-    }
-
-    @Test
-    void detectsChangeInSafeMode() {
-        run.addFault(1, 5, Fault.Kind.MANUAL_SAFE_MODE);
-        run.addCall(2, MAKE_DIRECTORY, Reply.OK);
-        assertThat(run.findViolatedPromises()).containsExactly(SAFE_MODE_REFUSES_CHANGES);
     }
 
     private void addListing(int time, String entries) {

@@ -1,6 +1,7 @@
 package org.keelfs.test.blackbox.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.test.blackbox.checker.Findings.Promise.CLOSED_BLOCKS_HAVE_MINIMUM_REPLICAS;
 import static org.keelfs.test.blackbox.checker.Findings.Promise.COPIES_ARE_JUSTIFIED;
 import static org.keelfs.test.blackbox.checker.Findings.Promise.DELETES_ARE_JUSTIFIED;
 import static org.keelfs.test.blackbox.checker.Findings.Promise.REPAIR_IS_ON_TIME;
@@ -54,18 +55,34 @@ class OrderCheckerTest {
     }
 
     @Test
-    void detectsCopyOfOldGenerationUnlessTheOrderMayHaveBeenDelayed() {
-        String order = "kind=copy epoch=1 block=1 generation=" + (GENERATION - 1);
-        run.addLogLine(9, 3, "ORDER", order);
-        assertThat(run.findViolatedPromises()).isEmpty();
-        run.addLogLine(30, 3, "ORDER", order);
+    void detectsCopyOfGenerationThatWasNeverCurrent() {
+        run.addLogLine(9, 3, "ORDER", "kind=copy epoch=1 block=1 generation=" + (GENERATION - 1));
         assertThat(run.findViolatedPromises()).containsExactly(COPIES_ARE_JUSTIFIED);
+    }
+
+    @Test
+    void judgesDelayedCopyByItsOwnGeneration() {
+        appendToBlock(10, 3);
+        run.addLogLine(13, 3, "ORDER", "kind=copy epoch=1 block=1 generation=" + GENERATION);
+        assertThat(run.findViolatedPromises()).containsExactly(COPIES_ARE_JUSTIFIED);
+        run.addCall(5, Request.forFile(Kind.SET_REPLICATION, PATH, 4, 0), Reply.OK);
+        run.addCall(6, Request.forFile(Kind.LOCATE, PATH), Reply.ofBlocks(List.of(new Reply.Block(1, GENERATION, 9))));
+        addReplicaLine(11, 4, GENERATION + 1, "finalized");
+        assertThat(run.findViolatedPromises()).isEmpty();
+        run.addLogLine(40, 3, "ORDER", "kind=copy epoch=1 block=1 generation=" + GENERATION);
+        assertThat(run.findViolatedPromises()).containsExactly(COPIES_ARE_JUSTIFIED);
+    }
+
+    @Test
+    void detectsCloseBelowMinimumReplicaCount() {
+        appendToBlock(190, 1);
+        assertThat(run.findViolatedPromises()).containsExactly(CLOSED_BLOCKS_HAVE_MINIMUM_REPLICAS);
     }
 
     @Test
     void detectsLateRepair() {
         run.addFault(10, 100, Fault.Kind.KILL, "storage-0");
-        addCopy(42, 3);
+        addCopy(41, 3);
         assertThat(run.findViolatedPromises()).containsExactly(REPAIR_IS_ON_TIME);
     }
 
@@ -107,6 +124,18 @@ class OrderCheckerTest {
         assertThat(run.findViolatedPromises()).containsExactly(DELETES_ARE_JUSTIFIED);
         addReplicaLine(50, 0, GENERATION, "finalized");
         assertThat(run.findViolatedPromises()).isEmpty();
+    }
+
+    private void appendToBlock(int time, int nodeCount) {
+        run.addCall(time, Request.forFile(Kind.APPEND, PATH), Reply.OK);
+        for (int node = 0; node < nodeCount; node++) {
+            addReplicaLine(time + 1, node, GENERATION + 1, "finalized");
+        }
+        run.addCall(time + 1, Request.forFile(Kind.CLOSE, PATH), Reply.OK);
+        run.addCall(
+                time + 2,
+                Request.forFile(Kind.LOCATE, PATH),
+                Reply.ofBlocks(List.of(new Reply.Block(1, GENERATION + 1, 9))));
     }
 
     private void addCopy(int time, int node) {
