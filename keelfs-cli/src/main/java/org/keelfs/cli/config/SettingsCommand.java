@@ -76,6 +76,7 @@ public final class SettingsCommand implements Callable<Integer> {
 
     private static CheckedFiles checkFiles(Configuration configuration) {
         ClusterSettings.KEYS.forEach(configuration::get);
+        NodeSettings.getVolumes(configuration, NodeKind.STORAGE_NODE.getNodeName(0));
         boolean hasRackFile = configuration.find(NodeSettings.RACK_FILE).isPresent();
         return new CheckedFiles(
                 configuration.getEntries(), hasRackFile ? RackFile.read(RackFile.getFile(configuration)) : List.of());

@@ -10,10 +10,13 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.net.NodeAddress;
 
 class AllSettingsTest {
     @TempDir
@@ -31,6 +34,34 @@ class AllSettingsTest {
         assertThatThrownBy(() -> loadText("client.replication = many"))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContainingAll("keelfs.conf", "client.replication", "'many'", "an integer from 1 to");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "cluster.journal-nodes = a:8480;b:8480;c:8480",
+                "cluster.journal-nodes = a:8480 b:8480 c:8480",
+                "cluster.journal-nodes = qjournal://a:8480",
+                "cluster.metadata-servers = 0.0.0.0:8020",
+                "security.superuser =",
+                "security.superuser = alice, bob",
+                "security.supergroup = \"admins\"",
+                "client.block-size = 32GiB"
+            })
+    void refusesValueThatWouldBeMisread(String line) {
+        assertThatThrownBy(() -> loadText(line))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll(
+                        line.substring(0, line.indexOf(' ')),
+                        line.substring(line.indexOf('=') + 1).strip());
+    }
+
+    @Test
+    void acceptsHostNamesAndAddressesOfBothFamilies() throws IOException {
+        assertThat(loadText("cluster.journal-nodes = journal_a.example.org:1, 10.0.0.0:1, [2001:db8::1]:1")
+                        .get(ClusterSettings.JOURNAL_NODES))
+                .extracting(NodeAddress::host)
+                .containsExactly("journal_a.example.org", "10.0.0.0", "[2001:db8::1]");
     }
 
     @Test

@@ -44,8 +44,12 @@ public record ConfigKey<T>(
             "gib",
             1L << 30);
 
-    public static ConfigKey<String> ofString(String name, @Nullable String defaultText, String description) {
-        return new ConfigKey<>(name, defaultText, description, "text", text -> text);
+    /** One user or group name. Quotes or a list would otherwise become part of a name that matches nobody. */
+    public static ConfigKey<String> ofName(String name, @Nullable String defaultText, String description) {
+        return new ConfigKey<>(name, defaultText, description, "one name, without quotes", text -> {
+            requireValid(text.matches("[^,;\"']{1,255}"));
+            return text;
+        });
     }
 
     public static ConfigKey<Boolean> ofBoolean(String name, boolean defaultValue, String description) {

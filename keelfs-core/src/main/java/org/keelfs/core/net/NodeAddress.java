@@ -1,10 +1,14 @@
 package org.keelfs.core.net;
 
 import java.net.InetSocketAddress;
+import java.util.regex.Pattern;
 
 /** A node's host and the first of its consecutive ports. */
 public record NodeAddress(String host, int port) {
     private static final int MAX_PORT = 65_536 - Port.METADATA_SERVER_PORT_COUNT;
+
+    /** Other nodes and clients connect to the host, so the wildcard addresses are not valid. */
+    private static final Pattern HOST = Pattern.compile("(?!0\\.0\\.0\\.0$|\\[::]$)([\\w.-]+|\\[[\\p{XDigit}:.]+])");
 
     public NodeAddress {
         if (host.isBlank() || port < 1 || port > MAX_PORT) {
@@ -20,7 +24,12 @@ public record NodeAddress(String host, int port) {
         if (colonIndex < 0 || !portText.matches("[0-9]{1,5}")) {
             throw new IllegalArgumentException("expected host:port, got '" + text + "'");
         }
-        return new NodeAddress(text.substring(0, colonIndex).strip(), Integer.parseInt(portText));
+        String host = text.substring(0, colonIndex).strip();
+        if (!HOST.matcher(host).matches()) {
+            throw new IllegalArgumentException(
+                    "expected a host name, an IPv4 address or an IPv6 address in brackets, got '" + host + "'");
+        }
+        return new NodeAddress(host, Integer.parseInt(portText));
     }
 
     public int getPort(Port listener) {

@@ -2,6 +2,7 @@ package org.keelfs.hdfs.namenode;
 
 import java.util.List;
 import org.keelfs.core.config.ConfigKey;
+import org.keelfs.metadata.namespace.Limits;
 
 /** The defaults that KeelFS gives its clients. */
 public final class NameNodeSettings {
@@ -10,7 +11,11 @@ public final class NameNodeSettings {
     public static final ConfigKey<Long> BLOCK_SIZE = createBlockSizeKey();
 
     public static final ConfigKey<Integer> REPLICATION = ConfigKey.ofInt(
-            "client.replication", 3, 1, 512, "The replication of new files, unless the client chooses one.");
+            "client.replication",
+            3,
+            1,
+            Limits.MAX_REPLICATION,
+            "The replication of new files, unless the client chooses one.");
 
     public static final List<ConfigKey<?>> KEYS = List.of(BLOCK_SIZE, REPLICATION);
 
@@ -26,11 +31,12 @@ public final class NameNodeSettings {
                 size.name(),
                 size.defaultText(),
                 size.description(),
-                "a multiple of 512 bytes, in B, KiB, MiB or GiB",
+                "a multiple of 512 bytes up to 16GiB, in B, KiB, MiB or GiB",
                 text -> {
                     long bytes = size.parser().apply(text);
-                    if (bytes % BYTES_PER_CHECKSUM != 0) {
-                        throw new IllegalArgumentException(bytes + " is not a whole number of checksum chunks");
+                    if (bytes % BYTES_PER_CHECKSUM != 0 || bytes > Limits.MAX_BLOCK_SIZE) {
+                        throw new IllegalArgumentException(
+                                bytes + " is too large, or not a whole number of checksum chunks");
                     }
                     return bytes;
                 });

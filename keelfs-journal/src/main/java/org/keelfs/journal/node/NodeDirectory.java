@@ -20,10 +20,11 @@ final class NodeDirectory {
     private final Path path;
     private final String clusterId;
     private final int nodeIndex;
+    private final int nodeCount;
     private final MirroredFile<StoredNodeState> stateFile;
 
     NodeDirectory(Disk disk, Configuration configuration, int nodeIndex, Path path) {
-        int nodeCount = configuration.get(ClusterSettings.JOURNAL_NODES).size();
+        this.nodeCount = configuration.get(ClusterSettings.JOURNAL_NODES).size();
         if (nodeIndex < 0 || nodeIndex >= nodeCount) {
             throw new IllegalArgumentException("nodeIndex must be from 0 to " + (nodeCount - 1) + ", got " + nodeIndex);
         }
@@ -66,6 +67,10 @@ final class NodeDirectory {
             throw new IOException(path + " belongs to journal-" + state.get().getNodeIndex() + " of cluster '"
                     + state.get().getClusterId() + "', expected journal-" + nodeIndex + " of cluster '" + clusterId
                     + "'");
+        } else if (state.get().hasMarks() && state.get().getMarks().getMarksCount() != nodeCount) {
+            throw new IOException(path + " belongs to one of "
+                    + state.get().getMarks().getMarksCount() + " journal nodes, but "
+                    + ClusterSettings.JOURNAL_NODES.name() + " lists " + nodeCount + "; the number cannot change");
         }
         return state;
     }

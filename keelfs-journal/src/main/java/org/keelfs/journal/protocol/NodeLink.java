@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.net.ProtocolViolationException;
@@ -154,6 +155,13 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
         if (newReport.getNodeIndex() != index) {
             throw new ProtocolViolationException(
                     "the address of journal-" + index + " is served by journal-" + newReport.getNodeIndex());
+        }
+        // A report has one mark for each node. Majorities of two different lists need not overlap.
+        int nodeCount = newReport.getMarks().getMarksCount();
+        if (nodeCount != links.getAll().size()) {
+            throw new ProtocolViolationException("journal-" + index + " is one of " + nodeCount + " journal nodes, but "
+                    + ClusterSettings.JOURNAL_NODES.name() + " here lists "
+                    + links.getAll().size());
         }
         report = newReport;
         hasReport = true;

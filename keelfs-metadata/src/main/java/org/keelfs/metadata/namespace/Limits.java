@@ -4,7 +4,7 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 
 /** The fixed limits on what clients can store, which docs/limits.md lists. */
-final class Limits {
+public final class Limits {
     static final int MAX_PATH_CHARACTERS = 8000;
     static final int MAX_PATH_DEPTH = 1000;
 
@@ -16,8 +16,8 @@ final class Limits {
     static final int MAX_XATTR_COUNT = 32;
     static final int MAX_XATTR_BYTES = 16_384;
     static final int MIN_BLOCK_SIZE = 512;
-    static final long MAX_BLOCK_SIZE = 16L << 30;
-    static final int MAX_REPLICATION = 512;
+    public static final long MAX_BLOCK_SIZE = 16L << 30;
+    public static final int MAX_REPLICATION = 512;
 
     /** The mode bits that are stored: read, write and execute for three classes of user, and the sticky bit. */
     static final int PERMISSION_MASK = 01777;

@@ -8,12 +8,12 @@ import org.keelfs.metadata.retry.RetryCache;
 
 /** The settings of the namespace, its leases and its permission checks. */
 public final class NamespaceSettings {
-    public static final ConfigKey<String> SUPERUSER = ConfigKey.ofString(
+    public static final ConfigKey<String> SUPERUSER = ConfigKey.ofName(
             "security.superuser",
             null,
             "The user who passes every permission check. If unset, the user who runs the metadata server.");
 
-    public static final ConfigKey<String> SUPERGROUP = ConfigKey.ofString(
+    public static final ConfigKey<String> SUPERGROUP = ConfigKey.ofName(
             "security.supergroup", "supergroup", "The group whose members are superusers, and the root's first group.");
 
     public static final ConfigKey<List<Map.Entry<String, String>>> GROUP_MEMBERSHIPS = ConfigKey.ofList(

@@ -3,11 +3,16 @@ package org.keelfs.test.journal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Timeout;
@@ -15,14 +20,22 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.keelfs.cli.Keelfs;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.cluster.NodeProcess;
-import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.cli.config.NodeKind;
+import org.keelfs.core.disk.LocalDisk;
 import org.keelfs.journal.backup.BackupDirectory;
+import org.keelfs.journal.disk.Envelope;
+import org.keelfs.journal.proto.StoredCheckpoint;
+import org.keelfs.metadata.checkpoint.proto.CheckpointManifest;
 
 /** Starts a cluster on the directories that each release has written. {@link FixtureWriter} adds a release. */
 @Timeout(300)
 class StoredDataIT {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
     static List<Path> listFixtures() throws IOException {
         try (Stream<Path> files = Files.list(Path.of("src", "test", "fixtures"))) {
             return files.sorted().toList();
@@ -31,31 +44,75 @@ class StoredDataIT {
 
     @ParameterizedTest
     @MethodSource("listFixtures")
-    void opensJournalCheckpointVolumesAndBackup(Path fixture, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
-            throws IOException {
-        try (LocalCluster cluster = LocalCluster.create(directory.resolve("cluster"), JournalCluster.SPEC);
-                FileSystem archive = FileSystems.newFileSystem(fixture)) {
-            for (NodeProcess node : cluster.getNodes()) {
-                PathUtils.deleteDirectory(Files.createDirectories(node.getDataDirectory()));
-                FixtureWriter.copyTree(archive.getPath(node.getName()), node.getDataDirectory());
-            }
-            Path backupPath = directory.resolve(FixtureWriter.BACKUP_NAME);
-            FixtureWriter.copyTree(archive.getPath(FixtureWriter.BACKUP_NAME), backupPath);
-
+    void opensJournalAndVolumes(Path fixture) throws IOException {
+        try (LocalCluster cluster = createCluster(fixture, EnumSet.allOf(NodeKind.class))) {
             cluster.startAll();
 
-            try (var fileSystem = cluster.createFileSystem()) {
-                new StoredContents(fileSystem, FixtureWriter.CHECKPOINTED_ROOT).verify();
-                new StoredContents(fileSystem, FixtureWriter.LAYERED_ROOT).verify();
-                new StoredContents(fileSystem, FixtureWriter.LOGGED_ROOT).verify();
+            verifyContents(cluster);
+        }
+    }
+
+    /** A backup lacks the log before its checkpoint, so replay cannot hide a checkpoint that fails to load. */
+    @ParameterizedTest
+    @MethodSource("listFixtures")
+    void restoresBackupAndLoadsItsLayeredCheckpoint(Path fixture) throws IOException {
+        Path backupPath = directory.resolve(FixtureWriter.BACKUP_NAME);
+        try (LocalCluster cluster = createCluster(fixture, EnumSet.of(NodeKind.STORAGE_NODE));
+                FileSystem archive = FileSystems.newFileSystem(fixture)) {
+            FixtureWriter.copyTree(archive.getPath(FixtureWriter.BACKUP_NAME), backupPath);
+            BackupDirectory backup = new BackupDirectory(new LocalDisk(), backupPath);
+            assertThat(backup.readManifest().getLogBase().getTransactionId()).isPositive();
+            assertThat(readCheckpointManifest(backupPath).getLayerChunkCountsList())
+                    .isNotEmpty();
+
+            StringWriter output = new StringWriter();
+            PrintWriter writer = new PrintWriter(output);
+            int exitCode = Keelfs.run(
+                    writer,
+                    writer,
+                    "backup",
+                    "restore",
+                    "--dir",
+                    cluster.getDirectory().toString(),
+                    backupPath.toString());
+            assertThat(exitCode).as("%s", output).isZero();
+            // The restored cluster stays in safe mode, which allows reads.
+            cluster.restart(
+                    cluster.getNodes().stream().map(NodeProcess::getName).toArray(String[]::new));
+
+            verifyContents(cluster);
+        }
+    }
+
+    /** Returns a stopped cluster. Nodes of {@code storedKinds} have the fixture's directories, and the others none. */
+    private LocalCluster createCluster(Path fixture, Set<NodeKind> storedKinds) throws IOException {
+        LocalCluster cluster = LocalCluster.create(directory.resolve("cluster"), JournalCluster.SPEC);
+        try (FileSystem archive = FileSystems.newFileSystem(fixture)) {
+            for (NodeProcess node : cluster.getNodes()) {
+                PathUtils.deleteDirectory(Files.createDirectories(node.getDataDirectory()));
+                if (storedKinds.contains(node.getKind())) {
+                    FixtureWriter.copyTree(archive.getPath(node.getName()), node.getDataDirectory());
+                }
             }
-            // Replaying the whole log after a checkpoint failed to load would give the same files.
-            assertThat(cluster.getAdminClient().getActiveStatus().getCheckpointTransactionId())
-                    .isPositive();
-            try (ProcessRuntime runtime = new ProcessRuntime(cluster.getConfiguration())) {
-                BackupDirectory backup = new BackupDirectory(runtime.getDisk(), backupPath);
-                backup.verify(backup.readManifest());
-            }
+        }
+        return cluster;
+    }
+
+    private static CheckpointManifest readCheckpointManifest(Path backupPath) throws IOException {
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(backupPath.resolve("checkpoints"), "*.checkpoint")) {
+            Path file = files.iterator().next();
+            return CheckpointManifest.parseFrom(
+                    Envelope.decode(file, Files.readAllBytes(file), StoredCheckpoint.parser())
+                            .getManifest());
+        }
+    }
+
+    private static void verifyContents(LocalCluster cluster) throws IOException {
+        try (var fileSystem = cluster.createFileSystem()) {
+            new StoredContents(fileSystem, FixtureWriter.CHECKPOINTED_ROOT).verify();
+            new StoredContents(fileSystem, FixtureWriter.LAYERED_ROOT).verify();
+            new StoredContents(fileSystem, FixtureWriter.LOGGED_ROOT).verify();
         }
     }
 }
