@@ -5,9 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.stream.Stream;
 import org.keelfs.journal.checkpoint.Checkpoint;
@@ -31,6 +29,10 @@ public final class CheckpointLayout {
                 .flatMap(component -> component.getTables().stream())
                 .toList();
         chunkBytes = tables.getFirst().getChunkBytes();
+    }
+
+    List<DurableState> getComponents() {
+        return components;
     }
 
     List<RowTable> getTables() {
@@ -114,19 +116,16 @@ public final class CheckpointLayout {
         return sections.build();
     }
 
-    void loadSections(ByteString serialized) throws InvalidProtocolBufferException {
-        Map<String, ByteString> contentsByName = new HashMap<>();
+    /** Restores the section of {@code component} from all {@code serialized} sections. */
+    static void loadSection(DurableState component, ByteString serialized) throws InvalidProtocolBufferException {
         for (CheckpointSections.Section section :
                 CheckpointSections.parseFrom(serialized).getSectionsList()) {
-            contentsByName.put(section.getName(), section.getContents());
-        }
-        for (DurableState component : components) {
-            ByteString contents = contentsByName.get(component.getName());
-            if (contents == null) {
-                throw new InvalidProtocolBufferException("checkpoint has no section " + component.getName());
+            if (section.getName().equals(component.getName())) {
+                component.loadSection(section.getContents());
+                return;
             }
-            component.loadSection(contents);
         }
+        throw new InvalidProtocolBufferException("checkpoint has no section " + component.getName());
     }
 
     private static void requireInRange(String property, int actual, long max) throws IOException {

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.checkpoint;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Iterator;
@@ -10,6 +11,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -66,19 +68,31 @@ public final class CheckpointStore implements AutoCloseable {
         return completeOnApplyThread(client.list());
     }
 
-    /** Loads {@code checkpoint} into state that is still empty. After a failure the state must be discarded. */
-    public CompletableFuture<?> load(Checkpoint checkpoint) {
+    /**
+     * Loads {@code checkpoint} into state that is still empty. After a failure the state must be discarded.
+     *
+     * @param listener is given each component once it is restored, in order, while the later ones still load
+     */
+    public CompletableFuture<?> load(Checkpoint checkpoint, Consumer<DurableState> listener) {
         try {
             previousImage = layout.parseImage(checkpoint);
         } catch (IOException e) {
             return completeOnApplyThread(CompletableFuture.failedFuture(e));
         }
         storedKeys = checkpoint.chunkKeys();
-        return completeOnApplyThread(loader.loadImage(previousImage))
-                .thenApply(sections -> callUnchecked(() -> {
-                    layout.loadSections(sections);
-                    return true;
-                }));
+        CheckpointImage image = previousImage;
+        CompletableFuture<Void> tablesLoaded = CompletableFuture.allOf();
+        CompletableFuture<ByteString> restored = loader.readSections(image);
+        for (DurableState component : layout.getComponents()) {
+            tablesLoaded = tablesLoaded.thenCompose(_ -> loader.loadTables(image, component));
+            restored = completeOnApplyThread(restored.thenCombine(tablesLoaded, (sections, _) -> sections))
+                    .thenApply(sections -> callUnchecked(() -> {
+                        CheckpointLayout.loadSection(component, sections);
+                        listener.accept(component);
+                        return sections;
+                    }));
+        }
+        return restored;
     }
 
     /**

@@ -35,12 +35,18 @@ public final class ChunkCache {
 
     /** Fills {@code target} with the chunk, and returns false if there is no intact copy. */
     boolean readInto(String key, MemorySegment target) {
+        ByteBuffer buffer = target.isNative() ? target.asByteBuffer() : ByteBuffer.allocate((int) target.byteSize());
+        boolean filled = readInto(key, buffer) && buffer.position() == target.byteSize();
+        if (filled && !target.isNative()) {
+            target.copyFrom(MemorySegment.ofBuffer(buffer.flip()));
+        }
+        return filled;
+    }
+
+    /** Puts the chunk into the cleared buffer {@code target}, and returns false if there is no intact copy. */
+    boolean readInto(String key, ByteBuffer target) {
         try {
-            if (target.isNative()) {
-                readVerified(key, target.asByteBuffer());
-            } else {
-                target.copyFrom(MemorySegment.ofArray(read(key).toByteArray()));
-            }
+            readVerified(key, target);
             return true;
         } catch (NoSuchFileException e) {
             return false;
@@ -79,7 +85,7 @@ public final class ChunkCache {
     private void readVerified(String key, ByteBuffer target) throws IOException {
         Path path = directory.resolve(key);
         try (DiskFile file = disk.open(path, Disk.OpenMode.READ)) {
-            file.readFully(target, 0);
+            file.readFully(target.limit((int) Math.min(file.getSize(), target.capacity())), 0);
             if (!ChunkKeys.matches(key, target.flip())) {
                 throw new IOException("checksum mismatch in " + path);
             }

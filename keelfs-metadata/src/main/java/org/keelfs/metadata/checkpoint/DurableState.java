@@ -22,7 +22,7 @@ public interface DurableState {
     ByteString saveSection();
 
     /**
-     * Restores a new instance, after the tables of all components have been overwritten with the checkpoint's. Runs on
+     * Restores a new instance, after its tables have been overwritten with the checkpoint's. Runs on
      * the apply thread, before any record is applied, in the order in which the components depend on each other.
      */
     void loadSection(ByteString section) throws InvalidProtocolBufferException;

@@ -112,8 +112,8 @@ public final class ReportServer implements AutoCloseable {
         listener = runtime.getNetwork().listen(address, ReportProtocols.REPORT, eventLoops, Handler::new);
     }
 
-    /** Starts applying reports, as soon as the checkpoint is loaded or known not to exist. Replay runs alongside. */
-    public void onCheckpointLoaded() {
+    /** Starts applying reports, as soon as the block table and the roster are loaded. Replay runs alongside. */
+    public void onBlocksLoaded() {
         scanThread.execute(() -> {
             scanner.touchMemory();
             loaded = true;

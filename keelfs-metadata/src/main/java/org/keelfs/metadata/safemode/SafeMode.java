@@ -40,6 +40,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
 
     private StartupPhase startupPhase = StartupPhase.LOADING;
     private long graceStartNanos;
+    private boolean wasCovered;
     private Cancellable coverageTimer = () -> {};
     private @Nullable ManualSafeModeChange manualEntry;
     private @Nullable String journaledRollbackEvidence;
@@ -68,10 +69,14 @@ public final class SafeMode implements DurableState, AutoCloseable {
         listeners.remove(listener);
     }
 
-    /** Starts the startup rule, once this server has replayed the log that existed when it started. Idempotent. */
+    /** Starts watching the coverage, so that the grace period can pass while the log is replayed. */
+    public void onBlocksLoaded() {
+        coverageTimer = applyLoop.scheduleRepeating(COVERAGE_CHECK_INTERVAL, this::checkCoverage);
+    }
+
+    /** Lets the startup rule end, once this server has replayed the log that existed when it started. Idempotent. */
     public void onCaughtUp() {
         if (startupPhase == StartupPhase.LOADING) {
-            coverageTimer = applyLoop.scheduleRepeating(COVERAGE_CHECK_INTERVAL, this::checkCoverage);
             enterPhase(StartupPhase.AWAITING_REPORTS);
             checkCoverage();
         }
@@ -180,14 +185,19 @@ public final class SafeMode implements DurableState, AutoCloseable {
 
     /**
      * The threshold must hold when the grace period starts and when it ends. A dip in between does not restart it: on a
-     * small, busy cluster each block whose receipts are on their way causes one.
+     * small, busy cluster each block whose receipts are on their way causes one. Until the log is replayed a dip does
+     * restart it, because the threshold was then met for fewer blocks than there are.
      */
     private void checkCoverage() {
-        if (getCoveredBlockCount() < getRequiredBlockCount()) {
+        boolean covered = getCoveredBlockCount() >= getRequiredBlockCount();
+        if (startupPhase != StartupPhase.GRACE_PERIOD) {
+            graceStartNanos = covered && wasCovered ? graceStartNanos : clock.nowNanos();
+            wasCovered = covered;
+        }
+        if (!covered || startupPhase == StartupPhase.LOADING) {
             return;
         }
         if (startupPhase == StartupPhase.AWAITING_REPORTS) {
-            graceStartNanos = clock.nowNanos();
             enterPhase(StartupPhase.GRACE_PERIOD);
         }
         if (getRemainingGracePeriod().isZero()) {

@@ -19,6 +19,7 @@ import org.keelfs.metadata.checkpoint.CheckpointScheduler;
 import org.keelfs.metadata.checkpoint.CheckpointStore;
 import org.keelfs.metadata.editlog.EditRecords;
 import org.keelfs.metadata.editlog.JournalEditLog;
+import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.safemode.SafeModeStatus.StartupPhase;
 import org.keelfs.metadata.server.CallDispatcher.Route;
 import org.keelfs.metadata.server.StartTimeline.Milestone;
@@ -240,12 +241,17 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     private void loadNewest(List<Checkpoint> checkpoints) {
         Checkpoint checkpoint = server.chooseCheckpoint(checkpoints);
         if (checkpoint == null) {
+            startReports();
             startReplay(0);
             return;
         }
         LOG.info("Loading the checkpoint at transaction {}", checkpoint.transactionId());
         checkpointStore
-                .load(checkpoint)
+                .load(checkpoint, component -> {
+                    if (component instanceof SafeMode) {
+                        startReports();
+                    }
+                })
                 .whenComplete((_, failure) -> context.getApplyLoop().execute(() -> {
                     if (failure == null) {
                         startReplay(checkpoint.transactionId());
@@ -255,9 +261,14 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
                 }));
     }
 
+    /** Reports need the components up to the safe mode, and are applied while the namespace loads. */
+    private void startReports() {
+        server.getTimeline().recordMilestone(Milestone.BLOCKS_LOADED);
+        standingServices.onBlocksLoaded();
+    }
+
     private void startReplay(long transactionId) {
         server.getTimeline().recordMilestone(Milestone.CHECKPOINT_LOADED);
-        standingServices.onCheckpointLoaded();
         journal.startTailing(transactionId);
     }
 

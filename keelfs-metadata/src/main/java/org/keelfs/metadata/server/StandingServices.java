@@ -86,9 +86,10 @@ public final class StandingServices implements AutoCloseable {
         return reportServer;
     }
 
-    /** Called once the tables may be read, before the log is replayed. */
-    void onCheckpointLoaded() {
-        reportServer.onCheckpointLoaded();
+    /** Called once the block table, the roster and the safe mode may be read, before the log is replayed. */
+    void onBlocksLoaded() {
+        reportServer.onBlocksLoaded();
+        state.safeMode().onBlocksLoaded();
     }
 
     void onCaughtUp() {

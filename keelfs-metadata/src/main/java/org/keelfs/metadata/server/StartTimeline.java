@@ -16,6 +16,7 @@ public final class StartTimeline {
     /** The milestones, in their usual order. */
     public enum Milestone {
         JVM_STARTED,
+        BLOCKS_LOADED,
         CHECKPOINT_LOADED,
         LOG_REPLAYED,
         ELECTED,

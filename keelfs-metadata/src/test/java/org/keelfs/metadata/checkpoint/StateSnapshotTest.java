@@ -137,7 +137,9 @@ class StateSnapshotTest {
         CheckpointLayout layout = new CheckpointLayout(List.of(loaded));
         CheckpointLoader loader = new CheckpointLoader(
                 runtime, layout, cache, key -> CompletableFuture.failedFuture(new IOException("no chunk " + key)));
-        layout.loadSections(simulation.awaitResult(loader.loadImage(layout.parseImage(checkpoint))));
+        CheckpointImage loadedImage = layout.parseImage(checkpoint);
+        simulation.awaitResult(loader.loadTables(loadedImage, loaded));
+        CheckpointLayout.loadSection(loaded, simulation.awaitResult(loader.readSections(loadedImage)));
         return loaded;
     }
 }

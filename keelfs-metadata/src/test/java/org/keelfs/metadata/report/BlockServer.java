@@ -99,7 +99,19 @@ public final class BlockServer implements EditLog {
 
     /** Replays the journal, and becomes a standby that replays more only when told to. */
     public BlockServer load() {
-        reportServer.onCheckpointLoaded();
+        startReports();
+        return catchUp();
+    }
+
+    /** The first half of {@link #load}. */
+    public BlockServer startReports() {
+        reportServer.onBlocksLoaded();
+        safeMode.onBlocksLoaded();
+        return this;
+    }
+
+    /** The second half of {@link #load}. */
+    public BlockServer catchUp() {
         replay();
         safeMode.onCaughtUp();
         return this;

@@ -44,6 +44,34 @@ class SafeModeTest {
         assertThat(server.safeMode.isOn()).isFalse();
     }
 
+    @Test
+    void gracePeriodPassesWhileTheLogIsReplayed() throws InvalidProtocolBufferException {
+        cluster.active.writeBlock(node);
+        BlockServer server = cluster.startServer("metadata-1");
+        server.loadCheckpoint(cluster.active);
+        node.reportTo(server.startReports());
+        cluster.simulation.runFor(ofSeconds(3));
+        assertThat(server.safeMode.isOn()).isTrue();
+
+        assertThat(server.catchUp().safeMode.isOn()).isFalse();
+    }
+
+    @Test
+    void gracePeriodRestartsWhenReplayAddsUnreportedBlocks() throws InvalidProtocolBufferException {
+        cluster.active.writeBlock(node);
+        BlockServer server = cluster.startServer("metadata-1");
+        server.loadCheckpoint(cluster.active);
+        cluster.active.writeBlock(lateNode);
+        node.reportTo(server.startReports());
+        cluster.simulation.runFor(ofSeconds(3));
+
+        lateNode.reportTo(server.catchUp());
+        cluster.simulation.runFor(ofMillis(1900));
+        assertThat(server.safeMode.isOn()).isTrue();
+        cluster.deliverMessages();
+        assertThat(server.safeMode.isOn()).isFalse();
+    }
+
     /** HDFS-3921. */
     @Test
     void promotionKeepsSafeModeAndUnreportedNodesUnaccounted() {
