@@ -108,11 +108,9 @@ public final class RepairCommand extends MeasurementCommand {
         long bytesPerSecond = configuration.get(OrderSettings.REPAIR_BANDWIDTH) * remainingNodeCount;
         long blockSize = files.dataset().blockSize();
         long missingBytes = lostReplicaCount * blockSize;
-        long minChargedBytes = RepairManager.computeMinChargedBytes(configuration.get(OrderSettings.REPAIR_BANDWIDTH));
         Duration statedTime = configuration
                 .get(MembershipSettings.ABSENCE_TIMEOUT)
-                .plus(RepairManager.computeRepairTime(
-                        lostReplicaCount * Math.max(blockSize, minChargedBytes), bytesPerSecond));
+                .plus(RepairManager.computeRepairTime(missingBytes, bytesPerSecond));
         Duration timeout = statedTime.plus(OVERRUN_TIMEOUT);
 
         Progress.print("killing " + LOST_NODE);
@@ -134,6 +132,7 @@ public final class RepairCommand extends MeasurementCommand {
             results.put("configuredBytesPerSecond", bytesPerSecond);
             results.put("repairSeconds", repairSeconds);
             results.put("bandwidthFraction", (double) missingBytes / repairSeconds / (double) bytesPerSecond);
+            results.put("copiesPerSecond", Math.round((double) lostReplicaCount / repairSeconds));
             results.put("killToRepairedSeconds", (double) (endNanos - killNanos) / 1e9);
             results.put("statedSeconds", (double) statedTime.toMillis() / 1e3);
             results.addViolations(

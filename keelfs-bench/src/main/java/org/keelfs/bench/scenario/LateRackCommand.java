@@ -183,16 +183,14 @@ public final class LateRackCommand extends MeasurementCommand {
         Configuration configuration = scenario.getCluster().getConfiguration();
         DatasetSpec spec = options.getDatasetSpec();
         long nodeBandwidth = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
-        long chargedBytes =
-                rackLoss.copyCount() * Math.max(spec.blockSize(), RepairManager.computeMinChargedBytes(nodeBandwidth));
         Duration statedTime = configuration
                 .get(MembershipSettings.CORRELATED_ABSENCE_TIMEOUT)
                 .plus(RepairManager.computeRepairTime(
-                        chargedBytes, nodeBandwidth * (spec.nodeCount() - countRackNodes())));
+                        rackLoss.copyBytes(), nodeBandwidth * (spec.nodeCount() - countRackNodes())));
         double statedSeconds = statedTime.toMillis() / 1e3;
         scenario.results().put("repairSeconds", repairSeconds);
         scenario.results().put("statedSeconds", statedSeconds);
-        scenario.results().put("meetsStatedTime", repairSeconds <= statedSeconds);
+        scenario.check(repairSeconds <= statedSeconds, "repair meets the stated time");
         countNeedlessOrders(scenario, rackLoss.copyCount());
     }
 

@@ -10,10 +10,11 @@ import org.keelfs.bench.dataset.Dataset;
  * @param sourcelessBlockCount the blocks that have a lost replica and no source
  * @param sourcelessFile a file whose first block is one of them, or -1
  */
-record ReplicaLoss(long copyCount, long sourcelessBlockCount, int sourcelessFile) {
+record ReplicaLoss(long copyCount, long copyBytes, long sourcelessBlockCount, int sourcelessFile) {
     /** A source is a replica on a node that is neither {@code lost} nor {@code unavailable}. */
     static ReplicaLoss compute(Dataset dataset, IntPredicate lost, IntPredicate unavailable) {
         long copyCount = 0;
+        long copyBytes = 0;
         long sourcelessBlockCount = 0;
         int sourcelessFile = -1;
         for (int file = 0; file < dataset.getSpec().getFileCount(); file++) {
@@ -28,12 +29,13 @@ record ReplicaLoss(long copyCount, long sourcelessBlockCount, int sourcelessFile
                 }
                 if (hasSource) {
                     copyCount += lostCount;
+                    copyBytes += (long) lostCount * dataset.getBlockLength(file, position);
                 } else if (lostCount > 0) {
                     sourcelessBlockCount++;
                     sourcelessFile = sourcelessFile < 0 && position == 0 ? file : sourcelessFile;
                 }
             }
         }
-        return new ReplicaLoss(copyCount, sourcelessBlockCount, sourcelessFile);
+        return new ReplicaLoss(copyCount, copyBytes, sourcelessBlockCount, sourcelessFile);
     }
 }

@@ -9,7 +9,8 @@ public final class OrderSettings {
             "repair.bandwidth-per-node",
             "100MB",
             100_000,
-            "The bytes per second that a storage node sends for repair, and separately that it receives.");
+            "The bytes per second that a storage node sends for repair. The same limit applies separately to"
+                    + " what it receives, and to what it verifies before a replica is deleted.");
 
     public static final List<ConfigKey<?>> KEYS = List.of(REPAIR_BANDWIDTH);
 

@@ -65,8 +65,8 @@ public final class RepairReports {
             Optional<Duration> heldFor =
                     timesUntilLoss.stream().flatMap(Optional::stream).max(Comparator.naturalOrder());
             heldFor.ifPresent(time -> progress.setHeldForMillis(time.toMillis()));
-            if (census.getChargedBytes() > 0) {
-                progress.setDeadlineMillis(repair.computeRepairTime(census.getChargedBytes())
+            if (census.getUnderReplicatedBlockCount() + census.getHeldBlockCount() > 0) {
+                progress.setDeadlineMillis(repair.computeRepairTime(census.getMissingBytes() + census.getHeldBytes())
                         .plus(heldFor.orElse(Duration.ZERO))
                         .toMillis());
             }

@@ -29,7 +29,8 @@ import org.keelfs.metadata.membership.RosterNode;
 
 /**
  * The {@link OrderSender} of one epoch. It dials a node when it first has an order for it, and never resends: when a
- * connection ends, its outstanding orders end with an unknown outcome. Called on the apply thread.
+ * connection ends, its outstanding orders end with an unknown outcome. Called on the apply thread. The connections
+ * run on a loop of their own, so that their handshakes and system calls delay no client call.
  */
 public final class OrderDispatcher implements OrderSender, AutoCloseable {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
@@ -44,12 +45,16 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
 
     private final NodeRuntime runtime;
     private final EventLoop applyLoop;
+    private final EventLoop orderLoop;
     private final EditLog editLog;
     private final Roster roster;
     private final Liveness liveness;
     private final StampCounter stampCounter;
     private final long bytesPerSecond;
+
+    /** Used on {@code orderLoop} only. */
     private final Int2ObjectMap<Channel> channelsByNode = new Int2ObjectOpenHashMap<>();
+
     private final Cancellable checkTimer;
     private long lastSequenceNumber;
     private long copyOrderCount;
@@ -71,7 +76,8 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
         this.liveness = liveness;
         this.stampCounter = stampCounter;
         bytesPerSecond = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
-        checkTimer = applyLoop.scheduleRepeating(
+        orderLoop = runtime.getEventLoop("orders");
+        checkTimer = orderLoop.scheduleRepeating(
                 CHECK_INTERVAL, () -> List.copyOf(channelsByNode.values()).forEach(Channel::closeIfOverdue));
     }
 
@@ -85,9 +91,10 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
             if (!closed) {
                 copyOrderCount += order.hasCopy() ? 1 : 0;
                 deleteOrderCount += order.getDelete().getReplicasCount();
-                channelsByNode
+                order.setSequenceNumber(++lastSequenceNumber);
+                orderLoop.execute(() -> channelsByNode
                         .computeIfAbsent(nodeIndex, _ -> new Channel(nodeIndex))
-                        .sendOrder(order.setSequenceNumber(++lastSequenceNumber).build(), callback);
+                        .sendOrder(order.build(), callback));
             }
         });
     }
@@ -116,8 +123,18 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
     public void close() {
         closed = true;
         checkTimer.cancel();
-        channelsByNode.values().forEach(channel -> channel.connection.close());
-        channelsByNode.clear();
+        orderLoop.execute(() -> {
+            channelsByNode.values().forEach(channel -> channel.connection.close());
+            channelsByNode.clear();
+        });
+    }
+
+    private void deliverResult(OutstandingOrder order, OrderResult result) {
+        applyLoop.execute(() -> {
+            if (!closed) {
+                order.callback().accept(result);
+            }
+        });
     }
 
     private long computeTimeoutNanos(Order order) {
@@ -138,7 +155,7 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
         Channel(int nodeIndex) {
             this.nodeIndex = nodeIndex;
             connection = runtime.getNetwork()
-                    .connect(roster.getNode(nodeIndex).address(), OrderProtocol.PROTOCOL, applyLoop, this);
+                    .connect(roster.getNode(nodeIndex).address(), OrderProtocol.PROTOCOL, orderLoop, this);
         }
 
         void sendOrder(Order order, Consumer<OrderResult> callback) {
@@ -164,7 +181,7 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
                 throw new ProtocolViolationException(
                         "no outstanding order has sequence number " + result.getSequenceNumber());
             }
-            order.callback().accept(result);
+            deliverResult(order, result);
         }
 
         @Override
@@ -172,7 +189,7 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
             connection.close();
             channelsByNode.remove(nodeIndex, this);
             OrderResult result = OrderProtocol.createResult(Outcome.OUTCOME_UNKNOWN, reason);
-            ordersBySequenceNumber.values().forEach(order -> order.callback().accept(result));
+            ordersBySequenceNumber.values().forEach(order -> deliverResult(order, result));
         }
     }
 }

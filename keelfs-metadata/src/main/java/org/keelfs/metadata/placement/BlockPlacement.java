@@ -92,22 +92,18 @@ public final class BlockPlacement implements AutoCloseable {
     }
 
     /**
-     * Returns a node for a repair copy, or {@link #NO_NODE}. Its copy count is below {@code maxCopyCount} if that of any
+     * Returns a node for a repair copy, or {@link #NO_NODE}. Its load is below {@code maxLoad} if that of any
      * equally well placed node is: a better rack is worth waiting for.
      */
     public int chooseRepairTarget(
-            long blockBytes,
-            IntList holders,
-            IntList excludedNodes,
-            IntUnaryOperator copyCountByNode,
-            int maxCopyCount) {
+            long blockBytes, IntList holders, IntList excludedNodes, IntUnaryOperator loadByNode, int maxLoad) {
         IntPredicate isEligible = nodeIndex ->
                 !holders.contains(nodeIndex) && !excludedNodes.contains(nodeIndex) && isWritable(nodeIndex, blockBytes);
         int nodeIndex = probeNodes(
                 holders,
-                candidate -> copyCountByNode.applyAsInt(candidate) < maxCopyCount && isEligible.test(candidate),
-                copyCountByNode);
-        return nodeIndex != NO_NODE ? nodeIndex : searchNodes(holders, isEligible, copyCountByNode);
+                candidate -> loadByNode.applyAsInt(candidate) < maxLoad && isEligible.test(candidate),
+                loadByNode);
+        return nodeIndex != NO_NODE ? nodeIndex : searchNodes(holders, isEligible, loadByNode);
     }
 
     /** Returns the number of nodes that accept new replicas. */
@@ -201,8 +197,8 @@ public final class BlockPlacement implements AutoCloseable {
                 .count();
     }
 
-    /** A node with no report stream could store a block, but its receipt would not arrive. */
-    private boolean isWritable(int nodeIndex, long blockBytes) {
+    /** Returns whether the node accepts a replica. Without a report stream it does not: the receipt would not arrive. */
+    public boolean isWritable(int nodeIndex, long blockBytes) {
         RosterNode node = roster.getNode(nodeIndex);
         NodeHeartbeat heartbeat = liveness.findHeartbeat(nodeIndex);
         if (node.serviceState() != ServiceState.IN_SERVICE

@@ -5,18 +5,20 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 import org.keelfs.metadata.block.BlockTable;
 
-/** The totals of one pass over the block table. One thread fills each instance; afterwards it is only read. */
+/** The totals of one pass over the block table. One thread fills each instance; afterwards only the candidate lists change. */
 public final class BlockCensus {
     /** The most blocks of one urgency that a pass nominates. */
     static final int MAX_CANDIDATE_COUNT = 32_768;
 
     private final int maxCandidateCount;
     private final int maxUnreadableCount;
-    private final long minChargedBytes;
     private final Map<Urgency, LongList> candidatesByUrgency = new EnumMap<>(Urgency.class);
+    private final Set<Urgency> truncatedUrgencies = EnumSet.noneOf(Urgency.class);
     private final LongList unreadableBlockIds = new LongArrayList();
     private final BitSet neededLeavingNodes = new BitSet();
     private long closedBlockCount;
@@ -24,13 +26,11 @@ public final class BlockCensus {
     private long missingBytes;
     private long heldBlockCount;
     private long heldBytes;
-    private long chargedBytes;
     private long cleanupBlockCount;
     private long unreadableBlockCount;
     private long lostBlockCount;
 
-    BlockCensus(int maxCandidateCount, int maxUnreadableCount, long minChargedBytes) {
-        this.minChargedBytes = minChargedBytes;
+    BlockCensus(int maxCandidateCount, int maxUnreadableCount) {
         this.maxCandidateCount = maxCandidateCount;
         this.maxUnreadableCount = maxUnreadableCount;
     }
@@ -58,11 +58,6 @@ public final class BlockCensus {
         return heldBytes;
     }
 
-    /** Returns the missing and the held bytes as the stated time counts them, with small replicas rounded up. */
-    public long getChargedBytes() {
-        return chargedBytes;
-    }
-
     /** Returns the number of blocks that have their target, and need another rack or have replicas to delete. */
     public long getCleanupBlockCount() {
         return cleanupBlockCount;
@@ -85,6 +80,10 @@ public final class BlockCensus {
 
     LongList getCandidates(Urgency urgency) {
         return candidatesByUrgency.computeIfAbsent(urgency, _ -> new LongArrayList());
+    }
+
+    boolean hasOmittedCandidates(Urgency urgency) {
+        return truncatedUrgencies.contains(urgency);
     }
 
     /** Returns whether a block depends on this draining node. */
@@ -121,7 +120,6 @@ public final class BlockCensus {
         if (block.getReplicaCount() == 0 && counts.unaccountedNodeCount() == 0) {
             lostBlockCount++;
         } else {
-            chargedBytes += shortfallIfAbsentAreLost * Math.max(length, minChargedBytes);
             heldBlockCount += shortfallIfAbsentAreLost > deficit ? 1 : 0;
             heldBytes += (shortfallIfAbsentAreLost - deficit) * length;
         }
@@ -135,13 +133,13 @@ public final class BlockCensus {
                 (urgency, blockIds) -> getCandidates(urgency).addAll(blockIds));
         int sampleCount = Math.min(part.unreadableBlockIds.size(), maxUnreadableCount - unreadableBlockIds.size());
         unreadableBlockIds.addAll(part.unreadableBlockIds.subList(0, sampleCount));
+        truncatedUrgencies.addAll(part.truncatedUrgencies);
         neededLeavingNodes.or(part.neededLeavingNodes);
         closedBlockCount += part.closedBlockCount;
         underReplicatedBlockCount += part.underReplicatedBlockCount;
         missingBytes += part.missingBytes;
         heldBlockCount += part.heldBlockCount;
         heldBytes += part.heldBytes;
-        chargedBytes += part.chargedBytes;
         cleanupBlockCount += part.cleanupBlockCount;
         unreadableBlockCount += part.unreadableBlockCount;
         lostBlockCount += part.lostBlockCount;
@@ -154,7 +152,9 @@ public final class BlockCensus {
             underReplicatedBlockCount++;
         }
         LongList candidates = getCandidates(urgency);
-        if (candidates.size() < maxCandidateCount && counts.writableNodeCount() > 0) {
+        if (candidates.size() >= maxCandidateCount) {
+            truncatedUrgencies.add(urgency);
+        } else if (counts.writableNodeCount() > 0) {
             candidates.add(block.getBlockId());
         }
     }

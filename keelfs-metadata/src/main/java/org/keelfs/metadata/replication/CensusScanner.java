@@ -16,11 +16,9 @@ final class CensusScanner {
 
     private final ClusterView cluster;
     private final RepairEvidence evidence;
-    private final long minChargedBytes;
     private final RandomGenerator random;
 
-    CensusScanner(ClusterView cluster, RepairEvidence evidence, long minChargedBytes) {
-        this.minChargedBytes = minChargedBytes;
+    CensusScanner(ClusterView cluster, RepairEvidence evidence) {
         this.cluster = cluster;
         this.evidence = evidence;
         random = cluster.runtime().createRandom();
@@ -38,8 +36,7 @@ final class CensusScanner {
         runtime.getWorkerPool("census", 1).execute(() -> {
             BlockCensus[] parts = new BlockCensus[taskCount];
             runtime.runParallel(taskCount, taskIndex -> {
-                BlockCensus part = new BlockCensus(
-                        BlockCensus.MAX_CANDIDATE_COUNT / taskCount, maxUnreadableCount, minChargedBytes);
+                BlockCensus part = new BlockCensus(BlockCensus.MAX_CANDIDATE_COUNT / taskCount, maxUnreadableCount);
                 int fromSlot = taskIndex * slotsPerTask;
                 int toSlot = Math.min(slotCount, fromSlot + slotsPerTask);
                 int startSlot = Math.min(toSlot, fromSlot + rotation);
@@ -47,7 +44,7 @@ final class CensusScanner {
                 scanSlots(fromSlot, startSlot, presumedAbsentVolumes, counts, part);
                 parts[taskIndex] = part;
             });
-            BlockCensus census = new BlockCensus(BlockCensus.MAX_CANDIDATE_COUNT, maxUnreadableCount, minChargedBytes);
+            BlockCensus census = new BlockCensus(BlockCensus.MAX_CANDIDATE_COUNT, maxUnreadableCount);
             Arrays.stream(parts).forEach(census::addAll);
             cluster.applyLoop().execute(() -> callback.accept(census));
         });

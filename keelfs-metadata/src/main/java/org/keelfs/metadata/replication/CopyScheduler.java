@@ -1,15 +1,18 @@
 package org.keelfs.metadata.replication;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import org.keelfs.core.config.Configuration;
 import org.keelfs.core.order.proto.CancelCopyOrder;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
@@ -29,10 +32,17 @@ final class CopyScheduler {
     /** A failed copy keeps its nodes busy for this long, or a node that fails quickly would attract every copy. */
     private static final Duration FAILURE_DELAY = Duration.ofSeconds(1);
 
+    /** After a failure, a source is used for this long only if the other holders are busy. It may be about to fall silent. */
+    private static final long SOURCE_PENALTY_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** The most consecutive small copies of one source that go to one target, where they share a connection. */
+    private static final int MAX_BATCH_COPY_COUNT = 64;
+
     private static final class Copy {
         final ReplicaVersion version;
         final int sourceNode;
         final int targetNode;
+        int batchPosition;
         boolean cancelled;
 
         Copy(ReplicaVersion version, int sourceNode, int targetNode) {
@@ -46,13 +56,17 @@ final class CopyScheduler {
     private final RepairEvidence evidence;
     private final BlockPlacement placement;
     private final OrderSender orders;
-    private final int maxCopiesPerNode;
     private final LongConsumer completionListener;
     private final RandomGenerator random;
     private final BlockAssessment assessment;
-    private final Long2ObjectMap<List<Copy>> copiesByBlockId = new Long2ObjectOpenHashMap<>();
-    private final Int2IntOpenHashMap outgoingCounts = new Int2IntOpenHashMap();
-    private final Int2IntOpenHashMap incomingCounts = new Int2IntOpenHashMap();
+    private final Long2ObjectLinkedOpenHashMap<List<Copy>> copiesByBlockId = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** The last copy of each source, while it is running. */
+    private final Int2ObjectMap<Copy> lastCopyBySource = new Int2ObjectOpenHashMap<>();
+
+    private final Int2LongMap failureNanosBySource = new Int2LongOpenHashMap();
+    private final CopyWindows outgoing;
+    private final CopyWindows incoming;
     private int copyCount;
 
     /** {@code completionListener} gets the block of each copy that has ended. */
@@ -61,13 +75,14 @@ final class CopyScheduler {
             RepairEvidence evidence,
             BlockPlacement placement,
             OrderSender orders,
-            int maxCopiesPerNode,
+            Configuration configuration,
             LongConsumer completionListener) {
         this.cluster = cluster;
         this.evidence = evidence;
         this.placement = placement;
         this.orders = orders;
-        this.maxCopiesPerNode = maxCopiesPerNode;
+        outgoing = new CopyWindows(configuration);
+        incoming = new CopyWindows(configuration);
         this.completionListener = completionListener;
         random = cluster.runtime().createRandom();
         assessment = new BlockAssessment(cluster, evidence);
@@ -95,33 +110,47 @@ final class CopyScheduler {
         if (sourceNode == BlockPlacement.NO_NODE) {
             return Attempt.IMPOSSIBLE;
         }
-        if (outgoingCounts.get(sourceNode) >= maxCopiesPerNode) {
+        if (outgoing.isFull(sourceNode)) {
             return Attempt.BUSY;
         }
         ReplicaVersion version = cluster.getVersion(block.getBlockId());
         IntList holders = new IntArrayList(block.getCountedNodes());
         holders.addAll(expectedNodes);
-        int targetNode = placement.chooseRepairTarget(
-                version.getLength(), holders, findIrreplaceableNodes(version), incomingCounts::get, maxCopiesPerNode);
+        IntList excludedNodes = findIrreplaceableNodes(version);
+        Copy previous = lastCopyBySource.get(sourceNode);
+        boolean extendsBatch = previous != null && canExtendBatch(previous, version, holders, excludedNodes);
+        int targetNode = extendsBatch
+                ? previous.targetNode
+                : placement.chooseRepairTarget(
+                        version.getLength(), holders, excludedNodes, incoming::getUsedSlots, CopyWindows.SLOT_COUNT);
         if (targetNode == BlockPlacement.NO_NODE
                 || (needsNewRack && placement.countInSameRack(holders, targetNode) > 0)) {
             return Attempt.IMPOSSIBLE;
         }
-        if (incomingCounts.get(targetNode) >= maxCopiesPerNode) {
+        if (incoming.isFull(targetNode)) {
             return Attempt.BUSY;
         }
         Copy copy = new Copy(version, sourceNode, targetNode);
+ copy.batchPosition = extendsBatch ? previous.batchPosition + 1 : 0;
+ lastCopyBySource.put(sourceNode, copy);
         copiesByBlockId
                 .computeIfAbsent(version.getBlockId(), _ -> new ArrayList<>(1))
                 .add(copy);
-        countCopy(copy, 1);
+        outgoing.addCopy(sourceNode, version.getLength());
+        incoming.addCopy(targetNode, version.getLength());
+        copyCount++;
         orders.sendCopyOrder(targetNode, sourceNode, version, result -> handleResult(copy, result));
         return Attempt.STARTED;
     }
 
-    /** Cancels the copies whose block has changed or has enough replicas again, or whose source has gone. */
+    /**
+     * Cancels the copies whose block has changed or has enough replicas again, or whose source has gone. Successive calls
+     * visit the blocks in rotation.
+     */
     void cancelNeedlessCopies(NodeCounts counts) {
-        for (List<Copy> copies : copiesByBlockId.values()) {
+        SliceBudget budget = new SliceBudget(cluster);
+        for (int count = copiesByBlockId.size(); count > 0 && budget.tryTakeBlock(); count--) {
+            List<Copy> copies = copiesByBlockId.getAndMoveToLast(copiesByBlockId.firstLongKey());
             boolean isClosed = assessment.assessBlock(copies.getFirst().version.getBlockId());
             int neededCount = !isClosed ? 0 : assessment.needsAnotherRack(counts) ? 1 : assessment.getShortfall();
             for (Copy copy : copies) {
@@ -141,7 +170,17 @@ final class CopyScheduler {
         }
     }
 
-    /** Returns the responsive holder with the fewest outgoing copies. Ties are broken at random. */
+    private boolean canExtendBatch(Copy previous, ReplicaVersion version, IntList holders, IntList excludedNodes) {
+        return !previous.cancelled
+                && previous.batchPosition + 1 < MAX_BATCH_COPY_COUNT
+                && incoming.isSmall(version.getLength())
+                && !incoming.isFull(previous.targetNode)
+                && !excludedNodes.contains(previous.targetNode)
+                && placement.countInSameRack(holders, previous.targetNode) == 0
+                && placement.isWritable(previous.targetNode, version.getLength());
+    }
+
+    /** Returns the responsive holder with the lowest rank. Ties are broken at random. */
     private int chooseSource(BlockAssessment block) {
         int countedCount = block.getCountedNodes().size();
         int replicaCount = block.getReplicaCount();
@@ -152,12 +191,22 @@ final class CopyScheduler {
             int nodeIndex = position < countedCount
                     ? block.getCountedNodes().getInt(position)
                     : block.getLeavingNodes().getInt(position - countedCount);
-            if ((bestNode == BlockPlacement.NO_NODE || outgoingCounts.get(nodeIndex) < outgoingCounts.get(bestNode))
+            if ((bestNode == BlockPlacement.NO_NODE
+                            || rankSource(nodeIndex) < rankSource(bestNode))
                     && cluster.liveness().isResponsive(nodeIndex)) {
                 bestNode = nodeIndex;
             }
         }
         return bestNode;
+    }
+
+    /** Ranks by used slots. A source that failed recently comes after every other one that is not full. */
+    private int rankSource(int nodeIndex) {
+        boolean failedRecently = failureNanosBySource.containsKey(nodeIndex)
+                && cluster.nowNanos() - failureNanosBySource.get(nodeIndex) < SOURCE_PENALTY_NANOS;
+        return outgoing.isFull(nodeIndex)
+                ? Integer.MAX_VALUE
+                : outgoing.getUsedSlots(nodeIndex) + (failedRecently ? CopyWindows.SLOT_COUNT : 0);
     }
 
     /** Returns the nodes whose replica has a later stamp, which a copy must not replace. */
@@ -180,6 +229,9 @@ final class CopyScheduler {
             finishCopy(copy);
             return;
         }
+        if (outcome == Outcome.OUTCOME_SOURCE_FAILED) {
+failureNanosBySource.put(copy.sourceNode, cluster.nowNanos());
+}
         LOG.info(
                 "Copy of block {} from {} to {} ended with {}: {}",
                 copy.version.getBlockId(),
@@ -198,13 +250,10 @@ final class CopyScheduler {
         if (copies.isEmpty()) {
             copiesByBlockId.remove(blockId);
         }
-        countCopy(copy, -1);
+        outgoing.removeCopy(copy.sourceNode, copy.version.getLength());
+        incoming.removeCopy(copy.targetNode, copy.version.getLength());
+        lastCopyBySource.remove(copy.sourceNode, copy);
+        copyCount--;
         completionListener.accept(blockId);
-    }
-
-    private void countCopy(Copy copy, int increment) {
-        outgoingCounts.addTo(copy.sourceNode, increment);
-        incomingCounts.addTo(copy.targetNode, increment);
-        copyCount += increment;
     }
 }

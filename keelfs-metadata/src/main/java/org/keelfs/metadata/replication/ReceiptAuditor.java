@@ -11,7 +11,8 @@ import org.keelfs.metadata.order.OrderSender;
  */
 final class ReceiptAuditor {
     private static final Duration RECEIPT_TIMEOUT = Duration.ofSeconds(2);
-    private static final int MAX_BLOCKS_PER_AUDIT = 1_000;
+    private static final int MAX_BLOCKS_PER_AUDIT = 100;
+    private static final int MAX_OUTSTANDING_COUNT = 1_000;
 
     private final ClusterView cluster;
     private final RepairEvidence evidence;
@@ -29,7 +30,7 @@ final class ReceiptAuditor {
     void auditOverdueReceipts() {
         evidence.pollOverdueBlocks(RECEIPT_TIMEOUT, MAX_BLOCKS_PER_AUDIT).forEach(blockId -> {
             for (int nodeIndex : evidence.getAwaitedNodes(blockId)) {
-                if (outstandingCount < MAX_BLOCKS_PER_AUDIT
+                if (outstandingCount < MAX_OUTSTANDING_COUNT
                         && cluster.liveness().isResponsive(nodeIndex)) {
                     askNode(cluster.getVersion(blockId), nodeIndex);
                 }

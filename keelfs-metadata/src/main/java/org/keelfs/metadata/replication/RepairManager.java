@@ -19,7 +19,7 @@ import org.keelfs.metadata.placement.BlockPlacement;
  * many. Nothing is ordered in safe mode. Called on the apply thread.
  */
 public final class RepairManager implements AutoCloseable {
-    private static final Duration TICK_INTERVAL = Duration.ofMillis(500);
+    private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
 
     /** A census follows a change after this multiple of the last one's duration at the earliest. */
     private static final int CHANGE_PAUSE_FACTOR = 3;
@@ -27,14 +27,13 @@ public final class RepairManager implements AutoCloseable {
     /** The same for a census that only refreshes the findings of the last one. */
     private static final int REFRESH_PAUSE_FACTOR = 20;
 
+    private static final long MIN_REFRESH_PAUSE_NANOS = Duration.ofMillis(400).toNanos();
+
     /** Caps the duration that those factors multiply, so that one stalled census cannot delay repair past its deadline. */
     private static final long MAX_CHARGED_CENSUS_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** Catches what has no event, such as space that became free. */
     private static final long IDLE_CENSUS_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
-
-    /** A copy costs a connection and syncs however small it is, so the stated time allows for this rate per node. */
-    private static final int MAX_CHARGED_COPIES_PER_SECOND = 25;
 
     private static final double DEADLINE_TRANSFER_FACTOR = 1.25;
     private static final Duration DEADLINE_SLACK = Duration.ofSeconds(10);
@@ -50,7 +49,7 @@ public final class RepairManager implements AutoCloseable {
     private final DrainMonitor drainMonitor;
     private final Events events = new Events();
     private final Cancellable tickTimer;
-    private BlockCensus lastCensus = new BlockCensus(0, 0, 0);
+    private BlockCensus lastCensus = new BlockCensus(0, 0);
     private long censusEndNanos;
     private long censusDurationNanos;
     private boolean censusRunning;
@@ -68,9 +67,8 @@ public final class RepairManager implements AutoCloseable {
         this.evidence = evidence;
         this.placement = placement;
         bytesPerSecondPerNode = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
-        queue = new RepairQueue(
-                cluster, evidence, placement, orders, configuration.get(RepairSettings.COPIES_PER_NODE));
-        scanner = new CensusScanner(cluster, evidence, computeMinChargedBytes(bytesPerSecondPerNode));
+        queue = new RepairQueue(cluster, evidence, placement, orders, configuration);
+        scanner = new CensusScanner(cluster, evidence);
         receiptAuditor = new ReceiptAuditor(cluster, evidence, orders, queue::nominateBlock);
         obsoleteReplicaDeleter = new ObsoleteReplicaDeleter(cluster, orders);
         drainMonitor = new DrainMonitor(cluster, editLog);
@@ -104,11 +102,6 @@ public final class RepairManager implements AutoCloseable {
     public static Duration computeRepairTime(long missingBytes, long bytesPerSecond) {
         return DEADLINE_SLACK.plusMillis(
                 (long) (DEADLINE_TRANSFER_FACTOR * 1000 * (double) missingBytes / (double) bytesPerSecond));
-    }
-
-    /** Returns the bytes that a smaller replica counts as in the stated time. */
-    public static long computeMinChargedBytes(long bytesPerSecondPerNode) {
-        return bytesPerSecondPerNode / MAX_CHARGED_COPIES_PER_SECOND;
     }
 
     /** Takes a new census, also in safe mode, in which {@code presumedAbsentVolumes} count as absent. {@code callback} runs on the apply thread unless the epoch ends first. */
@@ -154,14 +147,11 @@ public final class RepairManager implements AutoCloseable {
     }
 
     private long computeCensusPauseNanos(boolean isDraining) {
-        boolean hasMoreCandidates = lastCensus.getUnderReplicatedBlockCount() + lastCensus.getCleanupBlockCount()
-                        > BlockCensus.MAX_CANDIDATE_COUNT / 8
-                && queue.getSize() < BlockCensus.MAX_CANDIDATE_COUNT / 4;
-        if (censusNeeded || hasMoreCandidates) {
+        if (censusNeeded || queue.needsCandidates(lastCensus)) {
             return CHANGE_PAUSE_FACTOR * censusDurationNanos;
         }
         return isDraining || lastCensus.hasFindings()
-                ? REFRESH_PAUSE_FACTOR * censusDurationNanos
+                ? Math.max(MIN_REFRESH_PAUSE_NANOS, REFRESH_PAUSE_FACTOR * censusDurationNanos)
                 : IDLE_CENSUS_PAUSE_NANOS;
     }
 
@@ -174,7 +164,7 @@ public final class RepairManager implements AutoCloseable {
             censusEndNanos = cluster.nowNanos();
             censusDurationNanos = Math.min(censusEndNanos - startNanos, MAX_CHARGED_CENSUS_NANOS);
             lastCensus = census;
-            queue.addCandidates(census);
+            queue.replaceCandidates(census);
             drainMonitor.applyCensus(census, drainingNodes);
         });
     }

@@ -2,9 +2,12 @@ package org.keelfs.metadata.replication;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
+import org.keelfs.core.config.Configuration;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
 
@@ -14,9 +17,14 @@ import org.keelfs.metadata.placement.BlockPlacement;
  */
 final class RepairQueue implements AutoCloseable {
     private static final int MAX_BLOCKS_PER_URGENCY = 2 * BlockCensus.MAX_CANDIDATE_COUNT;
-    private static final int BLOCKS_PER_SLICE = 128;
-    private static final Duration SLICE_DELAY = Duration.ofMillis(1);
-    private static final Duration BUSY_SLICE_DELAY = Duration.ofMillis(10);
+
+    /** A census's candidates are queued a few at a time, to keep each slice short. */
+    private static final int MAX_REFILL_BLOCKS_PER_SLICE = 512;
+
+    /** A less urgent block gets its turn after this many more urgent ones in a row were busy. */
+    private static final int MAX_BUSY_BLOCK_COUNT = 16;
+
+    private static final Duration BUSY_SLICE_DELAY = Duration.ofMillis(5);
 
     private final ClusterView cluster;
     private final RepairEvidence evidence;
@@ -25,6 +33,7 @@ final class RepairQueue implements AutoCloseable {
     private final ReplicaTrimmer trimmer;
     private final BlockAssessment assessment;
     private final Map<Urgency, LongLinkedOpenHashSet> blockIdsByUrgency = new EnumMap<>(Urgency.class);
+    private final Map<Urgency, LongList> candidatesByUrgency = new EnumMap<>(Urgency.class);
     private boolean sliceScheduled;
     private boolean overflowed;
     private boolean closed;
@@ -34,12 +43,12 @@ final class RepairQueue implements AutoCloseable {
             RepairEvidence evidence,
             BlockPlacement placement,
             OrderSender orders,
-            int maxCopiesPerNode) {
+            Configuration configuration) {
         this.cluster = cluster;
         this.evidence = evidence;
         this.placement = placement;
         assessment = new BlockAssessment(cluster, evidence);
-        copies = new CopyScheduler(cluster, evidence, placement, orders, maxCopiesPerNode, this::handleCompletion);
+        copies = new CopyScheduler(cluster, evidence, placement, orders, configuration, this::handleCompletion);
         trimmer = new ReplicaTrimmer(cluster, evidence, placement, orders, this::handleCompletion);
     }
 
@@ -51,15 +60,17 @@ final class RepairQueue implements AutoCloseable {
         return trimmer;
     }
 
-    /** Returns the number of queued blocks that are below their target. */
+    /** Returns the number of queued blocks that are below their target, without the census's remaining candidates. */
     int getUnderReplicatedCount() {
-        return getSize() - getBlockIds(Urgency.CLEANUP).size();
+        return countQueuedBlocks() - getBlockIds(Urgency.CLEANUP).size();
     }
 
-    int getSize() {
-        return blockIdsByUrgency.values().stream()
-                .mapToInt(LongLinkedOpenHashSet::size)
-                .sum();
+    /** Returns whether the census omitted blocks of some urgency, and half of those that it listed are done. */
+    boolean needsCandidates(BlockCensus census) {
+        return Arrays.stream(Urgency.values())
+                .anyMatch(urgency -> census.hasOmittedCandidates(urgency)
+                        && getCandidates(urgency).size() + getBlockIds(urgency).size()
+                                < BlockCensus.MAX_CANDIDATE_COUNT / 2);
     }
 
     /** Returns whether a nomination was dropped since the last call, which only a census can make up for. */
@@ -80,15 +91,17 @@ final class RepairQueue implements AutoCloseable {
         }
     }
 
-    void addCandidates(BlockCensus census) {
+    /** Takes over the census's candidate lists, which supersede those of the previous one. */
+    void replaceCandidates(BlockCensus census) {
         for (Urgency urgency : Urgency.values()) {
-            census.getCandidates(urgency).forEach(blockId -> addBlock(urgency, blockId));
+            candidatesByUrgency.put(urgency, census.getCandidates(urgency));
         }
+        resumeWork();
     }
 
     /** Resumes the work on queued blocks, which stops in safe mode and while every suitable node is busy. */
     void resumeWork() {
-        scheduleSlice(SLICE_DELAY);
+        scheduleSlice(SliceBudget.PAUSE);
     }
 
     @Override
@@ -112,7 +125,7 @@ final class RepairQueue implements AutoCloseable {
     }
 
     private void scheduleSlice(Duration delay) {
-        if (!sliceScheduled && !closed && getSize() > 0) {
+        if (!sliceScheduled && !closed && (countQueuedBlocks() > 0 || hasCandidates())) {
             sliceScheduled = true;
             cluster.applyLoop().schedule(delay, this::runSlice);
         }
@@ -124,29 +137,39 @@ final class RepairQueue implements AutoCloseable {
             return;
         }
         NodeCounts counts = NodeCounts.take(cluster, placement);
+        SliceBudget budget = new SliceBudget(cluster);
         boolean madeProgress = false;
         boolean hasUnvisitedBlocks = false;
         for (Urgency urgency : Urgency.values()) {
-            LongLinkedOpenHashSet blockIds = getBlockIds(urgency);
-            hasUnvisitedBlocks |= blockIds.size() > BLOCKS_PER_SLICE;
+            LongLinkedOpenHashSet blockIds = refillBlockIds(urgency);
+            int unvisitedCount = blockIds.size();
             int busyCount = 0;
-            for (int count = Math.min(blockIds.size(), BLOCKS_PER_SLICE); count > 0; count--) {
+            for (; unvisitedCount > 0 && busyCount < MAX_BUSY_BLOCK_COUNT && budget.tryTakeBlock(); unvisitedCount--) {
                 long blockId = blockIds.removeFirstLong();
                 if (startWork(blockId, counts) == Attempt.BUSY) {
                     blockIds.add(blockId);
                     busyCount++;
                 } else {
+                    busyCount = 0;
                     madeProgress = true;
                 }
             }
-            if (busyCount == 0 && !blockIds.isEmpty()) {
-                break;
-            }
+            hasUnvisitedBlocks |= unvisitedCount > 0;
         }
         sliceScheduled = false;
         if (madeProgress || hasUnvisitedBlocks) {
-            scheduleSlice(madeProgress ? SLICE_DELAY : BUSY_SLICE_DELAY);
+            scheduleSlice(madeProgress ? SliceBudget.PAUSE : BUSY_SLICE_DELAY);
         }
+    }
+
+    private LongLinkedOpenHashSet refillBlockIds(Urgency urgency) {
+        LongLinkedOpenHashSet blockIds = getBlockIds(urgency);
+        LongList candidates = getCandidates(urgency);
+        int freeCount = Math.min(MAX_REFILL_BLOCKS_PER_SLICE, BlockCensus.MAX_CANDIDATE_COUNT - blockIds.size());
+        for (int count = Math.min(candidates.size(), freeCount); count > 0; count--) {
+            blockIds.add(candidates.removeLong(candidates.size() - 1));
+        }
+        return blockIds;
     }
 
     private Attempt startWork(long blockId, NodeCounts counts) {
@@ -175,5 +198,21 @@ final class RepairQueue implements AutoCloseable {
 
     private LongLinkedOpenHashSet getBlockIds(Urgency urgency) {
         return blockIdsByUrgency.computeIfAbsent(urgency, _ -> new LongLinkedOpenHashSet());
+    }
+
+    private LongList getCandidates(Urgency urgency) {
+        return candidatesByUrgency.getOrDefault(urgency, LongList.of());
+    }
+
+    private int countQueuedBlocks() {
+        int count = 0;
+        for (LongLinkedOpenHashSet blockIds : blockIdsByUrgency.values()) {
+            count += blockIds.size();
+        }
+        return count;
+    }
+
+    private boolean hasCandidates() {
+        return candidatesByUrgency.values().stream().anyMatch(candidates -> !candidates.isEmpty());
     }
 }

@@ -10,7 +10,8 @@ public final class RepairSettings {
             4,
             1,
             8,
-            "The repair copies that a storage node sends at a time, and separately that it receives.");
+            "The repair copies of large blocks that a storage node sends at a time, and separately that it receives."
+                    + " Smaller ones run up to 256 at a time.");
 
     public static final List<ConfigKey<?>> KEYS = List.of(COPIES_PER_NODE);
 

@@ -14,11 +14,16 @@ final class CopyProtocol {
 
     static final int WINDOW_PIECE_COUNT = 4;
 
-    /** Either end gives up after an interval this long with no message. */
+    static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(1);
+
+    /** The target closes a connection after an interval this long without even a keep-alive message. */
+    static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Either end gives up after an interval this long with no piece or request, as when the other's disk hangs. */
     static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
     static final Protocol<CopyRequest, CopyPiece> PROTOCOL = new Protocol<>(
-            "copy", 1, Port.PEER, CopyRequest.parser(), CopyPiece.parser(), 2 * ChecksumFormat.MAX_CHUNK_BYTES);
+            "copy", 2, Port.PEER, CopyRequest.parser(), CopyPiece.parser(), 2 * ChecksumFormat.MAX_CHUNK_BYTES);
 
     private CopyProtocol() {}
 }

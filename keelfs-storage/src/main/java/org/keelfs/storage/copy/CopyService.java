@@ -3,8 +3,9 @@ package org.keelfs.storage.copy;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.keelfs.core.net.Listener;
@@ -20,11 +21,17 @@ import org.keelfs.storage.replica.ReplicaStore;
 
 /** A node's repair copies in both directions. Methods and callbacks run on the control loop unless they say otherwise. */
 public final class CopyService {
+    /** Most of a small copy is two syncs, and the file system commits concurrent syncs together. */
+    private static final int WRITER_THREAD_COUNT = 64;
+
+    private static final int READER_THREAD_COUNT = 16;
+
     private final NodeRuntime runtime;
     private final ReplicaStore store;
     private final TransferContext incomingContext;
     private final Listener listener;
     private final Long2ObjectMap<IncomingCopy> incomingByBlockId = new Long2ObjectOpenHashMap<>(0);
+    private final Map<NodeAddress, SourceConnection> connectionsBySource = new HashMap<>();
     private final AtomicInteger incomingCount = new AtomicInteger();
 
     /** Starts serving copies at {@code address}. Any thread may call it. */
@@ -33,17 +40,22 @@ public final class CopyService {
             throws IOException {
         this.runtime = runtime;
         this.store = store;
-        Executor workers = runtime.getWorkerPool("copy", 16);
         incomingContext = new TransferContext(
-                loop, workers, store, new BandwidthLimiter(runtime.getClock(), loop, bytesPerSecond));
+                loop,
+                runtime.getWorkerPool("copy-write", WRITER_THREAD_COUNT),
+                store,
+                new BandwidthLimiter(runtime.getClock(), loop, bytesPerSecond));
         TransferContext outgoingContext = new TransferContext(
-                loop, workers, store, new BandwidthLimiter(runtime.getClock(), loop, bytesPerSecond));
+                loop,
+                runtime.getWorkerPool("copy-read", READER_THREAD_COUNT),
+                store,
+                new BandwidthLimiter(runtime.getClock(), loop, bytesPerSecond));
         listener = runtime.getNetwork()
                 .listen(
                         address,
                         CopyProtocol.PROTOCOL,
                         List.of(loop),
-                        connection -> new OutgoingCopy(outgoingContext, connection));
+                        connection -> new TargetConnection(outgoingContext, connection));
     }
 
     /** Fetches the replica that {@code order} names. {@code callback} runs once, possibly within this call. */
@@ -66,14 +78,17 @@ public final class CopyService {
                     OrderProtocol.createResult(Outcome.OUTCOME_SOURCE_FAILED, "source_address: " + e.getMessage()));
             return;
         }
-        IncomingCopy copy = new IncomingCopy(incomingContext, version, result -> {
-            incomingByBlockId.remove(blockId);
-            incomingCount.decrementAndGet();
-            callback.accept(result);
-        });
+        IncomingCopy copy = new IncomingCopy(
+                incomingContext,
+                connectionsBySource.computeIfAbsent(source, this::connectToSource),
+                version,
+                result -> {
+                    incomingByBlockId.remove(blockId);
+                    incomingCount.decrementAndGet();
+                    callback.accept(result);
+                });
         incomingByBlockId.put(blockId, copy);
         incomingCount.incrementAndGet();
-        copy.start(runtime.getNetwork(), source);
     }
 
     /** Stops the block's incoming copy, unless it is writing its last piece. */
@@ -95,5 +110,13 @@ public final class CopyService {
         incomingContext
                 .loop()
                 .execute(() -> List.copyOf(incomingByBlockId.values()).forEach(IncomingCopy::cancel));
+    }
+
+    private SourceConnection connectToSource(NodeAddress source) {
+        return new SourceConnection(
+                runtime.getNetwork(),
+                incomingContext.loop(),
+                source,
+                closed -> connectionsBySource.remove(source, closed));
     }
 }

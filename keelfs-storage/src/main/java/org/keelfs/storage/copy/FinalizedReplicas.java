@@ -27,7 +27,7 @@ public final class FinalizedReplicas {
         return reader;
     }
 
-    static boolean matchesVersion(@Nullable Replica replica, ReplicaVersion version) {
+    public static boolean matchesVersion(@Nullable Replica replica, ReplicaVersion version) {
         return replica != null
                 && replica.state() == ReplicaState.FINALIZED
                 && replica.generationStamp() == version.getGenerationStamp()

@@ -1,17 +1,19 @@
 package org.keelfs.storage.copy;
 
+import java.time.Duration;
+import java.util.function.Consumer;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 
-/** Runs an action when a whole {@link CopyProtocol#IDLE_TIMEOUT} interval passes with no activity. */
+/** Reports a timeout, with its reason, whenever a whole interval passes with no activity. */
 final class IdleTimer {
     private final Cancellable timer;
     private boolean active;
 
-    IdleTimer(EventLoop loop, Runnable onTimeout) {
-        timer = loop.scheduleRepeating(CopyProtocol.IDLE_TIMEOUT, () -> {
+    IdleTimer(EventLoop loop, Duration interval, Consumer<String> onTimeout) {
+        timer = loop.scheduleRepeating(interval, () -> {
             if (!active) {
-                onTimeout.run();
+                onTimeout.accept("no message for " + interval.toSeconds() + " s");
             }
             active = false;
         });

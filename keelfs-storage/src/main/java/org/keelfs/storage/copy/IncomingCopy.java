@@ -1,17 +1,12 @@
 package org.keelfs.storage.copy;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.keelfs.core.net.Connection;
-import org.keelfs.core.net.ConnectionHandler;
-import org.keelfs.core.net.Network;
-import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.OrderResult;
@@ -26,45 +21,42 @@ import org.keelfs.storage.replica.ReplicaWriter;
  * The target's end of one copy. The replica enters the inventory only when it is complete, verified and synced. Runs on
  * the control loop, with at most one write at a time on a worker.
  */
-final class IncomingCopy implements ConnectionHandler<CopyPiece> {
-    private static final CopyRequest PIECE_WRITTEN =
-            CopyRequest.newBuilder().setPieceWritten(true).build();
-
+final class IncomingCopy {
     private final TransferContext context;
     private final ReplicaVersion version;
     private final Consumer<OrderResult> callback;
     private final Queue<CopyPiece> pieces = new ArrayDeque<>();
     private final IdleTimer idleTimer;
-    private @Nullable Connection<CopyRequest> connection;
+    private final SourceConnection source;
+    private final long copyId;
     private @Nullable ReplicaWriter writer;
     private @Nullable OrderResult result;
     private long receivedBytes;
     private boolean workerBusy;
 
-    IncomingCopy(TransferContext context, ReplicaVersion version, Consumer<OrderResult> callback) {
+    /** Requests the replica. {@code callback} runs once, never within this call. */
+    IncomingCopy(
+            TransferContext context, SourceConnection source, ReplicaVersion version, Consumer<OrderResult> callback) {
         this.context = context;
+        this.source = source;
         this.version = version;
         this.callback = callback;
-        idleTimer = new IdleTimer(
-                context.loop(), () -> onClosed("no data for " + CopyProtocol.IDLE_TIMEOUT.toSeconds() + " s"));
-    }
-
-    void start(Network network, NodeAddress source) {
-        connection = network.connect(source, CopyProtocol.PROTOCOL, context.loop(), this);
-        connection.send(CopyRequest.newBuilder()
-                .setOpen(CopyRequest.Open.newBuilder()
-                        .setBlockId(version.getBlockId())
-                        .setGenerationStamp(version.getGenerationStamp())
-                        .setLength(version.getLength()))
-                .build());
+        idleTimer = new IdleTimer(context.loop(), CopyProtocol.IDLE_TIMEOUT, this::handleSourceFailure);
+        copyId = source.addCopy(this);
+        source.sendRequest(
+                copyId,
+                CopyRequest.newBuilder()
+                        .setOpen(CopyRequest.Open.newBuilder()
+                                .setBlockId(version.getBlockId())
+                                .setGenerationStamp(version.getGenerationStamp())
+                                .setLength(version.getLength())));
     }
 
     void cancel() {
         abortCopy(Outcome.OUTCOME_CANCELLED, "");
     }
 
-    @Override
-    public void onMessage(CopyPiece piece) {
+    void receivePiece(CopyPiece piece) {
         if (!piece.getError().isEmpty()) {
             abortCopy(Outcome.OUTCOME_SOURCE_FAILED, piece.getError());
             return;
@@ -85,8 +77,8 @@ final class IncomingCopy implements ConnectionHandler<CopyPiece> {
         continueCopy();
     }
 
-    @Override
-    public void onClosed(String reason) {
+    /** Aborts the copy unless every piece has arrived. */
+    void handleSourceFailure(String reason) {
         if (receivedBytes != version.getLength() || (pieces.isEmpty() && !workerBusy)) {
             abortCopy(Outcome.OUTCOME_SOURCE_FAILED, reason);
         }
@@ -104,22 +96,22 @@ final class IncomingCopy implements ConnectionHandler<CopyPiece> {
             return;
         }
         if (result != null) {
-            finishCopy(result);
+            OrderResult failure = result;
+            workerBusy = true;
+            context.runOnWorker(() -> closeWriter(failure), this::finishCopy);
         } else if (!pieces.isEmpty()) {
             CopyPiece piece = pieces.remove();
             workerBusy = true;
             context.limiter()
                     .runWhenAllowed(
                             piece.getData().size(),
-                            () -> context.workers().execute(() -> {
-                                OrderResult finalResult = writePiece(piece);
-                                context.loop().execute(() -> finishPiece(finalResult));
-                            }));
+                            () -> context.runOnWorker(
+                                    () -> writePiece(piece).map(this::closeWriter), this::finishPiece));
         }
     }
 
     /** Returns the copy's result if this piece ends it. */
-    private @Nullable OrderResult writePiece(CopyPiece piece) {
+    private Optional<OrderResult> writePiece(CopyPiece piece) {
         try {
             ChecksumFormat format = getFormat(piece);
             if (writer == null) {
@@ -132,35 +124,39 @@ final class IncomingCopy implements ConnectionHandler<CopyPiece> {
                     piece.getChecksums().asReadOnlyByteBuffer(),
                     format);
             if (writer.getLength() < version.getLength()) {
-                return null;
+                return Optional.empty();
             }
             writer.finalizeReplica();
-            return OrderProtocol.createResult(Outcome.OUTCOME_DONE, "");
+            return Optional.of(OrderProtocol.createResult(Outcome.OUTCOME_DONE, ""));
         } catch (IOException e) {
-            return OrderProtocol.createResult(Outcome.OUTCOME_FAILED, e.toString());
+            return Optional.of(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, e.toString()));
         }
     }
 
-    private void finishPiece(@Nullable OrderResult finalResult) {
-        workerBusy = false;
-        if (finalResult != null) {
-            result = finalResult;
-        } else {
-            requireNonNull(connection).send(PIECE_WRITTEN);
+    private OrderResult closeWriter(OrderResult finalResult) {
+        if (writer != null) {
+            writer.close();
         }
-        continueCopy();
+        return finalResult;
+    }
+
+    private void finishPiece(Optional<OrderResult> finalResult) {
+        if (finalResult.isPresent()) {
+            finishCopy(finalResult.get());
+        } else {
+            workerBusy = false;
+            source.sendRequest(copyId, CopyRequest.newBuilder().setPieceWritten(true));
+            continueCopy();
+        }
     }
 
     private void finishCopy(OrderResult finalResult) {
+        if (finalResult.getOutcome() != Outcome.OUTCOME_DONE) {
+            source.sendRequest(copyId, CopyRequest.newBuilder().setAbort(true));
+        }
         idleTimer.cancel();
-        requireNonNull(connection).close();
-        workerBusy = true;
-        context.workers().execute(() -> {
-            if (writer != null) {
-                writer.close();
-            }
-            context.loop().execute(() -> callback.accept(finalResult));
-        });
+        source.removeCopy(copyId);
+        callback.accept(finalResult);
     }
 
     private static ChecksumFormat getFormat(CopyPiece piece) {

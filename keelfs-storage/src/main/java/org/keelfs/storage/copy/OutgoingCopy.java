@@ -1,18 +1,11 @@
 package org.keelfs.storage.copy;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
-import org.keelfs.core.net.Connection;
-import org.keelfs.core.net.ConnectionHandler;
-import org.keelfs.core.net.ProtocolViolationException;
-import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.storage.copy.proto.CopyPiece;
-import org.keelfs.storage.copy.proto.CopyRequest;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaReader;
 import org.slf4j.Logger;
@@ -22,44 +15,37 @@ import org.slf4j.LoggerFactory;
  * The source's end of one copy. It verifies what it reads, so a damaged source is marked corrupt instead of spreading.
  * Runs on the control loop, with at most one read at a time on a worker.
  */
-final class OutgoingCopy implements ConnectionHandler<CopyRequest> {
+final class OutgoingCopy {
     private static final Logger LOG = LoggerFactory.getLogger(OutgoingCopy.class);
 
+    /** Sends the pieces of one copy. */
+    interface PieceSender {
+        void sendPiece(CopyPiece.Builder piece, boolean isLast);
+    }
+
     private final TransferContext context;
-    private final Connection<CopyPiece> connection;
-    private final IdleTimer idleTimer;
-    private @Nullable ReplicaVersion version;
+    private final ReplicaVersion version;
+    private final PieceSender sender;
     private @Nullable ReplicaReader reader;
     private long offset;
     private int creditCount;
     private boolean reading;
-    private boolean finished;
+    private boolean aborted;
 
-    OutgoingCopy(TransferContext context, Connection<CopyPiece> connection) {
+    OutgoingCopy(TransferContext context, ReplicaVersion version, PieceSender sender) {
         this.context = context;
-        this.connection = connection;
-        idleTimer = new IdleTimer(context.loop(), () -> onClosed("timeout"));
+        this.version = version;
+        this.sender = sender;
     }
 
-    @Override
-    public void onMessage(CopyRequest request) {
-        if (request.hasOpen() != (version == null)) {
-            throw new ProtocolViolationException("unexpected copy request " + request.getKindCase());
-        }
-        idleTimer.recordActivity();
-        if (request.hasOpen()) {
-            CopyRequest.Open open = request.getOpen();
-            version = OrderProtocol.createVersion(open.getBlockId(), open.getGenerationStamp(), open.getLength());
-        }
-        creditCount += request.hasOpen() ? CopyProtocol.WINDOW_PIECE_COUNT : 1;
+    /** Allows {@code pieceCount} further pieces. */
+    void addCredit(int pieceCount) {
+        creditCount += pieceCount;
         continueCopy();
     }
 
-    @Override
-    public void onClosed(String reason) {
-        idleTimer.cancel();
-        connection.close();
-        finished = true;
+    void abort() {
+        aborted = true;
         continueCopy();
     }
 
@@ -67,28 +53,34 @@ final class OutgoingCopy implements ConnectionHandler<CopyRequest> {
         if (reading) {
             return;
         }
-        if (finished) {
-            closeReader();
+        if (aborted) {
+            context.workers().execute(this::closeReader);
         } else if (creditCount > 0) {
             creditCount--;
             reading = true;
-            context.workers().execute(() -> {
-                CopyPiece piece = readPiece(requireNonNull(version));
-                context.loop()
-                        .execute(() ->
-                                context.limiter().runWhenAllowed(piece.getData().size(), () -> sendPiece(piece)));
-            });
+            context.runOnWorker(
+                    this::readNextPiece,
+                    piece -> context.limiter().runWhenAllowed(piece.getData().size(), () -> sendPiece(piece)));
         }
     }
 
-    private CopyPiece readPiece(ReplicaVersion replica) {
+    private CopyPiece.Builder readNextPiece() {
+        CopyPiece.Builder piece = readPiece();
+        offset += piece.getData().size();
+        if (isLastPiece(piece)) {
+            closeReader();
+        }
+        return piece;
+    }
+
+    private CopyPiece.Builder readPiece() {
         try {
             if (reader == null) {
-                reader = FinalizedReplicas.openExactly(context.store(), replica);
+                reader = FinalizedReplicas.openExactly(context.store(), version);
             }
             ChecksumFormat format = reader.getChecksumFormat();
             long pieceBytes = Math.max(format.chunkBytes(), format.getChunkStart(CopyProtocol.PIECE_BYTES));
-            int byteCount = (int) Math.min(pieceBytes, replica.getLength() - offset);
+            int byteCount = (int) Math.min(pieceBytes, version.getLength() - offset);
             ByteBuffer data = ByteBuffer.allocate(byteCount);
             ByteBuffer checksums = ByteBuffer.allocate(format.getChecksumBytes(byteCount));
             reader.readVerified(offset, byteCount, data, checksums);
@@ -96,34 +88,34 @@ final class OutgoingCopy implements ConnectionHandler<CopyRequest> {
                     .setData(UnsafeByteOperations.unsafeWrap(data.array()))
                     .setChecksums(UnsafeByteOperations.unsafeWrap(checksums.array()))
                     .setChunkBytes(format.chunkBytes())
-                    .setCastagnoli(format.algorithm() == ChecksumFormat.Algorithm.CRC32C)
-                    .build();
+                    .setCastagnoli(format.algorithm() == ChecksumFormat.Algorithm.CRC32C);
         } catch (IOException e) {
-            return CopyPiece.newBuilder().setError(e.toString()).build();
+            return CopyPiece.newBuilder().setError(e.toString());
         }
     }
 
-    private void sendPiece(CopyPiece piece) {
+    private boolean isLastPiece(CopyPiece.Builder piece) {
+        return !piece.getError().isEmpty() || offset == version.getLength();
+    }
+
+    private void sendPiece(CopyPiece.Builder piece) {
         reading = false;
-        connection.send(piece);
-        offset += piece.getData().size();
-        finished |=
-                !piece.getError().isEmpty() || offset == requireNonNull(version).getLength();
-        continueCopy();
+        boolean isLast = isLastPiece(piece);
+        if (!aborted) {
+            sender.sendPiece(piece, isLast);
+        }
+        if (!isLast) {
+            continueCopy();
+        }
     }
 
     private void closeReader() {
-        ReplicaReader openReader = reader;
-        reader = null;
-        if (openReader != null) {
-            context.workers().execute(() -> {
-                try {
-                    openReader.close();
-                } catch (IOException e) {
-                    LOG.warn(
-                            "Cannot close block {}: {}", openReader.getReplica().blockId(), e.toString());
-                }
-            });
+        try {
+            if (reader != null) {
+                reader.close();
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot close block {}: {}", version.getBlockId(), e.toString());
         }
     }
 }

@@ -74,10 +74,10 @@ public final class StorageNode implements AutoCloseable {
                 store,
                 configuration.get(StorageNodeSettings.SCRUB_INTERVAL),
                 configuration.get(StorageNodeSettings.SCRUB_BANDWIDTH));
-        copies = new CopyService(
-                runtime, controlLoop, store, identity.address(), configuration.get(OrderSettings.REPAIR_BANDWIDTH));
-        OrderReceiver orderReceiver = new OrderReceiver(
-                identity.name(), positionStore, new OrderExecutor(runtime, controlLoop, store, copies), orderLog);
+        long repairBytesPerSecond = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
+        copies = new CopyService(runtime, controlLoop, store, identity.address(), repairBytesPerSecond);
+        OrderExecutor orderExecutor = new OrderExecutor(runtime, controlLoop, store, copies, repairBytesPerSecond);
+        OrderReceiver orderReceiver = new OrderReceiver(identity.name(), positionStore, orderExecutor, orderLog);
         try {
             orderListener = runtime.getNetwork()
                     .listen(identity.address(), OrderProtocol.PROTOCOL, List.of(controlLoop), orderReceiver::accept);

@@ -18,15 +18,17 @@ import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.order.proto.RestoreOrder;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.storage.copy.BandwidthLimiter;
 import org.keelfs.storage.copy.CopyService;
 import org.keelfs.storage.copy.FinalizedReplicas;
+import org.keelfs.storage.copy.TransferContext;
 import org.keelfs.storage.replica.FencedReplica;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
-import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.TrashedReplica;
+import org.keelfs.storage.scrub.ThrottledVerifier;
 
 /** Executes admitted orders on worker threads. Every method and callback runs on the control loop. */
 public final class OrderExecutor {
@@ -45,15 +47,21 @@ public final class OrderExecutor {
 
     private final Executor cleanupWorkers;
 
+    /** Has a bandwidth limit of its own, because sharing that of the copies would delay repair past its stated time. */
+    private final ThrottledVerifier verifier;
+
     /** For each block, the admitted deletions that have not finished. */
     private final Long2IntOpenHashMap deletionCounts = new Long2IntOpenHashMap(0);
 
-    public OrderExecutor(NodeRuntime runtime, EventLoop loop, ReplicaStore store, CopyService copies) {
+    public OrderExecutor(
+            NodeRuntime runtime, EventLoop loop, ReplicaStore store, CopyService copies, long verifiedBytesPerSecond) {
         this.loop = loop;
         this.store = store;
         this.copies = copies;
         recoveryWorkers = runtime.getWorkerPool("recovery", 8);
         cleanupWorkers = runtime.getWorkerPool("cleanup", 4);
+        BandwidthLimiter limiter = new BandwidthLimiter(runtime.getClock(), loop, verifiedBytesPerSecond);
+        verifier = new ThrottledVerifier(new TransferContext(loop, cleanupWorkers, store, limiter), 0);
     }
 
     void executeOrder(Order order, Consumer<OrderResult> callback) {
@@ -85,17 +93,18 @@ public final class OrderExecutor {
     private void startConfirmation(ConfirmOrder order, Consumer<OrderResult> callback) {
         if (deletionCounts.containsKey(order.getReplica().getBlockId())) {
             callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "the replica is being deleted"));
-            return;
+        } else if (order.getVerifyChecksums()) {
+            verifier.verifyReplica(
+                    order.getReplica(),
+                    failure -> callback.accept(
+                            failure.map(OrderExecutor::describeFailure).orElse(DONE)));
+        } else {
+            runTask(cleanupWorkers, () -> confirmReplica(order.getReplica()), callback);
         }
-        runTask(cleanupWorkers, () -> confirmReplica(order), callback);
     }
 
-    private OrderResult confirmReplica(ConfirmOrder order) throws IOException {
-        try (ReplicaReader reader = FinalizedReplicas.openExactly(store, order.getReplica())) {
-            if (order.getVerifyChecksums()) {
-                reader.verifyRange(0, order.getReplica().getLength());
-            }
-        }
+    private OrderResult confirmReplica(ReplicaVersion replica) throws IOException {
+        FinalizedReplicas.openExactly(store, replica).close();
         return DONE;
     }
 

@@ -1,15 +1,16 @@
 package org.keelfs.storage.scrub;
 
-import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.storage.copy.BandwidthLimiter;
+import org.keelfs.storage.copy.FinalizedReplicas;
+import org.keelfs.storage.copy.TransferContext;
 import org.keelfs.storage.replica.InventorySnapshot;
-import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.slf4j.Logger;
@@ -26,28 +27,25 @@ public final class Scrubber {
     /** Leaves the disks to the scan and to returning clients after a start. */
     private static final Duration MAX_START_DELAY = Duration.ofMinutes(10);
 
-    private static final int STEP_BYTES = 1 << 20;
-
     /** Charged for a smaller step, which costs a seek all the same. */
     private static final int MIN_STEP_BYTES = 64 * 1024;
 
     private final EventLoop loop;
-    private final Executor worker;
     private final ReplicaStore store;
     private final RandomGenerator random;
     private final Duration interval;
-    private final BandwidthLimiter limiter;
+    private final ThrottledVerifier verifier;
     private Cancellable timer = () -> {};
     private int volumeIndex;
-    private boolean closed;
 
     public Scrubber(NodeRuntime runtime, EventLoop loop, ReplicaStore store, Duration interval, long bytesPerSecond) {
         this.loop = loop;
         this.store = store;
         this.interval = interval;
-        worker = runtime.getWorkerPool("scrub", 1);
         random = runtime.createRandom();
-        limiter = new BandwidthLimiter(runtime.getClock(), loop, bytesPerSecond);
+        BandwidthLimiter limiter = new BandwidthLimiter(runtime.getClock(), loop, bytesPerSecond);
+        verifier = new ThrottledVerifier(
+                new TransferContext(loop, runtime.getWorkerPool("scrub", 1), store, limiter), MIN_STEP_BYTES);
     }
 
     public void start() {
@@ -63,14 +61,14 @@ public final class Scrubber {
     }
 
     public void close() {
-        closed = true;
+        verifier.close();
         timer.cancel();
     }
 
     private void verifyNextReplica(InventorySnapshot cursor, int remainingVolumeCount) {
         while (cursor.advance()) {
             if (cursor.getState() == ReplicaState.FINALIZED) {
-                verifyFrom(0, cursor, remainingVolumeCount);
+                verifyCurrentReplica(cursor, remainingVolumeCount);
                 return;
             }
         }
@@ -83,38 +81,18 @@ public final class Scrubber {
         }
     }
 
-    private void verifyFrom(long offset, InventorySnapshot cursor, int remainingVolumeCount) {
+    private void verifyCurrentReplica(InventorySnapshot cursor, int remainingVolumeCount) {
         long blockId = cursor.getBlockId();
-        long generationStamp = cursor.getGenerationStamp();
-        long remainingBytes = cursor.getLength() - offset;
-        limiter.runWhenAllowed(
-                Math.clamp(remainingBytes, MIN_STEP_BYTES, STEP_BYTES),
-                () -> worker.execute(() -> {
-                    boolean continuesReplica =
-                            verifyStep(blockId, generationStamp, offset) && remainingBytes > STEP_BYTES;
-                    loop.execute(() -> {
-                        if (closed) {
-                            return;
-                        }
-                        if (continuesReplica) {
-                            verifyFrom(offset + STEP_BYTES, cursor, remainingVolumeCount);
-                        } else {
-                            verifyNextReplica(cursor, remainingVolumeCount);
-                        }
-                    });
-                }));
-    }
-
-    /** Opens the replica for each step, so that a slow pass never keeps a deleted one's space in use. */
-    private boolean verifyStep(long blockId, long generationStamp, long offset) {
-        try (ReplicaReader reader = store.openReader(blockId, generationStamp)) {
-            reader.verifyRange(offset, STEP_BYTES);
-            return true;
-        } catch (IOException e) {
-            if (store.findReplica(blockId) != null) {
-                LOG.warn("Block {} failed verification at offset {}: {}", blockId, offset, e.toString());
+        ReplicaVersion version = OrderProtocol.createVersion(blockId, cursor.getGenerationStamp(), cursor.getLength());
+        verifier.verifyReplica(version, failure -> {
+            // A replica that has changed since the snapshot is no failure, and the store logs a corrupt one.
+            if (failure.isPresent() && FinalizedReplicas.matchesVersion(store.findReplica(blockId), version)) {
+                LOG.warn(
+                        "Block {} failed verification: {}",
+                        blockId,
+                        failure.get().toString());
             }
-            return false;
-        }
+            verifyNextReplica(cursor, remainingVolumeCount);
+        });
     }
 }

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.order.proto.CancelCopyOrder;
+import org.keelfs.core.order.proto.ConfirmOrder;
 import org.keelfs.core.order.proto.CopyOrder;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
@@ -83,8 +84,48 @@ class CopyTest {
         simulation.runFor(Duration.ofMillis(500));
         source.machine.pause();
 
-        simulation.runUntil(copy::isDone, Duration.ofSeconds(61));
+        simulation.runUntil(copy::isDone, Duration.ofSeconds(11));
         assertThat(copy.join().getOutcome()).isEqualTo(Outcome.OUTCOME_SOURCE_FAILED);
+    }
+
+    @Test
+    void failedCopyLeavesTheOthersOnItsConnectionRunning() throws IOException {
+        ReplicaVersion cancelledReplica = source.writeReplica(2, 11, LENGTH);
+        CompletableFuture<OrderResult> copy = startCopy(replica);
+        CompletableFuture<OrderResult> cancelledCopy = startCopy(cancelledReplica);
+        CompletableFuture<OrderResult> missingCopy = startCopy(OrderProtocol.createVersion(3, 12, 100));
+        simulation.runFor(Duration.ofMillis(500));
+        client.runOrder(
+                client.createOrder(1).setCancelCopy(CancelCopyOrder.newBuilder().setBlockId(2)));
+
+        assertThat(simulation.awaitResult(missingCopy).getOutcome()).isEqualTo(Outcome.OUTCOME_SOURCE_FAILED);
+        assertThat(simulation.awaitResult(cancelledCopy).getOutcome()).isEqualTo(Outcome.OUTCOME_CANCELLED);
+        assertThat(simulation.awaitResult(copy).getOutcome()).isEqualTo(Outcome.OUTCOME_DONE);
+        assertThat(target.readReplica(1)).isEqualTo(SimulatedStorageNode.createContents(1, LENGTH));
+    }
+
+    @Test
+    void outlastsASourceWhoseDiskIsSlowerThanTheSilenceTimeout() throws IOException {
+        ReplicaVersion smallReplica = source.writeReplica(2, 11, 100);
+        source.machine.setWorkerDelay(Duration.ofSeconds(15), Duration.ofSeconds(16));
+
+        CompletableFuture<OrderResult> copy = startCopy(smallReplica);
+        simulation.runUntil(copy::isDone, Duration.ofSeconds(20));
+
+        assertThat(copy.join().getOutcome()).isEqualTo(Outcome.OUTCOME_DONE);
+    }
+
+    @Test
+    void verificationBeforeATrimKeepsToTheBandwidthLimit() throws IOException {
+        ReplicaVersion largeReplica = target.writeReplica(2, 11, 5 << 20);
+        long startNanos = simulation.nowNanos();
+
+        Outcome outcome = client.runOrder(client.createOrder(1)
+                .setConfirm(ConfirmOrder.newBuilder().setReplica(largeReplica).setVerifyChecksums(true)));
+
+        assertThat(outcome).isEqualTo(Outcome.OUTCOME_DONE);
+        assertThat(Duration.ofNanos(simulation.nowNanos() - startNanos))
+                .isBetween(Duration.ofSeconds(4), Duration.ofSeconds(6));
     }
 
     @Test

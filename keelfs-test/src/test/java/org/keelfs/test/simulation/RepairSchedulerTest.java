@@ -78,7 +78,25 @@ class RepairSchedulerTest {
     }
 
     @Test
-    void deadlineChargesASmallReplicaFortyMilliseconds() throws IOException {
+    void repairsManySmallBlocksIntoOneNodeWithinTheStatedTime() throws IOException {
+        ScriptedCluster smallCluster = new ScriptedCluster(1, 4, Map.of());
+        List<Long> blockIds = new ArrayList<>();
+        for (int index = 0; index < 400; index++) {
+            blockIds.add(smallCluster.writeFile("/file-" + index, 3, 0, 1, 2));
+        }
+        smallCluster.simulation.getNetwork().setDelay(Duration.ofMillis(30), Duration.ofMillis(31));
+
+        smallCluster.killAndDeclareLost(smallCluster.getStorageNode(0));
+        smallCluster.simulation.runFor(RepairManager.computeRepairTime(400L * BLOCK_LENGTH, 100_000_000));
+
+        smallCluster.assertOrderCounts(400, 0);
+        for (long blockId : blockIds) {
+smallCluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+}
+    }
+
+    @Test
+    void deadlineCountsTheHeldBytes() throws IOException {
         for (int index = 0; index < 20; index++) {
             cluster.writeFile("/file-" + index, 3, 0, 1, 2);
         }
@@ -87,8 +105,9 @@ class RepairSchedulerTest {
 
         RepairProgress progress = cluster.getStatus().getRepair();
         assertThat(progress.getHeldBytes()).isEqualTo(20 * BLOCK_LENGTH);
-        // 10 s + 1.25 x 20 replicas x 40 ms / 2 nodes
-        assertThat(progress.getDeadlineMillis() - progress.getHeldForMillis()).isEqualTo(10_500);
+        // 10 s + 1.25 x missing bytes / (bandwidth x 2 nodes)
+        assertThat(progress.getDeadlineMillis() - progress.getHeldForMillis())
+                .isEqualTo(10_000 + 1250L * 20 * BLOCK_LENGTH / (2 * BYTES_PER_SECOND));
     }
 
     @ParameterizedTest

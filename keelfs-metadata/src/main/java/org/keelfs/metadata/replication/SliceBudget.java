@@ -1,0 +1,31 @@
+package org.keelfs.metadata.replication;
+
+import java.time.Duration;
+
+/** Bounds one task of repair work on the apply thread, behind which client calls wait. */
+final class SliceBudget {
+    /** The pause between two slices of the same work. */
+    static final Duration PAUSE = Duration.ofMillis(1);
+
+    private static final long MAX_NANOS = Duration.ofMillis(1).toNanos() / 3;
+
+    /** A slice makes this much progress even if its thread was preempted. */
+    private static final int MIN_BLOCK_COUNT = 8;
+
+    private static final int MAX_BLOCK_COUNT = 128;
+
+    private final ClusterView cluster;
+    private final long startNanos;
+    private int blockCount;
+
+    SliceBudget(ClusterView cluster) {
+        this.cluster = cluster;
+        startNanos = cluster.nowNanos();
+    }
+
+    /** Returns whether the slice may handle one more block. */
+    boolean tryTakeBlock() {
+        return ++blockCount <= MIN_BLOCK_COUNT
+                || (blockCount <= MAX_BLOCK_COUNT && cluster.nowNanos() - startNanos < MAX_NANOS);
+    }
+}

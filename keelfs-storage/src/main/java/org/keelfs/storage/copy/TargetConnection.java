@@ -1,0 +1,68 @@
+package org.keelfs.storage.copy;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.storage.copy.proto.CopyPiece;
+import org.keelfs.storage.copy.proto.CopyRequest;
+
+/** A source's connection from one target, with the copies that run on it. Runs on the control loop. */
+final class TargetConnection implements ConnectionHandler<CopyRequest> {
+    private final TransferContext context;
+    private final Connection<CopyPiece> connection;
+    private final IdleTimer idleTimer;
+    private final Cancellable keepAliveTimer;
+    private final Long2ObjectMap<OutgoingCopy> copiesById = new Long2ObjectLinkedOpenHashMap<>();
+
+    TargetConnection(TransferContext context, Connection<CopyPiece> connection) {
+        this.context = context;
+        this.connection = connection;
+        idleTimer = new IdleTimer(context.loop(), CopyProtocol.IDLE_TIMEOUT, this::onClosed);
+        keepAliveTimer = context.loop()
+                .scheduleRepeating(
+                        CopyProtocol.KEEP_ALIVE_INTERVAL, () -> connection.send(CopyPiece.getDefaultInstance()));
+    }
+
+    @Override
+    public void onMessage(CopyRequest request) {
+        idleTimer.recordActivity();
+        OutgoingCopy copy = copiesById.get(request.getCopyId());
+        if (request.hasOpen()) {
+            if (copy != null) {
+                throw new ProtocolViolationException("copy " + request.getCopyId() + " is already open");
+            }
+            openCopy(request.getCopyId(), request.getOpen());
+        } else if (copy != null && request.hasAbort()) {
+            copiesById.remove(request.getCopyId()).abort();
+        } else if (copy != null) {
+            copy.addCredit(1);
+        }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+        idleTimer.cancel();
+        keepAliveTimer.cancel();
+        connection.close();
+        copiesById.values().forEach(OutgoingCopy::abort);
+        copiesById.clear();
+    }
+
+    private void openCopy(long copyId, CopyRequest.Open open) {
+        OutgoingCopy copy = new OutgoingCopy(
+                context,
+                OrderProtocol.createVersion(open.getBlockId(), open.getGenerationStamp(), open.getLength()),
+                (piece, isLast) -> {
+                    connection.send(piece.setCopyId(copyId).build());
+                    if (isLast) {
+                        copiesById.remove(copyId);
+                    }
+                });
+        copiesById.put(copyId, copy);
+        copy.addCredit(CopyProtocol.WINDOW_PIECE_COUNT);
+    }
+}
