@@ -1,9 +1,9 @@
 package org.keelfs.metadata.replication;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -131,8 +131,8 @@ final class CopyScheduler {
             return Attempt.BUSY;
         }
         Copy copy = new Copy(version, sourceNode, targetNode);
- copy.batchPosition = extendsBatch ? previous.batchPosition + 1 : 0;
- lastCopyBySource.put(sourceNode, copy);
+        copy.batchPosition = extendsBatch ? previous.batchPosition + 1 : 0;
+        lastCopyBySource.put(sourceNode, copy);
         copiesByBlockId
                 .computeIfAbsent(version.getBlockId(), _ -> new ArrayList<>(1))
                 .add(copy);
@@ -191,8 +191,7 @@ final class CopyScheduler {
             int nodeIndex = position < countedCount
                     ? block.getCountedNodes().getInt(position)
                     : block.getLeavingNodes().getInt(position - countedCount);
-            if ((bestNode == BlockPlacement.NO_NODE
-                            || rankSource(nodeIndex) < rankSource(bestNode))
+            if ((bestNode == BlockPlacement.NO_NODE || rankSource(nodeIndex) < rankSource(bestNode))
                     && cluster.liveness().isResponsive(nodeIndex)) {
                 bestNode = nodeIndex;
             }
@@ -230,8 +229,8 @@ final class CopyScheduler {
             return;
         }
         if (outcome == Outcome.OUTCOME_SOURCE_FAILED) {
-failureNanosBySource.put(copy.sourceNode, cluster.nowNanos());
-}
+            failureNanosBySource.put(copy.sourceNode, cluster.nowNanos());
+        }
         LOG.info(
                 "Copy of block {} from {} to {} ended with {}: {}",
                 copy.version.getBlockId(),

@@ -91,8 +91,8 @@ class RepairSchedulerTest {
 
         smallCluster.assertOrderCounts(400, 0);
         for (long blockId : blockIds) {
-smallCluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
-}
+            smallCluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+        }
     }
 
     @Test
