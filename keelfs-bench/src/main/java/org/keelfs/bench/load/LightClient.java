@@ -18,22 +18,18 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Create
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetListingRequestProto;
-import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetListingResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Rename2RequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetPermissionRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.CryptoProtocolVersionProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DirectoryListingProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
@@ -201,10 +197,8 @@ final class LightClient {
                     .setLength(PREFETCH_BLOCK_COUNT * blockSize)
                     .build();
             sendCall("getBlockLocations", request, input -> {
-                LocatedBlocksProto blocks =
-                        GetBlockLocationsResponseProto.parseFrom(input).getLocations();
-                checkBlocks(file, firstPosition, blocks);
-                int endPosition = firstPosition + blocks.getBlocksCount();
+                int endPosition =
+                        new ResponseChecker(context.checker(), input).checkBlockLocations(file, firstPosition);
                 boolean complete = endPosition >= Math.min(PREFETCH_BLOCK_COUNT, dataset.getBlockCount(file));
                 if (!complete) {
                     locateBlocks(file, endPosition);
@@ -239,17 +233,7 @@ final class LightClient {
                     .setNeedLocation(false)
                     .build();
             sendCall("getListing", request, input -> {
-                GetListingResponseProto response = GetListingResponseProto.parseFrom(input);
-                checkEqual("existence", true, response.hasDirList());
-                DirectoryListingProto listing = response.getDirList();
-                List<HdfsFileStatusProto> entries = listing.getPartialListingList();
-                context.checker()
-                        .checkListing(
-                                directory,
-                                entries.size(),
-                                listing.getRemainingEntries() > 0,
-                                index -> entries.get(index).getPath().toStringUtf8(),
-                                index -> entries.get(index).getLength());
+                new ResponseChecker(context.checker(), input).checkListing(directory);
                 return true;
             });
         }
@@ -296,27 +280,6 @@ final class LightClient {
                                     .build(),
                             _ -> finishChange(change, true));
                 default -> createFile(change);
-            }
-        }
-
-        private void checkBlocks(int file, int firstPosition, LocatedBlocksProto blocks) {
-            checkEqual("file length", dataset.getFileLength(file), blocks.getFileLength());
-            checkEqual("presence of a block", true, blocks.getBlocksCount() > 0);
-            for (int position = firstPosition; position < firstPosition + blocks.getBlocksCount(); position++) {
-                LocatedBlockProto located = blocks.getBlocks(position - firstPosition);
-                ExtendedBlockProto block = located.getB();
-                context.checker()
-                        .checkBlock(
-                                file,
-                                position,
-                                block.getBlockId(),
-                                block.getGenerationStamp(),
-                                block.getNumBytes(),
-                                located.getLocsCount());
-                for (DatanodeInfoProto location : located.getLocsList()) {
-                    context.checker()
-                            .checkLocation(file, position, location.getId().getXferPort());
-                }
             }
         }
 

@@ -56,13 +56,14 @@ public record LoadSummary(
     public String toString() {
         return String.format(
                 Locale.ROOT,
-                "%d done, p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, longest write %.3f s, longest read %.3f s",
+                "%d done, p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, longest write %.3f s, longest read %.3f s, p99 of opens %.2f ms",
                 callLatencies.getTotalCount(),
                 getLatencyMillis(50),
                 getLatencyMillis(99),
                 getLatencyMillis(99.9),
                 getWriteOutageSeconds(),
-                getReadOutageSeconds());
+                getReadOutageSeconds(),
+                readLatencies.getValueAtPercentile(99) / 1e3);
     }
 
     private static Histogram addHistograms(Histogram first, Histogram second) {

@@ -37,6 +37,16 @@ public interface Journal extends AutoCloseable {
     void runWhenCommitted(Runnable action);
 
     /**
+     * Runs {@code action} once a majority has confirmed this server's epoch in a round that began after this call. The
+     * round has no records, so it waits for no sync. Each call sends a round, so the caller must batch its actions. Allowed
+     * when {@link #append} is. If the epoch ends first, {@code action} never runs.
+     */
+    void runWhenConfirmed(Runnable action);
+
+    /** Returns the id of the last transaction that is both applied and known to be committed. */
+    long getCommittedTransactionId();
+
+    /**
      * Returns the size of the records that are appended and not committed. The journal does not bound it, so the caller
      * must stop taking requests while it is large.
      */

@@ -116,6 +116,18 @@ public final class JournalClient implements Journal {
     }
 
     @Override
+    public void runWhenConfirmed(Runnable action) {
+        getActiveWriter().runWhenConfirmed(action);
+    }
+
+    @Override
+    public long getCommittedTransactionId() {
+        return role instanceof Writing writing && !(role instanceof Elected)
+                ? writing.writer.getCommitted().getTransactionId()
+                : tailer.getAppliedTransactionId();
+    }
+
+    @Override
     public long getUncommittedBytes() {
         return role instanceof Writing writing ? writing.writer.getUncommittedBytes() : 0;
     }

@@ -29,10 +29,15 @@ import org.keelfs.journal.protocol.Ticks;
  */
 final class QuorumWriter {
     /** Further records wait for the next round, so batches grow with load. */
+    private static final int MAX_GATES_IN_FLIGHT = 3;
+
     private static final int MAX_ROUNDS_IN_FLIGHT = 8;
 
     /** How long the slowest node is awaited before the witness is saved instead. A healthy node answers sooner. */
     private static final Duration WITNESS_DELAY = Duration.ofMillis(1);
+
+    /** An action that waits for one round, and for no record. */
+    private record Confirmation(long round, Runnable action) {}
 
     /** The actions that wait for one round. */
     private record Gate(long round, long transactionId, long appendedBytes, List<Runnable> actions) {}
@@ -44,6 +49,7 @@ final class QuorumWriter {
     private final BatchWindow window;
     private final NavigableMap<Integer, Follower> followers = new TreeMap<>();
     private final Queue<Gate> gates = new ArrayDeque<>();
+    private final Queue<Confirmation> confirmations = new ArrayDeque<>();
     private final List<ByteString> pendingRecords = new ArrayList<>();
     private List<Runnable> pendingActions = new ArrayList<>();
     private Position committed;
@@ -119,7 +125,7 @@ final class QuorumWriter {
     }
 
     boolean isIdle() {
-        return gates.isEmpty() && pendingRecords.isEmpty() && pendingActions.isEmpty();
+        return gates.isEmpty() && confirmations.isEmpty() && pendingRecords.isEmpty() && pendingActions.isEmpty();
     }
 
     long append(ByteString record) {
@@ -134,8 +140,14 @@ final class QuorumWriter {
         scheduleFlush();
     }
 
+    void runWhenConfirmed(Runnable action) {
+        sendRound(false);
+        confirmations.add(new Confirmation(round, action));
+    }
+
     void close() {
         closed = true;
+        confirmations.clear();
         gates.clear();
     }
 
@@ -171,13 +183,14 @@ final class QuorumWriter {
         }
         follower.onReply(reply);
         advanceCommit();
-        flush();
         releaseGates();
+        flush();
     }
 
     void onWitnessSaved() {
         advanceCommit();
         releaseGates();
+        flush();
     }
 
     private void addFollower(NodeLink link, boolean trusted) {
@@ -198,7 +211,7 @@ final class QuorumWriter {
         if (closed || round - confirmedRound >= MAX_ROUNDS_IN_FLIGHT) {
             return;
         }
-        if (!pendingRecords.isEmpty() || !pendingActions.isEmpty()) {
+        if (gates.size() < MAX_GATES_IN_FLIGHT && (!pendingRecords.isEmpty() || !pendingActions.isEmpty())) {
             sealBatches();
             gates.add(new Gate(round + 1, getLastTransactionId(), appendedBytes, pendingActions));
             pendingActions = new ArrayList<>();
@@ -291,6 +304,9 @@ final class QuorumWriter {
     }
 
     private void releaseGates() {
+        while (!confirmations.isEmpty() && confirmations.element().round() <= confirmedRound) {
+            confirmations.remove().action().run();
+        }
         while (!gates.isEmpty()
                 && gates.element().round() <= confirmedRound
                 && gates.element().transactionId() <= committed.getTransactionId()) {

@@ -20,6 +20,14 @@ public interface EditLog {
      */
     void runWhenCommitted(Runnable action);
 
+    /**
+     * Runs {@code action} on the apply thread once a journal round that began after this call has a majority, and never if
+     * the server is deposed first. Unlike {@link #runWhenCommitted}, it need not wait for any record or sync.
+     */
+    default void runWhenConfirmed(Runnable action) {
+        runWhenCommitted(action);
+    }
+
     long getEpoch();
 
     long getLastAppliedTransactionId();

@@ -48,6 +48,13 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
     }
 
     @Override
+    public void runWhenConfirmed(Runnable action) {
+        if (!closed) {
+            journal.runWhenConfirmed(action);
+        }
+    }
+
+    @Override
     public long getEpoch() {
         return epoch;
     }
@@ -59,7 +66,7 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
 
     @Override
     public long getCommittedTransactionId() {
-        return journal.getStatus().committedTransactionId();
+        return journal.getCommittedTransactionId();
     }
 
     /** Returns the size of the records that await a majority. */

@@ -1,5 +1,7 @@
 package org.keelfs.metadata.namespace;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.CallContext;
@@ -8,33 +10,40 @@ import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.GetListing;
+import org.keelfs.metadata.api.DirectoryListing;
+import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.LocatedBlocks;
 
 /**
  * Answers open, stat and list on the caller's thread, where their cache misses do not queue behind one another.
  * Thread-safe.
  *
- * <p>A query reads the tables without a lock, and its result counts only if no edit was applied meanwhile. What it runs
+ * <p>A query reads the tables without a lock, and its result counts only if no edit that can disturb it was applied meanwhile. What it runs
  * must therefore tolerate inconsistent rows: it may throw, but must terminate and change nothing that another call
  * reads. Every other case, and every error, is left to the apply thread.
  */
 final class ConcurrentQueries {
     /** A second attempt finds its rows in the cache, so it is short and seldom collides again. */
-    private static final int MAX_ATTEMPT_COUNT = 4;
+    private static final int MAX_ATTEMPT_COUNT = 8;
 
-    /** About as long as an ordinary edit takes. */
-    private static final int MAX_SPIN_COUNT = 200;
+    /** Several times as long as an ordinary edit takes. */
+    private static final int MAX_SPIN_COUNT = 2000;
 
     private final StampedLock editLock;
+    private final EditMarks marks;
+    private final PathResolver resolver;
     private final QueryCalls queries;
 
-    ConcurrentQueries(StampedLock editLock, QueryCalls queries) {
-        this.editLock = editLock;
+    ConcurrentQueries(CallSupport support, QueryCalls queries) {
+        this.editLock = support.state().getEditLock();
+        this.marks = support.edits().getMarks();
+        this.resolver = support.resolver();
         this.queries = queries;
     }
 
     /** Returns the result of {@code request}, or null if it must run on the apply thread. */
     @Nullable
-    Object tryQuery(User user, CallContext context, ClientRequest<?> request) {
+    QueryResult<?> tryQuery(User user, CallContext context, ClientRequest<?> request) {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             long stamp = editLock.tryOptimisticRead();
             for (int spin = 0; stamp == 0 && spin < MAX_SPIN_COUNT; spin++) {
@@ -44,25 +53,60 @@ final class ConcurrentQueries {
             if (stamp == 0) {
                 return null;
             }
-            Object result = runQuery(user, context, request);
-            if (result == null || editLock.validate(stamp)) {
+            long firstOverlappingId = marks.getLastMark();
+            QueryResult<?> result = runQuery(user, context, request);
+            if (result == null
+                    || editLock.validate(stamp)
+                    || (result.transactionId() < firstOverlappingId && readsOnlyOwnRows(request, result))) {
                 return result;
             }
         }
         return null;
     }
 
-    private @Nullable Object runQuery(User user, CallContext context, ClientRequest<?> request) {
+    /**
+     * Returns whether edits of other inodes cannot have disturbed the query. They can make a lookup miss, in the name index
+     * or among the leases and open blocks. A listing is too long to fit between two edits of a busy server.
+     */
+    private static boolean readsOnlyOwnRows(ClientRequest<?> request, QueryResult<?> result) {
+        return request instanceof GetListing list
+                && !list.needLocations()
+                && !result.value().equals(Optional.empty());
+    }
+
+    private @Nullable QueryResult<?> runQuery(User user, CallContext context, ClientRequest<?> request) {
         try {
             return switch (request) {
-                case GetBlockLocations open -> queries.tryGetBlockLocations(user, context, open);
-                case GetFileInfo stat when !stat.needTokens() -> queries.getFileInfo(user, context, stat);
-                case GetListing list -> queries.getListing(user, context, list);
+                case GetBlockLocations open -> {
+                    ResolvedPath path = resolver.walkPath(user, open.path());
+                    LocatedBlocks blocks = queries.tryGetBlockLocations(user, context, open, path);
+                    yield blocks == null ? null : createResult(blocks, path);
+                }
+                case GetFileInfo stat
+                when !stat.needTokens() -> {
+                    ResolvedPath path = resolver.walkPath(user, stat.path());
+                    yield createResult(queries.getFileInfo(user, context, stat, path), path);
+                }
+                case GetListing list -> runListing(user, context, list);
                 default -> null;
             };
         } catch (ClientException | RuntimeException e) {
             // If the cause was not a concurrent edit, the apply thread meets it again.
             return null;
         }
+    }
+
+    private QueryResult<?> runListing(User user, CallContext context, GetListing request) throws ClientException {
+        ResolvedPath path = resolver.walkPath(user, request.path());
+        Optional<DirectoryListing> listing = queries.getListing(user, context, request, path);
+        long mark = marks.findPathMark(path.deepestInode());
+        for (FileStatus entry : listing.map(DirectoryListing::entries).orElse(List.of())) {
+            mark = Math.max(mark, marks.getMark((int) entry.fileId()));
+        }
+        return new QueryResult<>(listing, mark);
+    }
+
+    private QueryResult<?> createResult(Object value, ResolvedPath path) {
+        return new QueryResult<>(value, marks.findPathMark(path.deepestInode()));
     }
 }

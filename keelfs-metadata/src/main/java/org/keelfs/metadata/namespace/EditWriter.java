@@ -15,10 +15,24 @@ import org.keelfs.metadata.retry.CallOutcome;
 final class EditWriter {
     private final NamespaceState state;
     private final EditLog editLog;
+    private final EditMarks marks;
+    private long lastEditId;
+    private long lastUnmarkedId;
 
     EditWriter(NamespaceState state, EditLog editLog) {
         this.state = state;
         this.editLog = editLog;
+        marks = new EditMarks(state.getInodes());
+    }
+
+    EditMarks getMarks() {
+        return marks;
+    }
+
+    /** Returns the id of the last record that is not a namespace edit of this epoch, such as a change of the roster. */
+    long getLastUnmarkedTransactionId() {
+        long lastId = editLog.getLastAppliedTransactionId();
+        return lastId == lastEditId ? lastUnmarkedId : lastId;
     }
 
     /** Appends and applies the one edit that is the effect of {@code call}. */
@@ -31,14 +45,12 @@ final class EditWriter {
                     .setClientIdLow(context.clientIdLow())
                     .setCallId(context.callId()));
         }
-        editLog.append(record);
-        return state.getLastOutcome();
+        return appendRecord(record, edit);
     }
 
     /** Appends and applies an edit that the server makes on its own account. */
     CallOutcome appendServerEdit(NamespaceEdit.Builder edit) {
-        editLog.append(EditRecord.newBuilder().setNamespace(edit));
-        return state.getLastOutcome();
+        return appendRecord(EditRecord.newBuilder().setNamespace(edit), edit);
     }
 
     /** Returns the outcome of an earlier attempt that took effect, or null if the call may run. */
@@ -82,6 +94,13 @@ final class EditWriter {
             FenceCallEdit.Builder fence = FenceCallEdit.newBuilder().setRetryCount(context.retryCount());
             appendCallEdit(call, NamespaceEdit.newBuilder().setFenceCall(fence));
         }
+    }
+
+    private CallOutcome appendRecord(EditRecord.Builder record, NamespaceEdit.Builder edit) {
+        lastUnmarkedId = getLastUnmarkedTransactionId();
+        marks.markEdit(edit, editLog.getLastAppliedTransactionId() + 1);
+        lastEditId = editLog.append(record);
+        return state.getLastOutcome();
     }
 
     private @Nullable CallOutcome findOutcome(CallContext context) {

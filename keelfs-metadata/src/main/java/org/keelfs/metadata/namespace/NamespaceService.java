@@ -110,7 +110,7 @@ public final class NamespaceService implements AutoCloseable {
         SubtreeChecks subtreeChecks = new SubtreeChecks(state, permissions, loop);
         leaseManager = new LeaseManager(support, clock);
         queries = new QueryCalls(support, subtreeChecks);
-        concurrentQueries = new ConcurrentQueries(state.getEditLock(), queries);
+        concurrentQueries = new ConcurrentQueries(support, queries);
         directories = new DirectoryCalls(support, subtreeChecks);
         renames = new RenameCalls(support, subtreeChecks);
         attributes = new AttributeCalls(support);
@@ -141,10 +141,15 @@ public final class NamespaceService implements AutoCloseable {
      * can reflect any edit applied so far, so it too must pass through this epoch's commit gate.
      */
     @SuppressWarnings("unchecked") // Each handler returns the result type of its request.
-    public <R> @Nullable R tryQuery(CallContext context, ClientRequest<R> request) {
+    public <R> @Nullable QueryResult<R> tryQuery(CallContext context, ClientRequest<R> request) {
         return request instanceof Query
-                ? (R) concurrentQueries.tryQuery(users.getUser(context.user()), context, request)
+                ? (QueryResult<R>) concurrentQueries.tryQuery(users.getUser(context.user()), context, request)
                 : null;
+    }
+
+    /** Returns the last record that {@link QueryResult#transactionId} does not account for. */
+    public long getLastUnmarkedTransactionId() {
+        return edits.getLastUnmarkedTransactionId();
     }
 
     /** Resumes the closes that wait for a replica of {@code blockId}. It may append edits. */

@@ -35,9 +35,14 @@ final class PathResolver {
     /** Resolves a path that may not exist. It fails if an ancestor is a file or cannot be searched. */
     ResolvedPath resolvePath(User user, String text) throws ClientException {
         ResolvedPath path = walkPath(user, text);
+        checkTraversable(user, path);
+        return path;
+    }
+
+    /** Fails if an ancestor is a file or cannot be searched. */
+    void checkTraversable(User user, ResolvedPath path) throws ClientException {
         checkSearchable(user, path);
         checkAncestorIsDirectory(path, ErrorKind.ACCESS_DENIED);
-        return path;
     }
 
     /** Resolves a path that a call may create, whose syntax is held to stricter rules. */

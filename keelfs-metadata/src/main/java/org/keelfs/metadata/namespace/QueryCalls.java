@@ -61,7 +61,8 @@ final class QueryCalls {
     }
 
     LocatedBlocks getBlockLocations(User user, CallContext context, GetBlockLocations request) throws ClientException {
-        int file = resolveReadableFile(user, request);
+        checkRange(request);
+        int file = requireReadableFile(user, resolver.walkPath(user, request.path()));
         // Without tokens, a stream opens its file again, and then sees that the blocks differ.
         LocatedBlocks located = request.offset() > 0 && partialOpens.isReplaced(context, request.path(), file)
                 ? locator.locateForScheduling(file, request.offset(), getEndOffset(request), context)
@@ -73,19 +74,26 @@ final class QueryCalls {
 
     /** Returns what {@link #getBlockLocations} would, or null if that depends on state of the apply thread. */
     @Nullable
-    LocatedBlocks tryGetBlockLocations(User user, CallContext context, GetBlockLocations request)
+    LocatedBlocks tryGetBlockLocations(User user, CallContext context, GetBlockLocations request, ResolvedPath path)
             throws ClientException {
+        checkRange(request);
         if (request.offset() > 0) {
             return null;
         }
         LocatedBlocks located =
-                locator.locateForReading(resolveReadableFile(user, request), 0, getEndOffset(request), context);
+                locator.locateForReading(requireReadableFile(user, path), 0, getEndOffset(request), context);
         return BlockLocator.countLeadingLocated(located) == located.blocks().size() ? located : null;
     }
 
     Optional<FileStatus> getFileInfo(User user, CallContext context, GetFileInfo request) throws ClientException {
-        ResolvedPath path =
-                user.superuser() ? resolver.walkPath(user, request.path()) : resolver.resolvePath(user, request.path());
+        return getFileInfo(user, context, request, resolver.walkPath(user, request.path()));
+    }
+
+    Optional<FileStatus> getFileInfo(User user, CallContext context, GetFileInfo request, ResolvedPath path)
+            throws ClientException {
+        if (!user.superuser()) {
+            resolver.checkTraversable(user, path);
+        }
         int inode = path.getInode();
         if (inode == 0) {
             return Optional.empty();
@@ -100,7 +108,13 @@ final class QueryCalls {
     }
 
     Optional<DirectoryListing> getListing(User user, CallContext context, GetListing request) throws ClientException {
-        int inode = resolver.resolvePath(user, request.path()).getInode();
+        return getListing(user, context, request, resolver.walkPath(user, request.path()));
+    }
+
+    Optional<DirectoryListing> getListing(User user, CallContext context, GetListing request, ResolvedPath path)
+            throws ClientException {
+        resolver.checkTraversable(user, path);
+        int inode = path.getInode();
         if (inode == 0) {
             return Optional.empty();
         }
@@ -205,10 +219,12 @@ final class QueryCalls {
         return reported;
     }
 
-    private int resolveReadableFile(User user, GetBlockLocations request) throws ClientException {
+    private static void checkRange(GetBlockLocations request) throws ClientException {
         Limits.checkRange(ErrorKind.ILLEGAL_ARGUMENT, "The offset", request.offset(), 0, Long.MAX_VALUE);
         Limits.checkRange(ErrorKind.ILLEGAL_ARGUMENT, "The length", request.length(), 0, Long.MAX_VALUE);
-        ResolvedPath path = resolver.walkPath(user, request.path());
+    }
+
+    private int requireReadableFile(User user, ResolvedPath path) throws ClientException {
         resolver.checkAncestorIsDirectory(path, ErrorKind.ACCESS_DENIED);
         int file = resolver.requireFile(path);
         resolver.checkSearchable(user, path);

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Iterator;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.DeleteOrder;
 import org.keelfs.core.order.proto.Order;
@@ -24,7 +25,12 @@ import org.keelfs.metadata.order.OrderSender;
 final class ObsoleteReplicaDeleter implements AutoCloseable {
     private static final Duration IDLE_INTERVAL = Duration.ofMillis(500);
     private static final Duration BACKLOG_INTERVAL = Duration.ofMillis(20);
-    private static final int MAX_SLOTS_PER_PASS = 100_000;
+    private static final int MAX_SLOTS_PER_PASS = 20_000;
+
+    /** A pass can have an order for every node, and sending them all at once would stall client calls for milliseconds. */
+    private static final int MAX_ORDERS_PER_SLICE = 4;
+
+    private static final Duration SLICE_INTERVAL = Duration.ofMillis(1);
 
     /** A replica that is still reported is ordered again after one to two times this interval. */
     private static final long REORDER_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
@@ -111,16 +117,22 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
             return;
         }
         boolean isWorking = hasBacklog || !busyNodes.isEmpty();
-        if (!cluster.safeMode().isOn()) {
-            for (int nodeIndex : ordersByNode.keySet().toIntArray()) {
-                busyNodes.set(nodeIndex);
-                orders.sendOrder(
-                        nodeIndex,
-                        Order.newBuilder().setDelete(ordersByNode.get(nodeIndex)),
-                        _ -> busyNodes.clear(nodeIndex));
+        sendOrders(ordersByNode.int2ObjectEntrySet().iterator(), isWorking ? BACKLOG_INTERVAL : IDLE_INTERVAL);
+    }
+
+    private void sendOrders(Iterator<Int2ObjectMap.Entry<DeleteOrder.Builder>> unsentOrders, Duration nextPassDelay) {
+        for (int sentCount = 0; unsentOrders.hasNext() && !cluster.safeMode().isOn(); sentCount++) {
+            if (sentCount == MAX_ORDERS_PER_SLICE) {
+                timer = cluster.applyLoop().schedule(SLICE_INTERVAL, () -> sendOrders(unsentOrders, nextPassDelay));
+                return;
             }
+            Int2ObjectMap.Entry<DeleteOrder.Builder> entry = unsentOrders.next();
+            int nodeIndex = entry.getIntKey();
+            busyNodes.set(nodeIndex);
+            orders.sendOrder(
+                    nodeIndex, Order.newBuilder().setDelete(entry.getValue()), _ -> busyNodes.clear(nodeIndex));
         }
-        timer = cluster.applyLoop().schedule(isWorking ? BACKLOG_INTERVAL : IDLE_INTERVAL, this::startPass);
+        timer = cluster.applyLoop().schedule(nextPassDelay, this::startPass);
     }
 
     private static boolean isFull(DeleteOrder.Builder order) {

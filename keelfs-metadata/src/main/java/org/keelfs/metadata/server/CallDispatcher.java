@@ -3,7 +3,9 @@ package org.keelfs.metadata.server;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +17,16 @@ import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.namespace.QueryResult;
 
 /**
  * Moves client calls to the apply thread, and there runs, holds or refuses each according to the server's role.
  *
  * <p>A client backs off after every refusal, so a server that may be about to become active holds calls instead. The
- * front end bounds the calls in flight on each connection, which bounds both queues and keeps them fair.
+ * front end bounds the calls in flight on each connection, which bounds the queues and keeps them fair.
+ *
+ * <p>The apply thread is the bottleneck, and waking another thread costs it as much as an edit. So it passes the queries
+ * that the callers' threads have computed through the commit gate as a whole list, and another thread hands out replies.
  */
 final class CallDispatcher implements ClientService {
     /** The calls run between two polls of the journal's connections. */
@@ -36,35 +42,18 @@ final class CallDispatcher implements ClientService {
         record Hold(String reason, Duration firstAttemptTimeout, Duration retryTimeout) implements Route {}
     }
 
-    /** {@code result}, if present, was computed by {@code resultGate}, and is valid only in that gate's epoch. */
-    private record QueuedCall<R>(
-            CallContext context,
-            ClientRequest<R> request,
-            Reply<R> reply,
-            @Nullable CommitGate resultGate,
-            @Nullable R result) {
-        void runWith(CommitGate handler) {
-            // The client may have retried elsewhere and moved on, so running this attempt now could undo later calls.
-            if (reply.isAbandoned()) {
-                refuse("The client closed its connection");
-            } else if (result != null && resultGate == handler) {
-                handler.releaseResult(result, reply);
-            } else {
-                handler.submit(context, request, reply);
-            }
-        }
-
-        void refuse(String reason) {
-            reply.fail(new ClientException(ErrorKind.STANDBY, reason));
-        }
-    }
-
     private record HeldCall(QueuedCall<?> call, long arrivalNanos) {}
 
+    /** A stack of calls that have a result. */
+    private record ComputedCalls(
+            QueuedCall<?> call, @Nullable ComputedCalls next) {}
+
     private final EventLoop applyLoop;
+    private final Executor replyThread;
     private final Clock clock;
     private final Supplier<Route> router;
     private final Queue<QueuedCall<?>> arrivals = new MpscUnboundedAtomicArrayQueue<>(1024);
+    private final AtomicReference<@Nullable ComputedCalls> computedCalls = new AtomicReference<>();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final Queue<HeldCall> heldCalls = new ArrayDeque<>();
     private boolean checkScheduled;
@@ -72,7 +61,8 @@ final class CallDispatcher implements ClientService {
     /** The gate that served the last batch, unless calls have been held since. It can be out of date. */
     private volatile @Nullable CommitGate servingGate;
 
-    CallDispatcher(EventLoop applyLoop, Clock clock, Supplier<Route> router) {
+    CallDispatcher(EventLoop applyLoop, Executor replyThread, Clock clock, Supplier<Route> router) {
+        this.replyThread = replyThread;
         this.applyLoop = applyLoop;
         this.clock = clock;
         this.router = router;
@@ -81,12 +71,17 @@ final class CallDispatcher implements ClientService {
     @Override
     public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
         CommitGate gate = servingGate;
-        R result = gate == null ? null : gate.tryQuery(context, request);
-        arrivals.add(new QueuedCall<>(context, request, reply, gate, result));
-        scheduleDrain();
+        QueryResult<R> result = gate == null ? null : gate.tryQuery(context, request);
+        QueuedCall<R> call = new QueuedCall<>(context, request, reply, gate, result);
+        if (result == null) {
+            arrivals.add(call);
+            scheduleDrain();
+        } else if (computedCalls.getAndUpdate(next -> new ComputedCalls(call, next)) == null) {
+            scheduleDrain();
+        }
     }
 
-    /** Reconsiders the held calls at once. Thread-safe. */
+    /** Reconsiders the waiting calls at once. Call it when the route has changed. Thread-safe. */
     void scheduleDrain() {
         if (!drainScheduled.getAndSet(true)) {
             applyLoop.execute(this::drainCalls);
@@ -105,6 +100,7 @@ final class CallDispatcher implements ClientService {
         if (servingGate != handler) {
             servingGate = handler;
         }
+        confirmComputedCalls(handler);
         for (int callCount = 0; callCount < MAX_BATCH_CALL_COUNT; callCount++) {
             QueuedCall<?> call =
                     heldCalls.isEmpty() ? arrivals.poll() : heldCalls.remove().call();
@@ -116,8 +112,31 @@ final class CallDispatcher implements ClientService {
         scheduleDrain();
     }
 
+    private void confirmComputedCalls(CommitGate handler) {
+        ComputedCalls calls = handler.isConfirming() ? null : computedCalls.getAndSet(null);
+        if (calls != null) {
+            handler.confirmResults(committedId -> {
+                replyThread.execute(() -> releaseComputedCalls(calls, handler, committedId));
+                scheduleDrain();
+            });
+        }
+    }
+
+    /** Answers the calls that depend on no record after {@code committedId}, and queues the others. */
+    private void releaseComputedCalls(ComputedCalls calls, CommitGate gate, long committedId) {
+        for (ComputedCalls rest = calls; rest != null; rest = rest.next()) {
+            if (!rest.call().tryRelease(gate, committedId)) {
+                arrivals.add(rest.call());
+                scheduleDrain();
+            }
+        }
+    }
+
     private void holdArrivals(Route.Hold hold) {
         servingGate = null;
+        for (ComputedCalls rest = computedCalls.getAndSet(null); rest != null; rest = rest.next()) {
+            arrivals.add(rest.call());
+        }
         long nowNanos = clock.nowNanos();
         for (QueuedCall<?> call = arrivals.poll(); call != null; call = arrivals.poll()) {
             holdOrRefuse(new HeldCall(call, nowNanos), hold, nowNanos);
@@ -141,11 +160,73 @@ final class CallDispatcher implements ClientService {
 
     private void holdOrRefuse(HeldCall held, Route.Hold hold, long nowNanos) {
         QueuedCall<?> call = held.call();
-        Duration timeout = call.context().retryCount() > 0 ? hold.retryTimeout() : hold.firstAttemptTimeout();
-        if (nowNanos - held.arrivalNanos() >= timeout.toNanos() || call.reply().isAbandoned()) {
+        Duration timeout = call.context.retryCount() > 0 ? hold.retryTimeout() : hold.firstAttemptTimeout();
+        if (nowNanos - held.arrivalNanos() >= timeout.toNanos() || call.isAbandoned()) {
             call.refuse(hold.reason());
         } else {
             heldCalls.add(held);
+        }
+    }
+
+    /** As a {@link Reply}, it moves the outcome to the reply thread. */
+    private final class QueuedCall<R> implements Reply<R> {
+        private final CallContext context;
+        private final ClientRequest<R> request;
+        private final Reply<R> reply;
+        private final @Nullable CommitGate resultGate;
+
+        /** Computed by {@code resultGate}, and valid only in that gate's epoch. */
+        private final @Nullable QueryResult<R> result;
+
+        QueuedCall(
+                CallContext context,
+                ClientRequest<R> request,
+                Reply<R> reply,
+                @Nullable CommitGate resultGate,
+                @Nullable QueryResult<R> result) {
+            this.context = context;
+            this.request = request;
+            this.reply = reply;
+            this.resultGate = resultGate;
+            this.result = result;
+        }
+
+        @Override
+        public void succeed(R value) {
+            replyThread.execute(() -> reply.succeed(value));
+        }
+
+        @Override
+        public void fail(ClientException error) {
+            replyThread.execute(() -> reply.fail(error));
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return reply.isAbandoned();
+        }
+
+        boolean tryRelease(CommitGate confirmedGate, long committedId) {
+            if (result == null || resultGate != confirmedGate || result.transactionId() > committedId) {
+                return false;
+            }
+            reply.succeed(result.value());
+            return true;
+        }
+
+        void runWith(CommitGate handler) {
+            // The client may have retried elsewhere and moved on, so running this attempt now could undo later calls.
+            if (isAbandoned()) {
+                refuse("The client closed its connection");
+            } else if (result != null && resultGate == handler) {
+                handler.releaseResult(result.value(), this);
+            } else {
+                handler.submit(context, request, this);
+            }
+        }
+
+        void refuse(String reason) {
+            fail(new ClientException(ErrorKind.STANDBY, reason));
         }
     }
 }

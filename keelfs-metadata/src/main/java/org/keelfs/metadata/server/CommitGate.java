@@ -3,6 +3,7 @@ package org.keelfs.metadata.server;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
@@ -11,6 +12,7 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.NamespaceService;
+import org.keelfs.metadata.namespace.QueryResult;
 
 /**
  * Enforces I1 for the client calls of one epoch: a result or an error leaves only after a journal round that began after
@@ -25,6 +27,7 @@ final class CommitGate {
     private final Set<GatedReply<?>> heldReplies = new LinkedHashSet<>();
 
     private int uncommittedReplyCount;
+    private boolean confirming;
 
     CommitGate(EditLog editLog, NamespaceService handler, Runnable onChangeCommitted) {
         this.editLog = editLog;
@@ -32,12 +35,30 @@ final class CommitGate {
         this.onChangeCommitted = onChangeCommitted;
     }
 
-    /** Returns the result of a query that any thread can compute, for {@link #releaseResult}, or null. Thread-safe. */
-    <R> @Nullable R tryQuery(CallContext context, ClientRequest<R> request) {
+    /** Returns the result of a query that any thread can compute, or null. Thread-safe. */
+    <R> @Nullable QueryResult<R> tryQuery(CallContext context, ClientRequest<R> request) {
         return handler.tryQuery(context, request);
     }
 
-    /** Answers with a result from this gate's {@link #tryQuery}. */
+    /**
+     * Starts a round that needs no sync, for results that {@link #tryQuery} has already returned. {@code action} gets the
+     * highest {@link QueryResult#transactionId} that may then leave. Only one such round runs at a time.
+     */
+    void confirmResults(LongConsumer action) {
+        long unmarkedId = handler.getLastUnmarkedTransactionId();
+        confirming = true;
+        editLog.runWhenConfirmed(() -> {
+            confirming = false;
+            long committedId = editLog.getCommittedTransactionId();
+            action.accept(committedId >= unmarkedId ? committedId : -1);
+        });
+    }
+
+    boolean isConfirming() {
+        return confirming;
+    }
+
+    /** Answers with a result from this gate's {@link #tryQuery}, once every record applied so far has committed. */
     <R> void releaseResult(R result, Reply<R> reply) {
         new GatedReply<>(reply, false).succeed(result);
     }
@@ -62,7 +83,7 @@ final class CommitGate {
 
     /** Returns whether a call has run whose outcome is still unknown, so that it can be neither answered nor refused. */
     boolean hasUncommittedReplies() {
-        return uncommittedReplyCount > 0;
+        return uncommittedReplyCount > 0 || confirming;
     }
 
     private final class GatedReply<R> implements Reply<R>, Runnable {

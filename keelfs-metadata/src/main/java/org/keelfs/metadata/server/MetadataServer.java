@@ -67,7 +67,10 @@ public final class MetadataServer implements AutoCloseable {
         chunkCache = new ChunkCache(runtime.getDisk(), context.dataDirectory());
         checkpointClient = new CheckpointClient(runtime, context.configuration());
         callDispatcher = new CallDispatcher(
-                context.getApplyLoop(), runtime.getClock(), () -> getInstance().getRoute());
+                context.getApplyLoop(),
+                runtime.getEventLoop("reply"),
+                runtime.getClock(),
+                () -> getInstance().getRoute());
         adminDispatcher = new AdminDispatcher(context.getApplyLoop(), operations.createAnyRoleHandlers());
         instance = new ServerInstance(this, context, memoryFactory.get());
         adminListener = AdminListener.listen(runtime, context.getAddress(), adminDispatcher);
@@ -180,6 +183,7 @@ public final class MetadataServer implements AutoCloseable {
 
     void handleDemotion() {
         adminDispatcher.deactivate();
+        callDispatcher.scheduleDrain();
     }
 
     void handleEpochEnd() {
@@ -188,5 +192,6 @@ public final class MetadataServer implements AutoCloseable {
 
     void disconnectClients() {
         clientDisconnector.run();
+        callDispatcher.scheduleDrain();
     }
 }

@@ -2,6 +2,8 @@ package org.keelfs.metadata.table;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +47,14 @@ public final class TableSnapshot {
     /** Copies a chunk that has not been released to {@code contents}, which has the size of a chunk. */
     public void readChunk(int chunkIndex, byte[] contents) {
         long chunkPosition = (long) chunkIndex << chunkShift;
-        MemorySegment copy = MemorySegment.ofArray(contents);
-        MemorySegment.copy(liveSegment, chunkPosition, copy, 0, contents.length);
+        // A heap segment here would invalidate the compiled code of every table access, which has seen only native
+        // ones.
+        ByteBuffer copy = ByteBuffer.wrap(contents).order(RowTable.LONG.order());
+        MemorySegment.copy(liveSegment, ValueLayout.JAVA_BYTE, chunkPosition, contents, 0, contents.length);
         LongArrayList undoLog = undoLogs.get(chunkIndex);
         synchronized (undoLog) {
             for (int index = undoLog.size() - 2; index >= 0; index -= 2) {
-                copy.set(RowTable.LONG, undoLog.getLong(index) - chunkPosition, undoLog.getLong(index + 1));
+                copy.putLong((int) (undoLog.getLong(index) - chunkPosition), undoLog.getLong(index + 1));
             }
         }
     }

@@ -63,18 +63,18 @@ class ConcurrentQueriesTest extends NamespaceFixture {
     private void checkQueries(CallContext context) {
         int resultCount = 0;
         while (resultCount < RESULT_COUNT && !readerStopped.get()) {
-            Optional<DirectoryListing> listing =
+            QueryResult<Optional<DirectoryListing>> listing =
                     service.tryQuery(context, new GetListing("/d", ByteString.EMPTY, false));
             if (listing != null) {
-                assertThat(listing.orElseThrow().entries().stream()
+                assertThat(listing.value().orElseThrow().entries().stream()
                                 .mapToLong(FileStatus::length)
                                 .sum())
                         .isEqualTo(FILE_COUNT * 2 * BLOCK_SIZE);
                 resultCount++;
             }
-            Optional<FileStatus> status = service.tryQuery(context, new GetFileInfo("/d/0", true, false));
+            QueryResult<Optional<FileStatus>> status = service.tryQuery(context, new GetFileInfo("/d/0", true, false));
             if (status != null) {
-                assertThat(status.orElseThrow().locations().blocks()).hasSize(2);
+                assertThat(status.value().orElseThrow().locations().blocks()).hasSize(2);
             }
         }
     }

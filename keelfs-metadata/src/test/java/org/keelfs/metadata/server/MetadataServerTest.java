@@ -73,6 +73,37 @@ class MetadataServerTest {
     }
 
     @Test
+    void readWaitsOnlyForTheUncommittedChangesThatItSaw() {
+        cluster.createDirectory(0, "/input");
+        cluster.createDirectory(0, "/output");
+        cluster.journalMachines.forEach(
+                machine -> machine.setWorkerDelay(Duration.ofSeconds(1), Duration.ofSeconds(1)));
+        CompletableFuture<?> write = cluster.submit(0, new Mkdirs("/output/new", 0755, true));
+        simulation.runFor(Duration.ofMillis(100));
+
+        CompletableFuture<?> dependentRead = cluster.submit(0, new GetFileInfo("/output/new", false, false));
+        assertThat(cluster.exists(0, "/input")).isTrue();
+        simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(write).isNotDone();
+        assertThat(dependentRead).isNotDone();
+        simulation.awaitResult(dependentRead);
+        assertThat(write).isCompleted();
+    }
+
+    @Test
+    void refusesReadsThatQueueBehindARoundWithoutAMajority() {
+        cluster.createDirectory(0, "/a");
+        simulation.getNetwork().isolate(cluster.serverMachines.get(0));
+        CompletableFuture<?> firstRead = cluster.submit(0, new GetFileInfo("/a", false, false));
+        simulation.runFor(Duration.ofMillis(10));
+
+        assertRefusedAsStandby(cluster.submit(0, new GetFileInfo("/a", false, false)));
+        assertThat(firstRead).isNotDone();
+        assertThat(cluster.disconnectCounts[0]).isPositive();
+    }
+
+    @Test
     void restartsFromItsCacheAfterTheLogWasTrimmed() {
         createDirectoriesOverCheckpoints(4);
         assertThat(cluster.serverMachines.get(0).getDisk().findFiles(CACHE)).isNotEmpty();
