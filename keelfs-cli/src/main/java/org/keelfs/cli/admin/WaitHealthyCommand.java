@@ -26,41 +26,42 @@ final class WaitHealthyCommand extends AdminSubcommand {
 
     @Override
     int run(AdminClient client) throws IOException {
-        waitOptions.waitUntilClear("the cluster to be healthy", () -> findObstacle(client));
+        waitOptions.waitUntilClear("the cluster to be healthy", () -> findWaitReason(client));
         return printResult(
                 ActionResult.newBuilder().setSummary("The cluster is healthy").build());
     }
 
-    private static Optional<String> findObstacle(AdminClient client) throws AdminException {
-        List<String> obstacles = new ArrayList<>();
+    private static Optional<String> findWaitReason(AdminClient client) throws AdminException {
+        List<String> waitReasons = new ArrayList<>();
         boolean activeFound = false;
         for (int index = 0; index < client.getServerCount(); index++) {
             ServerStatus status = client.getServerStatus(index, true);
             if (status.getSafeMode()) {
-                obstacles.add(StatusText.formatProgress(status));
+                waitReasons.add(StatusText.formatProgress(status));
             }
             List<String> pendingNames = status.getNodesList().stream()
                     .filter(WaitHealthyCommand::isPending)
                     .map(StorageNodeStatus::getName)
                     .toList();
             if (!pendingNames.isEmpty()) {
-                obstacles.add(status.getServer() + " awaits " + Text.abbreviateNames(pendingNames));
+                waitReasons.add(status.getServer() + " awaits " + Text.abbreviateNames(pendingNames));
             }
             if (status.getRole() == ServerStatus.Role.ACTIVE) {
                 activeFound = true;
                 status.getJournalNodesList().stream()
                         .filter(node -> !node.getState().equals("VOTING"))
                         .forEach(node ->
-                                obstacles.add(node.getName() + " is " + StatusText.formatName(node.getState())));
+                                waitReasons.add(node.getName() + " is " + StatusText.formatName(node.getState())));
                 if (status.getUnderReplicatedBlocks() > 0) {
-                    obstacles.add(Text.formatCount(status.getUnderReplicatedBlocks()) + " blocks are under-replicated");
+                    waitReasons.add(
+                            Text.formatCount(status.getUnderReplicatedBlocks()) + " blocks are under-replicated");
                 }
             }
         }
         if (!activeFound) {
-            obstacles.add("no server is active");
+            waitReasons.add("no server is active");
         }
-        return obstacles.isEmpty() ? Optional.empty() : Optional.of(String.join("; ", obstacles));
+        return waitReasons.isEmpty() ? Optional.empty() : Optional.of(String.join("; ", waitReasons));
     }
 
     private static boolean isPending(StorageNodeStatus node) {

@@ -12,8 +12,8 @@ import picocli.CommandLine.Spec;
 /** The timeout and the progress lines of a command that waits. Use it as a {@code @Mixin}. */
 final class WaitOptions {
     /** Describes what is still awaited, or returns empty. */
-    interface ObstacleFinder {
-        Optional<String> findObstacle() throws AdminException;
+    interface WaitReasonFinder {
+        Optional<String> findWaitReason() throws AdminException;
     }
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -31,17 +31,17 @@ final class WaitOptions {
     private String lastProgress = "";
     private long nextProgressNanos = System.nanoTime();
 
-    /** Waits until there is no obstacle. A server that cannot be reached is one. */
-    void waitUntilClear(String description, ObstacleFinder finder) throws IOException {
+    /** Waits until {@code finder} finds no reason to wait. An unreachable server is one. */
+    void waitUntilClear(String description, WaitReasonFinder finder) throws IOException {
         Polling.waitUntil(timeout, POLL_INTERVAL, description, () -> {
-            Optional<String> obstacle;
+            Optional<String> waitReason;
             try {
-                obstacle = finder.findObstacle();
+                waitReason = finder.findWaitReason();
             } catch (AdminException e) {
-                obstacle = Optional.of(String.valueOf(e.getMessage()));
+                waitReason = Optional.of(String.valueOf(e.getMessage()));
             }
-            obstacle.ifPresent(this::printProgress);
-            return obstacle.isEmpty();
+            waitReason.ifPresent(this::printProgress);
+            return waitReason.isEmpty();
         });
     }
 

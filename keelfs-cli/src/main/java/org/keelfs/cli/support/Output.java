@@ -22,10 +22,6 @@ public final class Output {
     @Option(names = "--json", description = "Print JSON.")
     private boolean json;
 
-    public boolean isJson() {
-        return json;
-    }
-
     /**
      * Prints {@code data} as one line of JSON, or else the result of {@code textFormatter}.
      *

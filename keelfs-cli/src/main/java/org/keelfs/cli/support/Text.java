@@ -4,11 +4,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Formats values for a terminal. */
 public final class Text {
+    /** Control characters, line and paragraph separators, and the characters that reorder bidirectional text. */
+    static final Pattern UNSAFE_CHARACTER = Pattern.compile("[\\p{Cc}\\x{2028}-\\x{202e}\\x{2066}-\\x{2069}]");
+
     private static final List<String> BYTE_UNITS = List.of("B", "kB", "MB", "GB", "TB", "PB", "EB");
 
     private Text() {}
@@ -33,13 +38,12 @@ public final class Text {
                 .collect(Collectors.joining("\n"));
     }
 
-    /** Escapes control characters, so that a path or a reason cannot forge lines or drive the terminal. */
+    /** Escapes {@link #UNSAFE_CHARACTER}, so that a path or a reason cannot forge lines or drive the terminal. */
     public static String escape(String text) {
-        return text.codePoints()
-                .mapToObj(character -> Character.isISOControl(character)
-                        ? "\\x%02x".formatted(character)
-                        : Character.toString(character))
-                .collect(Collectors.joining());
+        return UNSAFE_CHARACTER.matcher(text).replaceAll(match -> {
+            int character = match.group().charAt(0);
+            return Matcher.quoteReplacement((character <= 0xff ? "\\x%02x" : "\\u%04x").formatted(character));
+        });
     }
 
     public static String formatCount(long count) {

@@ -31,6 +31,12 @@ class OutputTest {
     }
 
     @Test
+    void escapesSeparatorsAndDirectionOverridesButNoOtherText() {
+        String text = "ä試$" + Character.toString(0x9b) + Character.toString(0x2028) + Character.toString(0x202e);
+        assertThat(Text.escape(text)).isEqualTo("ä試$\\x9b\\u2028\\u202e");
+    }
+
+    @Test
     void neverRoundsCoverageUpToComplete() {
         assertThat(Text.formatPercent(0.9999999)).isEqualTo("99.999%");
     }

@@ -18,12 +18,12 @@ import org.keelfs.metadata.editlog.EditLog;
  * round (I1). It lives as long as the process. Apart from {@code submit}, call it on the apply thread.
  */
 public final class AdminDispatcher implements AdminService {
-    private record Tenure(EditLog editLog, AdminHandlers handlers) {}
+    private record ActiveEpoch(EditLog editLog, AdminHandlers handlers) {}
 
     private final EventLoop applyLoop;
     private final AdminHandlers anyRoleHandlers;
     private final Set<Reply<ByteString>> pendingReplies = new LinkedHashSet<>();
-    private @Nullable Tenure tenure;
+    private @Nullable ActiveEpoch activeEpoch;
 
     /** {@code anyRoleHandlers} answer on a loading server and on a standby too. */
     public AdminDispatcher(EventLoop applyLoop, AdminHandlers anyRoleHandlers) {
@@ -33,12 +33,12 @@ public final class AdminDispatcher implements AdminService {
 
     /** Starts serving {@code activeHandlers}, on promotion. */
     public void activate(EditLog editLog, AdminHandlers activeHandlers) {
-        tenure = new Tenure(editLog, activeHandlers);
+        activeEpoch = new ActiveEpoch(editLog, activeHandlers);
     }
 
     /** Refuses new calls, on demotion. Replies that already wait for a journal round can still be released. */
     public void deactivate() {
-        tenure = null;
+        activeEpoch = null;
     }
 
     /** Fails the calls in progress, once no further journal round of the epoch will finish. */
@@ -58,7 +58,7 @@ public final class AdminDispatcher implements AdminService {
 
     void submit(Operator operator, String operationName, ByteString request, Reply<ByteString> reply) {
         applyLoop.execute(() -> {
-            Reply<ByteString> gatedReply = tenure == null ? reply : gateReply(tenure, reply);
+            Reply<ByteString> gatedReply = activeEpoch == null ? reply : gateReply(activeEpoch, reply);
             try {
                 validateOperator(operator);
                 getHandler(operationName).handle(operator, request, gatedReply);
@@ -82,21 +82,21 @@ public final class AdminDispatcher implements AdminService {
         if (handler != null) {
             return handler;
         }
-        if (tenure == null) {
+        if (activeEpoch == null) {
             throw new ClientException(ErrorKind.STANDBY, "only the active server runs '" + operationName + "'");
         }
-        handler = tenure.handlers().find(operationName);
+        handler = activeEpoch.handlers().find(operationName);
         if (handler == null) {
             throw new ClientException(ErrorKind.UNSUPPORTED, "this server has no operation '" + operationName + "'");
         }
         return handler;
     }
 
-    private Reply<ByteString> gateReply(Tenure callTenure, Reply<ByteString> reply) {
+    private Reply<ByteString> gateReply(ActiveEpoch callEpoch, Reply<ByteString> reply) {
         pendingReplies.add(reply);
         Consumer<Runnable> release = outcome -> {
-            if (tenure == callTenure) {
-                callTenure.editLog().runWhenCommitted(() -> {
+            if (activeEpoch == callEpoch) {
+                callEpoch.editLog().runWhenCommitted(() -> {
                     if (pendingReplies.remove(reply)) {
                         outcome.run();
                     }

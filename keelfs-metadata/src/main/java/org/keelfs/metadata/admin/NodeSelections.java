@@ -22,7 +22,8 @@ final class NodeSelections {
             selectMatches(roster, "name", name.strip(), RosterNode::name, nodeIndexes);
         }
         for (String rack : selection.getRacksList()) {
-            selectMatches(roster, "rack", rack.strip(), RosterNode::rack, nodeIndexes);
+            // The rack file and Hadoop's tools write a rack as "/rack" too.
+            selectMatches(roster, "rack", rack.strip().replaceFirst("^/", ""), RosterNode::rack, nodeIndexes);
         }
         return nodeIndexes.stream().mapToObj(roster::getNode).toList();
     }

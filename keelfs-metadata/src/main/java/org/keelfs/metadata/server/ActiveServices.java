@@ -105,10 +105,6 @@ public final class ActiveServices implements AutoCloseable {
         return repairReports;
     }
 
-    public OrderDispatcher getOrders() {
-        return orders;
-    }
-
     /** Returns the handler of client calls, whose replies have not passed the commit gate yet. */
     NamespaceService getClientService() {
         return namespace;

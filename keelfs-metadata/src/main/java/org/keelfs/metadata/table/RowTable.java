@@ -111,12 +111,6 @@ public final class RowTable {
         MemorySegment.copy(source, sourceOffset, segment, ValueLayout.JAVA_BYTE, position, byteCount);
     }
 
-    /** Copies bytes within the table. The ranges may overlap. */
-    public void copyBytes(long sourceRow, int sourceOffset, long targetRow, int targetOffset, long byteCount) {
-        long position = prepareWrite(targetRow, targetOffset, byteCount);
-        MemorySegment.copy(segment, sourceRow * rowBytes + sourceOffset, segment, position, byteCount);
-    }
-
     public void clearRows(long firstRow, long rowCount) {
         long byteCount = rowCount * rowBytes;
         segment.asSlice(prepareWrite(firstRow, 0, byteCount), byteCount).fill((byte) 0);

@@ -73,11 +73,10 @@ class RowTableTest {
         byte[] bytes = new byte[50];
         for (int count = 0; count < 100_000; count++) {
             int row = random.nextInt(300_000);
-            switch (random.nextInt(5)) {
+            switch (random.nextInt(4)) {
                 case 0 -> table.putLong(row, 3, random.nextLong());
                 case 1 -> table.putShort(row, 7, (short) count);
                 case 2 -> table.clearRows(row, 2);
-                case 3 -> table.copyBytes(row, 0, row, 5, 30);
                 default -> {
                     random.nextBytes(bytes);
                     table.putBytes(row, 1, bytes, 0, bytes.length);

@@ -34,7 +34,7 @@ class OverwriteUnderStreamIT {
     private static final byte NEW_BYTE = 2;
 
     /** What happens between the overwrite and the rest of the read. */
-    enum Interlude {
+    enum InterveningEvent {
         NOTHING,
         SAME_CLIENT_OPENS_NEW_FILE,
         FAILOVER,
@@ -58,15 +58,15 @@ class OverwriteUnderStreamIT {
 
     @ParameterizedTest
     @EnumSource
-    void streamNeverReturnsBytesOfTheNewFile(Interlude interlude) throws IOException {
-        Path path = new Path("/" + interlude);
+    void streamNeverReturnsBytesOfTheNewFile(InterveningEvent event) throws IOException {
+        Path path = new Path("/" + event);
         try (FileSystem fileSystem = createFileSystem(3)) {
             writeFile(fileSystem, path, OLD_BYTE);
             try (FSDataInputStream stream = fileSystem.open(path)) {
                 // Stops at the end of the ten blocks that the client asked for.
                 assertThat(stream.readNBytes(10 * BLOCK_BYTES)).containsOnly(OLD_BYTE);
                 writeFile(fileSystem, path, NEW_BYTE);
-                switch (interlude) {
+                switch (event) {
                     case NOTHING -> {}
                     case SAME_CLIENT_OPENS_NEW_FILE -> fileSystem.open(path).close();
                     case FAILOVER -> cluster.restart(cluster.getActiveServerName());

@@ -157,7 +157,7 @@ class RepairCommandsIT {
         assertThat(run(cluster, "admin", "fsck", "--block", "first").exitCode()).isEqualTo(ExitCode.USAGE);
         assertThat(runSuccessfully(cluster, "admin", "nodes").output()).doesNotContain("MAINTENANCE");
 
-        runSuccessfully(cluster, "admin", "maintenance", "start", "--rack", "rack-1", "--window", "1h");
+        runSuccessfully(cluster, "admin", "maintenance", "start", "--rack", "/rack-1", "--window", "1h");
         assertThat(runSuccessfully(cluster, "admin", "nodes").output()).containsPattern("storage-1 .* MAINTENANCE");
         assertThat(run(cluster, "admin", "decommission", "cancel", "storage-1").errors())
                 .contains("maintenance end");
