@@ -22,14 +22,18 @@ final class NodeSelections {
             selectMatches(roster, "name", name.strip(), RosterNode::name, nodeIndexes);
         }
         for (String rack : selection.getRacksList()) {
-            // The rack file and Hadoop's tools write a rack as "/rack" too.
-            selectMatches(roster, "rack", rack.strip().replaceFirst("^/", ""), RosterNode::rack, nodeIndexes);
+            selectMatches(roster, "rack", normalizeRack(rack.strip()), node -> normalizeRack(node.rack()), nodeIndexes);
         }
         return nodeIndexes.stream().mapToObj(roster::getNode).toList();
     }
 
     static String formatNames(List<RosterNode> nodes) {
         return nodes.stream().map(RosterNode::name).collect(Collectors.joining(", "));
+    }
+
+    /** The rack file and Hadoop's tools write a rack as "/rack" too. */
+    private static String normalizeRack(String rack) {
+        return rack.startsWith("/") ? rack.substring(1) : rack;
     }
 
     private static void selectMatches(
