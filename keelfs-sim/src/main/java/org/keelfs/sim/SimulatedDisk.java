@@ -57,6 +57,8 @@ public final class SimulatedDisk implements Disk {
     private boolean frozen;
 
     /** Creates an empty disk. {@link SimulatedNode#getDisk} is the usual way to get one. */
+    private boolean descriptorsExhausted;
+
     public SimulatedDisk(RandomGenerator random) {
         this.random = random;
     }
@@ -64,6 +66,9 @@ public final class SimulatedDisk implements Disk {
     @Override
     public DiskFile open(Path file, OpenMode mode) throws IOException {
         checkAccess(file);
+        if (descriptorsExhausted) {
+            throw new FileSystemException(file.toString(), null, "Too many open files");
+        }
         Entry entry = getEntry(file);
         Inode inode = entry.getInode();
         if (inode != null && mode == OpenMode.CREATE_NEW) {
@@ -199,8 +204,14 @@ public final class SimulatedDisk implements Disk {
         failedPaths.add(ROOT.resolve(path));
     }
 
+    /** Makes opening any file fail until {@link #clearFaults}, while open files keep working. */
+    public void exhaustDescriptors() {
+        descriptorsExhausted = true;
+    }
+
     /** Undoes {@link #setCapacity} and {@link #failOperations}. */
     public void clearFaults() {
+        descriptorsExhausted = false;
         capacitiesByDirectory.clear();
         failedPaths.clear();
     }

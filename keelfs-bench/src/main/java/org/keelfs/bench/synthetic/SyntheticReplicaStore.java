@@ -129,6 +129,19 @@ public final class SyntheticReplicaStore implements ReplicaStore {
     }
 
     @Override
+    public ReplicaReader openClientReader(long blockId, long minStamp) throws ReplicaException {
+        return openReader(blockId, minStamp);
+    }
+
+    @Override
+    public List<Long> getDuplicatedBlockIds() {
+        return List.of();
+    }
+
+    @Override
+    public void trashDuplicates(Replica survivor) {}
+
+    @Override
     public synchronized OptionalLong getVisibleLength(long blockId, long minStamp) throws ReplicaException {
         Replica replica = getReplica(blockId, minStamp);
         Writer writer = writersByBlockId.get(blockId);

@@ -36,6 +36,12 @@ public final class ClientConfiguration {
      */
     private static final Duration PIPELINE_RECOVERY_TIME = Duration.ofSeconds(30);
 
+    /**
+     * Linux doubles it, so that it holds the client's window of 80 packets. A client that blocks while it sends to a hung
+     * member only times out together with its flush or close; one that waits for acks replaces the member in time.
+     */
+    private static final String SEND_BUFFER_BYTES = Integer.toString(4 << 20);
+
     /** About ten minutes of retries. */
     private static final String MAX_ATTEMPTS = "12000";
 
@@ -94,6 +100,7 @@ public final class ClientConfiguration {
         properties.put("dfs.client.retry.max.attempts", MAX_ATTEMPTS);
         // Safe here, because the server refuses a pipeline with fewer than the minimum number of replicas.
         properties.put("dfs.client.block.write.replace-datanode-on-failure.best-effort", "true");
+        properties.put("dfs.client.socket.send.buffer.size", SEND_BUFFER_BYTES);
         properties.put("dfs.client.socket-timeout", formatMillis(configuration.get(DATA_TIMEOUT)));
         properties.put(
                 "dfs.datanode.socket.write.timeout",

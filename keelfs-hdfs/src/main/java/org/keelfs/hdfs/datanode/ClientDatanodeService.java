@@ -18,13 +18,11 @@ import org.keelfs.storage.replica.ReplicaReader;
 
 /**
  * Hadoop's ClientDatanodeProtocol. A client asks a block's locations in turn, takes the first length that it gets,
- * asks those that answered "retry" again last, and takes the block as empty if all answer "not found".
+ * and asks those that answered "retry" again last.
  */
 public final class ClientDatanodeService {
     private static final String PROTOCOL_NAME = "org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol";
     private static final String RETRY_CLASS_NAME = "org.apache.hadoop.ipc.RetriableException";
-    private static final String NOT_FOUND_CLASS_NAME =
-            "org.apache.hadoop.hdfs.server.datanode.ReplicaNotFoundException";
     private static final int MAX_DEFERRAL_COUNT = 1024;
 
     private record Deferral(ByteString clientId, long blockId) {}
@@ -53,7 +51,8 @@ public final class ClientDatanodeService {
                     .setLength(length)
                     .build());
         } catch (IOException e) {
-            call.fail(getExceptionClassName(e, block), e.toString());
+            boolean retriable = e instanceof ReplicaException refusal && refusal.getReason() == Reason.NOT_READY;
+            call.fail(retriable ? RETRY_CLASS_NAME : IOException.class.getName(), e.toString());
         }
     }
 
@@ -75,6 +74,13 @@ public final class ClientDatanodeService {
                         reader.getReplica() + " is shorter than the recorded " + block.getNumBytes() + " bytes");
             }
             return length;
+        } catch (ReplicaException e) {
+            // The pipeline has not reached this member, and no flush has returned: the first one records a length.
+            // A "not found" would fail the open unless every other member were reachable and gave the same answer.
+            if (e.getReason() == Reason.NOT_FOUND && block.getNumBytes() == 0) {
+                return 0;
+            }
+            throw e;
         }
     }
 
@@ -87,17 +93,5 @@ public final class ClientDatanodeService {
             deferrals.removeFirst();
         }
         return deferrals.add(deferral);
-    }
-
-    private static String getExceptionClassName(IOException error, ExtendedBlockProto block) {
-        if (error instanceof ReplicaException refusal) {
-            if (refusal.getReason() == Reason.NOT_READY) {
-                return RETRY_CLASS_NAME;
-            }
-            if (refusal.getReason() == Reason.NOT_FOUND && block.getNumBytes() == 0) {
-                return NOT_FOUND_CLASS_NAME;
-            }
-        }
-        return IOException.class.getName();
     }
 }

@@ -14,6 +14,8 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaException;
+import org.keelfs.storage.replica.ReplicaException.Reason;
 import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaWriter;
@@ -39,6 +41,9 @@ final class BlockTransfer {
                 throw new ProtocolException("A transfer needs 1 target, got " + request.getTargetsCount());
             }
             try (ReplicaReader reader = context.replicas().openReader(block, block.getNumBytes())) {
+                if (context.replicas().store().findReplica(block.getBlockId()) == null) {
+                    throw new ReplicaException(Reason.NOT_FOUND, reader.getReplica() + " has been deleted");
+                }
                 sendReplica(context, request, reader);
             }
         } catch (IOException e) {

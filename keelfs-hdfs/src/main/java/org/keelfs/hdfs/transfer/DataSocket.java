@@ -31,6 +31,7 @@ final class DataSocket implements Closeable {
     private volatile long timeoutSetMillis;
     private volatile long readStartMillis = NOT_BLOCKED;
     private volatile long writeStartMillis = NOT_BLOCKED;
+    private volatile long resetDeadlineMillis = NOT_BLOCKED;
     private volatile boolean timedOut;
 
     DataSocket(SocketChannel channel, SocketWatchdog watchdog, Duration timeout) {
@@ -45,7 +46,24 @@ final class DataSocket implements Closeable {
         timeoutMillis = timeout.toMillis();
     }
 
+    /**
+     * Closes this socket unless {@link #cancelReset} follows within {@code timeout}. With unread input that resets the
+     * connection, which, unlike {@link #abort}, also ends a write in which the peer is blocked.
+     */
+    void scheduleReset(Duration timeout) {
+        resetDeadlineMillis = watchdog.getNowMillis() + timeout.toMillis();
+    }
+
+    void cancelReset() {
+        resetDeadlineMillis = NOT_BLOCKED;
+    }
+
     void checkTimeout(long nowMillis) {
+        if (nowMillis >= resetDeadlineMillis) {
+            LOG.warn("Resetting {}, because the disk has not stored its packet in time", channel);
+            close();
+            return;
+        }
         long limitMillis = timeoutMillis;
         long startMillis = Math.max(timeoutSetMillis, Math.min(readStartMillis, writeStartMillis));
         if (nowMillis - startMillis >= limitMillis) {

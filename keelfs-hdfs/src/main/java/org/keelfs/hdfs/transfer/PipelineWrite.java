@@ -174,6 +174,7 @@ final class PipelineWrite implements AutoCloseable {
             } catch (IOException e) {
                 acks.reportLocalFailure(e);
             }
+            upstream.cancelReset();
             writer.close();
             receiver.drainInput();
         }
@@ -186,6 +187,10 @@ final class PipelineWrite implements AutoCloseable {
             Packet packet = receiver.receivePacket();
             if (!acks.addPacket(packet) || !forwardPacket(packet)) {
                 return;
+            }
+            if (downstream != null) {
+                // A client that is blocked on a member with a hung disk would fail its flush before it replaced it.
+                upstream.scheduleReset(context.settings().getDownstreamTimeout(request.getTargetsCount() + 1));
             }
             if (!packet.isHeartbeat()) {
                 writer.write(packet.header().getOffsetInBlock(), packet.data(), packet.checksums(), format);
@@ -205,6 +210,7 @@ final class PipelineWrite implements AutoCloseable {
                 syncRequired = false;
                 batchCount = 0;
             }
+            upstream.cancelReset();
         }
     }
 

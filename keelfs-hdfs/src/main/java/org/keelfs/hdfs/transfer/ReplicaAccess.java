@@ -64,7 +64,7 @@ public record ReplicaAccess(ReplicaStore store, TokenVerifier tokens, Predicate<
 
     /** Opens a replica without waiting; the reason NOT_READY marks a refusal that may soon end. */
     public ReplicaReader openReaderOnce(ExtendedBlockProto block, long minLength) throws IOException {
-        ReplicaReader reader = store.openReader(block.getBlockId(), block.getGenerationStamp());
+        ReplicaReader reader = store.openClientReader(block.getBlockId(), block.getGenerationStamp());
         Replica replica = reader.getReplica();
         if (!readGate.test(replica)) {
             reader.close();

@@ -9,10 +9,13 @@ import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.ER
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.ERROR_INVALID;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -28,6 +31,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BaseHeaderProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
@@ -47,6 +51,7 @@ import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +62,8 @@ import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaState;
+import org.keelfs.storage.replica.ReplicaStore;
+import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.storage.volume.DiskReplicaStore;
 import org.keelfs.storage.volume.VolumeFormatter;
 
@@ -187,11 +194,7 @@ final class DataTransferServerTest {
 
     @Test
     void namesSilentMemberAndKeepsItsPacketInvisible() throws Exception {
-        DataTransferServer server =
-                closeLater(new DataTransferServer(CONFIGURATION.with(TransferSettings.PIPELINE_TIMEOUT, "1s")));
-        ReplicaAccess replicas = new ReplicaAccess(stores.getFirst(), tokens, _ -> true);
-        addresses.set(
-                0, server.listen(new InetSocketAddress(LOOPBACK, 0), replicas).getAddress());
+        replaceFirstNode(stores.getFirst());
         ServerSocket silentNode = closeLater(new ServerSocket(0, 1, LOOPBACK));
         addresses.set(1, (InetSocketAddress) silentNode.getLocalSocketAddress());
         FutureTask<Socket> setup = new FutureTask<>(() -> {
@@ -205,6 +208,36 @@ final class DataTransferServerTest {
 
         assertThat(pipeline.sendPacket(contents, 0, 700).getReplyList()).containsExactly(SUCCESS, ERROR);
         assertThat(stores.getFirst().getVisibleLength(BLOCK_ID, 1)).hasValue(0);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void resetsBlockedClientWhileItsDiskHangs() throws IOException {
+        CountDownLatch diskRecovery = new CountDownLatch(1);
+        ReplicaWriter hungWriter = createProxy(ReplicaWriter.class, (_, method, _) -> {
+            if (method.getName().equals("write")) {
+                diskRecovery.await();
+            }
+            return method.getReturnType() == long.class ? 0L : null;
+        });
+        replaceFirstNode(createProxy(ReplicaStore.class, (_, _, _) -> hungWriter));
+        closeLater(diskRecovery::countDown);
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1);
+        byte[] packet = pipeline.encodePacket(contents, 0, 65_536);
+
+        assertThatIOException().isThrownBy(() -> {
+            while (true) {
+                pipeline.sendBytes(packet);
+            }
+        });
+    }
+
+    @Test
+    void servesDeletedReplicaToEarlierReader() throws IOException {
+        writeBlock();
+        stores.getFirst().deleteReplica(BLOCK_ID, 1);
+
+        assertThat(readRange(0, 1, 0, contents.length)).isEqualTo(contents);
     }
 
     @Test
@@ -399,6 +432,19 @@ final class DataTransferServerTest {
                         .setInfoPort(0)
                         .setIpcPort(0))
                 .build();
+    }
+
+    /** Serves {@code store} as node 0, with a pipeline timeout of 1 s. */
+    private void replaceFirstNode(ReplicaStore store) throws IOException {
+        DataTransferServer server =
+                closeLater(new DataTransferServer(CONFIGURATION.with(TransferSettings.PIPELINE_TIMEOUT, "1s")));
+        ReplicaAccess replicas = new ReplicaAccess(store, tokens, _ -> true);
+        addresses.set(
+                0, server.listen(new InetSocketAddress(LOOPBACK, 0), replicas).getAddress());
+    }
+
+    private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 
     private WireClient connect(int node) throws IOException {

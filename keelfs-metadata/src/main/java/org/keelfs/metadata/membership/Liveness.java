@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.report.proto.Heartbeat;
@@ -55,6 +56,15 @@ public final class Liveness {
     public boolean isResponsive(int nodeIndex) {
         NodeHeartbeat heartbeat = findHeartbeat(nodeIndex);
         return heartbeat != null && heartbeat.connected() && !isOverdue(heartbeat);
+    }
+
+    /** Returns the listening time at which the node's process started, or Long.MAX_VALUE if that is unknown. */
+    public long getProcessStartNanos(int nodeIndex) {
+        NodeHeartbeat heartbeat = findHeartbeat(nodeIndex);
+        return heartbeat == null
+                ? Long.MAX_VALUE
+                : heartbeat.receivedNanos()
+                        - TimeUnit.MILLISECONDS.toNanos(heartbeat.message().getUptimeMillis());
     }
 
     /**

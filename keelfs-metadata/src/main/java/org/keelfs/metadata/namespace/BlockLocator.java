@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.keelfs.core.runtime.Clock;
@@ -187,7 +188,10 @@ final class BlockLocator {
 
     /** Orders the holders: those on the client's host first, silent ones last, and the rest in an order that varies from call to call. */
     private LocatedBlock locateBlock(long blockId, long offset, CallContext context, BlockTokenSource tokenSource) {
-        int[] nodes = blocks.isOpen(blockId) ? blocks.getMembers(blockId) : cluster.getCurrentNodes(blockId);
+        if (blocks.isOpen(blockId)) {
+            return new LocatedBlock(blocks.getVersion(blockId), offset, locateMembers(blockId), tokenSource);
+        }
+        int[] nodes = cluster.getCurrentNodes(blockId);
         List<NodeLocation> locations = new ArrayList<>(nodes.length);
         int localCount = 0;
         int responsiveCount = 0;
@@ -203,6 +207,20 @@ final class BlockLocator {
             }
         }
         return new LocatedBlock(blocks.getVersion(blockId), offset, locations, tokenSource);
+    }
+
+    /**
+     * Orders an open block's members by the start of their processes, silent ones last. A reader takes the first length
+     * that it gets, and a member that restarted while the block was open may have lost flushed bytes.
+     */
+    private List<NodeLocation> locateMembers(long blockId) {
+        record Member(NodeLocation location, boolean silent, long processStartNanos) {}
+        return Arrays.stream(blocks.getMembers(blockId))
+                .mapToObj(node -> new Member(
+                        cluster.getLocation(node), cluster.isSilent(node), cluster.getProcessStartNanos(node)))
+                .sorted(Comparator.comparing(Member::silent).thenComparingLong(Member::processStartNanos))
+                .map(Member::location)
+                .toList();
     }
 
     private static ClientException createUnreportedError(long blockId) {

@@ -106,6 +106,11 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
+    public long getProcessStartNanos(int nodeIndex) {
+        return liveness.getProcessStartNanos(nodeIndex);
+    }
+
+    @Override
     public int countReconnectingNodes() {
         return liveness.countReconnectingNodes(accounting);
     }

@@ -26,6 +26,9 @@ public interface StorageCluster {
 
     boolean isSilent(int nodeIndex);
 
+    /** Returns when the node's process started, for comparison with other nodes. Thread-safe. */
+    long getProcessStartNanos(int nodeIndex);
+
     /** Returns the number of nodes that get no blocks now, but have not been away long enough to be called silent. */
     int countReconnectingNodes();
 

@@ -4,6 +4,7 @@ import static org.keelfs.metadata.namespace.Permissions.WRITE;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,7 @@ final class TruncateCalls {
                 return null;
             }
             if (copy.holders.length < blocks.getMinReplicaCount(file)) {
+                checkHoldersResponsive(file, cluster.getCurrentNodes(prefix.blockId()));
                 throw new ClientException(
                         ErrorKind.IO,
                         "Cannot truncate " + request.path() + ": only " + copy.holders.length
@@ -112,9 +114,22 @@ final class TruncateCalls {
         return new Prefix(blockId, remainingLength);
     }
 
+    /** Makes the client retry while too few holders can copy, until the others return or are declared lost. */
+    private void checkHoldersResponsive(int file, int[] holders) throws ClientException {
+        long responsiveCount =
+                Arrays.stream(holders).filter(node -> !cluster.isSilent(node)).count();
+        if (responsiveCount < holders.length && responsiveCount < blocks.getMinReplicaCount(file)) {
+            throw new ClientException(
+                    ErrorKind.RETRIABLE,
+                    "Only " + responsiveCount + " of the " + holders.length
+                            + " holders of the block to truncate respond");
+        }
+    }
+
     private PrefixCopy startCopy(int file, Prefix prefix) throws ClientException {
         blocks.checkCapacity();
         int[] holders = locator.getHoldersForChange(prefix.blockId(), blocks.getMinReplicaCount(file));
+        checkHoldersResponsive(file, holders);
         ReserveBlockEdit.Builder edit =
                 ReserveBlockEdit.newBuilder().setInode(file).addAllMembers(IntList.of(holders));
         long reservedBlockId = edits.appendServerEdit(NamespaceEdit.newBuilder().setReserveBlock(edit))

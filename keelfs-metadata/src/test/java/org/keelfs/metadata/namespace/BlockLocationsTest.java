@@ -84,6 +84,19 @@ class BlockLocationsTest extends NamespaceFixture {
     }
 
     @Test
+    void listsRestartedMemberOfOpenBlockAfterTheOthers() {
+        startFile("/f");
+        cluster.processStartNanos[0] = 30;
+        cluster.processStartNanos[1] = 20;
+        cluster.processStartNanos[2] = 10;
+        for (int attempt = 0; attempt < 3; attempt++) {
+            assertThat(call(new GetBlockLocations("/f", 0, 1)).lastBlock().nodes())
+                    .extracting(NodeLocation::name)
+                    .containsExactly("2", "1", "0");
+        }
+    }
+
+    @Test
     void passesClaimOfCorruptionToTheNode() {
         BlockVersion block = writeFile("/f", 1);
         call(new ReportBadBlocks(List.of(

@@ -27,6 +27,7 @@ final class FakeStorageCluster implements StorageCluster {
     final Deque<Recovery> recoveries = new ArrayDeque<>();
     final Deque<Consumer<int[]>> prefixCopies = new ArrayDeque<>();
     final List<Integer> verifiedNodes = new ArrayList<>();
+    final long[] processStartNanos = new long[NODE_COUNT];
     boolean safeMode;
     boolean unaccountedVolume;
     int reconnectingNodeCount;
@@ -57,6 +58,11 @@ final class FakeStorageCluster implements StorageCluster {
     @Override
     public boolean isSilent(int nodeIndex) {
         return silentNodes.contains(nodeIndex);
+    }
+
+    @Override
+    public long getProcessStartNanos(int nodeIndex) {
+        return processStartNanos[nodeIndex];
     }
 
     @Override

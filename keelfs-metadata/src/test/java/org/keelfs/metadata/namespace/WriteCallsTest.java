@@ -192,6 +192,19 @@ class WriteCallsTest extends NamespaceFixture {
     }
 
     @Test
+    void truncationIsRetriableWhileHoldersDoNotRespond() {
+        writeFile("/f", 700);
+        CompletableFuture<Object> truncation = submit(new Truncate("/f", 5, WRITER));
+        simulation.runUntil(() -> !cluster.prefixCopies.isEmpty());
+        cluster.silentNodes.addAll(List.of(1, 2));
+        cluster.prefixCopies.remove().accept(new int[] {0});
+
+        assertFails(RETRIABLE, truncation);
+        assertRefused(RETRIABLE, new Truncate("/f", 5, WRITER));
+        assertThat(cluster.prefixCopies).isEmpty();
+    }
+
+    @Test
     void failedTruncationLeavesTheFileAndReleasesItsBlock() {
         BlockVersion block = writeFile("/f", 700);
         CompletableFuture<Object> truncation = submit(new Truncate("/f", 5, WRITER));

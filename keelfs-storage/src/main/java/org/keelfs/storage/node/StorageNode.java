@@ -45,6 +45,7 @@ public final class StorageNode implements AutoCloseable {
     private final List<HeartbeatSender> heartbeatSenders = new ArrayList<>();
     private final OrderLog orderLog;
     private final Scrubber scrubber;
+    private final DuplicateRemover duplicateRemover;
     private final CopyService copies;
     private final Listener orderListener;
     private volatile LongConsumer heartbeatLatencyListener = _ -> {};
@@ -75,6 +76,7 @@ public final class StorageNode implements AutoCloseable {
                 configuration.get(StorageNodeSettings.SCRUB_INTERVAL),
                 configuration.get(StorageNodeSettings.SCRUB_BANDWIDTH));
         long repairBytesPerSecond = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
+        duplicateRemover = new DuplicateRemover(runtime, controlLoop, store, readGate);
         copies = new CopyService(runtime, controlLoop, store, identity.address(), repairBytesPerSecond);
         OrderExecutor orderExecutor = new OrderExecutor(runtime, controlLoop, store, copies, repairBytesPerSecond);
         OrderReceiver orderReceiver = new OrderReceiver(identity.name(), positionStore, orderExecutor, orderLog);
@@ -123,6 +125,7 @@ public final class StorageNode implements AutoCloseable {
             node.reports.start(
                     () -> node.heartbeatLoop.execute(() -> node.heartbeatSenders.forEach(HeartbeatSender::sendEarly)));
             node.scrubber.start();
+            node.duplicateRemover.start();
         });
         node.heartbeatLoop.execute(() -> node.heartbeatSenders.forEach(HeartbeatSender::start));
         return node;
@@ -157,6 +160,7 @@ public final class StorageNode implements AutoCloseable {
         controlLoop.execute(() -> {
             reports.close();
             scrubber.close();
+            duplicateRemover.close();
             positionStore.close();
         });
     }

@@ -34,7 +34,13 @@ public interface ReplicaStore extends ReplicaInventory {
     ReplicaReader openReader(long blockId, long minStamp) throws IOException;
 
     /**
-     * Returns the length that the pipeline has acknowledged, for a replica that {@link #openReader} would
+     * Like {@link #openReader}, but also opens a replica that was deleted recently and is still in the trash, so that a
+     * client can finish the version of a file that it has opened. Never use it for the source of a copy (I7).
+     */
+    ReplicaReader openClientReader(long blockId, long minStamp) throws IOException;
+
+    /**
+     * Returns the length that the pipeline has acknowledged, for a replica that {@link #openClientReader} would
      * open; or nothing if it is {@linkplain FencedReplica#restarted restarted}, so that this is unknown.
      */
     OptionalLong getVisibleLength(long blockId, long minStamp) throws IOException;
@@ -60,10 +66,16 @@ public interface ReplicaStore extends ReplicaInventory {
             throws IOException;
 
     /**
-     * Moves the replica with exactly {@code generationStamp} to its volume's trash, stopping its writer if
-     * it has one. The move is not synced: after a power loss the replica may be reported again.
+     * Moves the replica with exactly {@code generationStamp} to its volume's trash, with its duplicates, and
+     * stops its writer. The move is not synced: after a power loss the replica may be reported again.
      */
     void deleteReplica(long blockId, long generationStamp) throws IOException;
+
+    /** Returns the blocks for which the start-up scan found files other than the listed replica. Never blocks. */
+    List<Long> getDuplicatedBlockIds();
+
+    /** Verifies {@code survivor} and, if it is still the listed replica, moves its block's other files to the trash. */
+    void trashDuplicates(Replica survivor) throws IOException;
 
     /** Lists the replicas in the trash of every serving volume. */
     List<TrashedReplica> listTrash() throws IOException;

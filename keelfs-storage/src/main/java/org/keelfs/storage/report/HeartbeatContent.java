@@ -1,5 +1,6 @@
 package org.keelfs.storage.report;
 
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.storage.order.LogPositionStore;
@@ -10,9 +11,10 @@ import org.keelfs.storage.replica.VolumeStatus;
 public record HeartbeatContent(
         NodeIdentity identity, ReplicaInventory inventory, LogPositionStore positionStore, IntSupplier transferCount) {
 
-    Heartbeat createHeartbeat(long sequence) {
+    Heartbeat createHeartbeat(long sequence, long uptimeNanos) {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setSequence(sequence)
+                .setUptimeMillis(TimeUnit.NANOSECONDS.toMillis(uptimeNanos))
                 .setNodeName(identity.name())
                 .setRack(identity.rack())
                 .setHost(identity.address().host())

@@ -38,6 +38,7 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
     private final Duration interval;
     private final HeartbeatContent content;
     private final Events events;
+    private final long startNanos;
     private final LongArrayFIFOQueue unansweredSendNanos = new LongArrayFIFOQueue();
     private @Nullable Connection<Heartbeat> connection;
     private Cancellable timer = () -> {};
@@ -59,6 +60,7 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
         this.runtime = runtime;
         this.loop = loop;
         this.server = server;
+        this.startNanos = runtime.getClock().nowNanos();
         this.interval = interval;
         this.content = content;
         this.events = events;
@@ -129,7 +131,8 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
     }
 
     private void sendHeartbeat() {
-        unansweredSendNanos.enqueue(runtime.getClock().nowNanos());
-        requireNonNull(connection).send(content.createHeartbeat(++lastSequence));
+        long nowNanos = runtime.getClock().nowNanos();
+        unansweredSendNanos.enqueue(nowNanos);
+        requireNonNull(connection).send(content.createHeartbeat(++lastSequence, nowNanos - startNanos));
     }
 }

@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
+import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
@@ -38,6 +39,30 @@ final class DiskReplicaReader implements ReplicaReader {
                 file.close();
                 throw e;
             }
+        }
+    }
+
+    /** Opens a replica in the trash. It fails with NOT_FOUND once the file has been purged. */
+    static DiskReplicaReader openDeleted(ReplicaCatalog catalog, RecentDeletions.Deletion deletion) throws IOException {
+        Replica replica = deletion.replica();
+        OpenReplica open = deletion.openReplica();
+        DiskFile file;
+        try {
+            file = catalog.getVolume(replica).openTrashFile(deletion.trashFile());
+        } catch (NoSuchFileException e) {
+            throw new ReplicaException(Reason.NOT_FOUND, replica + " was deleted and has left the trash");
+        }
+        try {
+            ReplicaHeader header = open == null
+                    ? ReplicaHeader.findFinalized(ReplicaHeader.readSlots(file, replica.blockId()), replica)
+                    : open.getCurrentHeader();
+            if (header == null) {
+                throw new ReplicaException(Reason.CORRUPT, replica + " was deleted and has a damaged header");
+            }
+            return new DiskReplicaReader(catalog, replica, file, header);
+        } catch (IOException e) {
+            file.close();
+            throw e;
         }
     }
 

@@ -56,7 +56,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
         try {
             volumeSet.openVolumes(directories);
             DiskReplicaStore store = new DiskReplicaStore(runtime.getDisk(), inventory, volumeSet);
-            volumeSet.startScans(store.catalog::addScannedReplica);
+            volumeSet.startScans(store.catalog::addScan);
             return store;
         } catch (RuntimeException e) {
             volumeSet.close();
@@ -135,10 +135,20 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     }
 
     @Override
+    public ReplicaReader openClientReader(long blockId, long minStamp) throws IOException {
+        synchronized (catalog.getLock(blockId)) {
+            RecentDeletions.Deletion deletion = catalog.findDeletion(blockId, minStamp);
+            return deletion == null ? openReader(blockId, minStamp) : DiskReplicaReader.openDeleted(catalog, deletion);
+        }
+    }
+
+    @Override
     public OptionalLong getVisibleLength(long blockId, long minStamp) throws IOException {
         synchronized (catalog.getLock(blockId)) {
-            Replica replica = catalog.getUsableReplica(blockId, minStamp, Long.MAX_VALUE);
-            OpenReplica open = catalog.findOpenReplica(blockId);
+            RecentDeletions.Deletion deletion = catalog.findDeletion(blockId, minStamp);
+            Replica replica =
+                    deletion == null ? catalog.getUsableReplica(blockId, minStamp, Long.MAX_VALUE) : deletion.replica();
+            OpenReplica open = deletion == null ? catalog.findOpenReplica(blockId) : deletion.openReplica();
             if (open == null) {
                 return OptionalLong.of(replica.length());
             }
@@ -223,8 +233,24 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
             if (replica.generationStamp() != generationStamp) {
                 throw new ReplicaException(Reason.MISMATCH, replica + " does not have the stamp " + generationStamp);
             }
-            catalog.trashFile(replica);
-            catalog.forgetReplica(replica);
+            catalog.deleteReplica(replica);
+        }
+    }
+
+    @Override
+    public List<Long> getDuplicatedBlockIds() {
+        return catalog.getDuplicatedBlockIds();
+    }
+
+    @Override
+    public void trashDuplicates(Replica survivor) throws IOException {
+        try (ReplicaReader reader = openReader(survivor.blockId(), survivor.generationStamp())) {
+            reader.verifyRange(0, Long.MAX_VALUE);
+        }
+        synchronized (catalog.getLock(survivor.blockId())) {
+            if (survivor.equals(catalog.findReplica(survivor.blockId()))) {
+                catalog.trashDuplicates(survivor);
+            }
         }
     }
 

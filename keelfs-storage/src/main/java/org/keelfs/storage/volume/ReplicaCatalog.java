@@ -2,6 +2,7 @@ package org.keelfs.storage.volume;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,8 @@ final class ReplicaCatalog {
     private final Map<Long, OpenReplica> openReplicas = new ConcurrentHashMap<>();
     private final Map<Long, ReplicaWriter> writers = new ConcurrentHashMap<>();
     private final SequencedMap<Long, Long> fenceStamps = new LinkedHashMap<>();
+    private final DuplicateFiles duplicates = new DuplicateFiles();
+    private final RecentDeletions recentDeletions = new RecentDeletions();
 
     ReplicaCatalog(Inventory inventory, List<Volume> volumes) {
         this.inventory = inventory;
@@ -85,9 +88,29 @@ final class ReplicaCatalog {
         return openReplicas.get(blockId);
     }
 
-    /** Registers an open replica that the start-up scan lists. */
-    void addScannedReplica(OpenReplica replica) {
-        openReplicas.put(replica.getName().blockId(), replica);
+    /** Registers the open replicas and the duplicates that a start-up scan found. */
+    void addScan(VolumeScanner scan) {
+        openReplicas.putAll(scan.getOpenReplicas());
+        scan.getDuplicateNames().forEach(name -> duplicates.addFile(scan.getVolume(), name));
+    }
+
+    List<Long> getDuplicatedBlockIds() {
+        return duplicates.getBlockIds();
+    }
+
+    /** Moves every file of the block other than that of the listed {@code replica} to the trash. */
+    void trashDuplicates(Replica replica) throws IOException {
+        duplicates.trashFiles(getVolume(replica), getName(replica));
+    }
+
+    /** Returns the block's deleted replica if it is still readable and has a stamp of at least {@code minStamp}. */
+    RecentDeletions.@Nullable Deletion findDeletion(long blockId, long minStamp) {
+        RecentDeletions.Deletion deletion = recentDeletions.findDeletion(blockId);
+        return deletion != null
+                        && deletion.replica().generationStamp() >= minStamp
+                        && getVolume(deletion.replica()).getState().isServing()
+                ? deletion
+                : null;
     }
 
     DiskFile openFile(Replica replica, Disk.OpenMode mode) throws IOException {
@@ -107,15 +130,12 @@ final class ReplicaCatalog {
         if (open != null) {
             return open.getCurrentHeader();
         }
-        List<ReplicaHeader> headers =
-                getVolume(replica).runChecked(() -> ReplicaHeader.readSlots(file, replica.blockId()));
-        if (!headers.isEmpty()
-                && headers.getLast().finalized()
-                && headers.getLast().generationStamp() == replica.generationStamp()
-                && headers.getLast().length() == replica.length()) {
-            return headers.getLast();
+        ReplicaHeader header = ReplicaHeader.findFinalized(
+                getVolume(replica).runChecked(() -> ReplicaHeader.readSlots(file, replica.blockId())), replica);
+        if (header == null) {
+            throw markCorrupt(replica, "its header is damaged");
         }
-        throw markCorrupt(replica, "its header is damaged");
+        return header;
     }
 
     /** Lists the current state of {@code replica}, which may be finalized. */
@@ -128,6 +148,7 @@ final class ReplicaCatalog {
     void listReplica(Replica entry, @Nullable OpenReplica open) throws ReplicaException {
         if (!entry.equals(inventory.findReplica(entry.blockId()))) {
             inventory.putReplica(entry);
+            recentDeletions.removeDeletion(entry.blockId());
         }
         if (open == null) {
             openReplicas.remove(entry.blockId());
@@ -155,21 +176,25 @@ final class ReplicaCatalog {
         return new ReplicaException(Reason.CORRUPT, replica + " is corrupt: " + cause);
     }
 
-    /** Moves the file of a listed replica to the trash, without changing the inventory. */
-    void trashFile(Replica replica) throws IOException {
-        Volume volume = getVolume(replica);
+    /** Moves a listed replica and its duplicates to the trash. */
+    void deleteReplica(Replica replica) throws IOException {
+        OpenReplica open = openReplicas.get(replica.blockId());
+        trashDuplicates(replica);
+        Path trashFile = trashFile(replica);
+        forgetReplica(replica);
+        if (trashFile != null && replica.state() != ReplicaState.CORRUPT && (open == null || !open.isRestarted())) {
+            recentDeletions.addDeletion(new RecentDeletions.Deletion(replica, open, trashFile));
+        }
+    }
+
+    /** Moves the file of a listed replica to the trash without changing the inventory, and returns its path there. */
+    @Nullable
+    Path trashFile(Replica replica) throws IOException {
         ReplicaName name = getName(replica);
         // A file that may never have been synced keeps its kind, which tells a restore how to read it.
         ReplicaName trashName =
                 new ReplicaName(name.blockId(), replica.generationStamp(), replica.length(), name.kind());
-        try {
-            volume.getTrash().addFile(volume.getLayout().getReplicaFile(name), trashName);
-        } catch (IOException e) {
-            volume.examineAfterError(e);
-            if (volume.hasFile(name)) {
-                throw e;
-            }
-        }
+        return getVolume(replica).trashFile(name, trashName);
     }
 
     void forgetReplica(Replica replica) {

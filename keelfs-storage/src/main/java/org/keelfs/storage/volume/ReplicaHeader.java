@@ -6,8 +6,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.Replica;
 
 /**
  * What one sync saved. A replica file has two header slots, in separate sectors. Sync number {@code sequence}
@@ -48,6 +50,16 @@ record ReplicaHeader(
         List<ReplicaHeader> headers = readSlots(file);
         headers.removeIf(header -> header.blockId() != blockId);
         return headers;
+    }
+
+    /** Returns the header of the finalized {@code replica}, or null if the newest of {@code headers} does not match it. */
+    static @Nullable ReplicaHeader findFinalized(List<ReplicaHeader> headers, Replica replica) {
+        return !headers.isEmpty()
+                        && headers.getLast().finalized()
+                        && headers.getLast().generationStamp() == replica.generationStamp()
+                        && headers.getLast().length() == replica.length()
+                ? headers.getLast()
+                : null;
     }
 
     static List<ReplicaHeader> readSlots(DiskFile file) throws IOException {

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.disk.Disk;
@@ -32,9 +31,13 @@ final class SpareFiles {
 
     private final Disk disk;
     private final Executor workers;
-    private final AtomicLong createdCount = new AtomicLong();
     private final Map<Path, Queue<Path>> filesByDirectory = new HashMap<>();
+
+    /** Files whose creation or rename failed, so that they may exist. The next refill uses their names. */
+    private final Map<Path, Queue<Path>> failedFilesByDirectory = new HashMap<>();
+
     private final Set<Path> refillingDirectories = new HashSet<>();
+    private long createdCount;
 
     SpareFiles(Disk disk, Executor workers) {
         this.disk = disk;
@@ -46,13 +49,19 @@ final class SpareFiles {
                 && NAME_PATTERN.matcher(fileName).matches();
     }
 
-    /** Returns a spare file in {@code directory}, or null, and has more created when few are left. */
-    synchronized @Nullable Path takeFile(Path directory) {
-        Queue<Path> files = getFiles(directory);
-        if (files.size() <= BATCH_FILE_COUNT / 2 && refillingDirectories.add(directory)) {
-            workers.execute(() -> refillDirectory(directory));
+    /** Renames a spare file of {@code directory} to {@code fileName}, and returns false if there is none. */
+    boolean adoptFile(Path directory, String fileName) throws IOException {
+        Path spareFile = takeFile(directory);
+        if (spareFile == null) {
+            return false;
         }
-        return files.poll();
+        try {
+            disk.rename(spareFile, directory.resolve(fileName));
+        } catch (IOException e) {
+            addFiles(failedFilesByDirectory, directory, List.of(spareFile));
+            throw e;
+        }
+        return true;
     }
 
     /** Deletes a previous process's spare file, unless it holds a replica, whose new file name is then returned. */
@@ -72,25 +81,45 @@ final class SpareFiles {
         return name;
     }
 
+    /** Returns a spare file in {@code directory}, or null, and has more created when few are left. */
+    private synchronized @Nullable Path takeFile(Path directory) {
+        Queue<Path> files = getFiles(filesByDirectory, directory);
+        if (files.size() <= BATCH_FILE_COUNT / 2 && refillingDirectories.add(directory)) {
+            workers.execute(() -> refillDirectory(directory));
+        }
+        return files.poll();
+    }
+
     private void refillDirectory(Path directory) {
         List<Path> newFiles = new ArrayList<>();
+        Map<Path, Queue<Path>> destination = filesByDirectory;
         try {
             while (newFiles.size() < BATCH_FILE_COUNT) {
-                newFiles.add(directory.resolve(NAME_PREFIX + createdCount.incrementAndGet()));
-                disk.open(newFiles.getLast(), Disk.OpenMode.CREATE_NEW).close();
+                newFiles.add(chooseFile(directory));
+                disk.open(newFiles.getLast(), Disk.OpenMode.OVERWRITE).close();
             }
             disk.syncDirectory(directory);
         } catch (IOException e) {
             LOG.warn("Cannot create spare files in '{}': {}", directory, e.toString());
-            newFiles.clear();
+            destination = failedFilesByDirectory;
         }
         synchronized (this) {
-            getFiles(directory).addAll(newFiles);
+            addFiles(destination, directory, newFiles);
             refillingDirectories.remove(directory);
         }
     }
 
-    private Queue<Path> getFiles(Path directory) {
-        return filesByDirectory.computeIfAbsent(directory, _ -> new ArrayDeque<>());
+    /** Never repeats the name of an adopted file: until the directory is synced, that name can hold its replica. */
+    private synchronized Path chooseFile(Path directory) {
+        Path failedFile = getFiles(failedFilesByDirectory, directory).poll();
+        return failedFile != null ? failedFile : directory.resolve(NAME_PREFIX + ++createdCount);
+    }
+
+    private synchronized void addFiles(Map<Path, Queue<Path>> destination, Path directory, List<Path> files) {
+        getFiles(destination, directory).addAll(files);
+    }
+
+    private static Queue<Path> getFiles(Map<Path, Queue<Path>> queuesByDirectory, Path directory) {
+        return queuesByDirectory.computeIfAbsent(directory, _ -> new ArrayDeque<>());
     }
 }

@@ -51,10 +51,13 @@ final class Trash {
         return usedBytes;
     }
 
-    void addFile(Path file, ReplicaName name) throws IOException {
+    /** Returns the file's new path. */
+    Path addFile(Path file, ReplicaName name) throws IOException {
         long nowMillis = Math.max(0, clock.wallTimeMillis());
-        disk.rename(file, directory.resolve(nowMillis + "-" + name));
+        Path trashFile = directory.resolve(nowMillis + "-" + name);
+        disk.rename(file, trashFile);
         recordEntry(nowMillis, name.length());
+        return trashFile;
     }
 
     void restoreEntry(Entry entry, Path target) throws IOException {

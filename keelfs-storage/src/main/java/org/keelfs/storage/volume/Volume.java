@@ -1,11 +1,13 @@
 package org.keelfs.storage.volume;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
@@ -33,6 +35,7 @@ final class Volume {
     private final SpareFiles spareFiles;
     private final long maxReservedBytes;
     private final AtomicBoolean refreshPending = new AtomicBoolean();
+    private @Nullable DiskFile probeFile;
 
     Volume(
             int index,
@@ -73,11 +76,7 @@ final class Volume {
 
     /** Renames a spare file to {@code name}, and returns false if there is none. */
     boolean adoptSpareFile(ReplicaName name) throws IOException {
-        Path spareFile = spareFiles.takeFile(layout.getBlockDirectory(name.blockId()));
-        if (spareFile != null) {
-            disk.rename(spareFile, layout.getReplicaFile(name));
-        }
-        return spareFile != null;
+        return spareFiles.adoptFile(layout.getBlockDirectory(name.blockId()), name.toString());
     }
 
     VolumeState getState() {
@@ -88,8 +87,22 @@ final class Volume {
         return disk.open(layout.getReplicaFile(name), mode);
     }
 
-    boolean hasFile(ReplicaName name) throws IOException {
-        return disk.exists(layout.getReplicaFile(name));
+    /** Moves a file to the trash as {@code trashName}. Returns its new path, or null if the file was absent. */
+    @Nullable
+    Path trashFile(ReplicaName name, ReplicaName trashName) throws IOException {
+        try {
+            return trash.addFile(layout.getReplicaFile(name), trashName);
+        } catch (IOException e) {
+            examineAfterError(e);
+            if (disk.exists(layout.getReplicaFile(name))) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
+    DiskFile openTrashFile(Path trashFile) throws IOException {
+        return disk.open(trashFile, Disk.OpenMode.READ);
     }
 
     void renameFile(ReplicaName source, ReplicaName target) throws IOException {
@@ -116,18 +129,30 @@ final class Volume {
         }
     }
 
-    /** One error can be one bad file or a full disk. The volume fails only if it has space and cannot be written. */
+    /** Opens the file for test writes now, because it is needed when the process may have no descriptor left. */
+    synchronized Closeable openProbeFile() throws IOException {
+        probeFile = disk.open(layout.getProbeFile(), Disk.OpenMode.OVERWRITE);
+        return probeFile;
+    }
+
+    /**
+     * An error can be one bad file, a full disk or a lack of file descriptors. The volume fails only if its identity file
+     * is gone, or if it has space and cannot be written.
+     */
     synchronized void examineAfterError(IOException error) {
         LOG.warn("Disk error on volume '{}': {}", layout.root(), error.toString());
         if (!getState().isServing()) {
             return;
         }
         try {
-            if (refreshSpace() > 2 * PROBE_BYTES) {
-                try (DiskFile probe = disk.open(layout.getProbeFile(), Disk.OpenMode.OVERWRITE)) {
-                    probe.write(ByteBuffer.allocate(PROBE_BYTES), 0);
-                    probe.sync();
-                }
+            refreshSpace();
+        } catch (IOException e) {
+            LOG.warn("Cannot refresh the free space of volume '{}': {}", layout.root(), e.toString());
+        }
+        try {
+            if (probeFile != null && getUsableBytes(readSpace()) > 2 * PROBE_BYTES) {
+                probeFile.write(ByteBuffer.allocate(PROBE_BYTES), 0);
+                probeFile.sync();
             }
         } catch (IOException e) {
             failVolume(e.toString());
@@ -149,22 +174,32 @@ final class Volume {
         }
     }
 
-    /** Empties the trash as far as needed, publishes the free space, and returns the bytes above the reserve. */
-    long refreshSpace() throws IOException {
-        if (!disk.exists(layout.getIdentityFile())) {
-            throw new NoSuchFileException(layout.getIdentityFile().toString());
+    /** Empties the trash as far as needed, and publishes the free space. */
+    void refreshSpace() throws IOException {
+        Disk.Space space = readSpace();
+        if (trash.purgeEntries(2 * getReservedBytes(space) - space.availableBytes()) > 0) {
+            space = readSpace();
         }
-        Disk.Space space = disk.getSpace(layout.root());
-        long reservedBytes = Math.min(maxReservedBytes, space.capacityBytes() / 10);
-        if (trash.purgeEntries(2 * reservedBytes - space.availableBytes()) > 0) {
-            space = disk.getSpace(layout.root());
-        }
-        long usableBytes = Math.max(0, space.availableBytes() - reservedBytes);
+        long usableBytes = getUsableBytes(space);
         inventory.updateSpace(index, space.capacityBytes(), usableBytes + trash.getUsedBytes(), usableBytes == 0);
-        return usableBytes;
     }
 
     void failVolume(String problem) {
         inventory.retireVolume(index, VolumeState.FAILED, layout.root() + ": " + problem);
+    }
+
+    private Disk.Space readSpace() throws IOException {
+        if (!disk.exists(layout.getIdentityFile())) {
+            throw new NoSuchFileException(layout.getIdentityFile().toString());
+        }
+        return disk.getSpace(layout.root());
+    }
+
+    private long getReservedBytes(Disk.Space space) {
+        return Math.min(maxReservedBytes, space.capacityBytes() / 10);
+    }
+
+    private long getUsableBytes(Disk.Space space) {
+        return Math.max(0, space.availableBytes() - getReservedBytes(space));
     }
 }

@@ -2,8 +2,10 @@ package org.keelfs.storage.volume;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Builds one volume's inventory at start-up. Of two replicas of a block it lists the better one, and leaves the
- * other file untouched, to be reported once the first is gone. Not thread-safe.
+ * other file untouched as a {@linkplain DuplicateFiles duplicate}. Not thread-safe.
  */
 final class VolumeScanner {
     private static final Logger LOG = LoggerFactory.getLogger(VolumeScanner.class);
@@ -34,6 +36,7 @@ final class VolumeScanner {
     private final Volume volume;
     private final ReplicaTable table;
     private final Map<Long, OpenReplica> openReplicas = new HashMap<>();
+    private final List<ReplicaName> duplicateNames = new ArrayList<>();
 
     VolumeScanner(Disk disk, Volume volume) {
         this.disk = disk;
@@ -51,6 +54,10 @@ final class VolumeScanner {
 
     Map<Long, OpenReplica> getOpenReplicas() {
         return openReplicas;
+    }
+
+    List<ReplicaName> getDuplicateNames() {
+        return duplicateNames;
     }
 
     /** Scans the volume, passing the number of replicas found so far to {@code progressListener}. */
@@ -75,7 +82,7 @@ final class VolumeScanner {
             Replica theirs = other.table.findReplica(blockId);
             Replica ours = theirs == null ? null : table.findReplica(blockId);
             if (ours != null && theirs != null) {
-                (isPreferred(ours, theirs) ? other : this).removeReplica(blockId);
+                (isPreferred(ours, theirs) ? other : this).unlistReplica(blockId);
             }
         }
     }
@@ -138,17 +145,25 @@ final class VolumeScanner {
         long blockId = loaded.replica().blockId();
         Replica existing = table.findReplica(blockId);
         if (existing == null || isPreferred(loaded.replica(), existing)) {
-            removeReplica(blockId);
+            unlistReplica(blockId);
             table.putReplica(loaded.replica());
             if (loaded.openReplica() != null) {
                 openReplicas.put(blockId, loaded.openReplica());
             }
+        } else {
+            addDuplicate(loaded.replica(), loaded.openReplica());
         }
     }
 
-    private void removeReplica(long blockId) {
-        table.removeReplica(blockId);
-        openReplicas.remove(blockId);
+    private void unlistReplica(long blockId) {
+        Replica replica = table.removeReplica(blockId);
+        if (replica != null) {
+            addDuplicate(replica, openReplicas.remove(blockId));
+        }
+    }
+
+    private void addDuplicate(Replica replica, @Nullable OpenReplica open) {
+        duplicateNames.add(open == null ? ReplicaName.of(replica) : open.getName());
     }
 
     private static boolean isPreferred(Replica candidate, Replica existing) {

@@ -29,7 +29,7 @@ final class VolumeSet implements Closeable {
     private final Inventory inventory;
     private final Executor workers;
     private final List<Volume> volumes = new ArrayList<>();
-    private final List<Closeable> directoryLocks = new ArrayList<>();
+    private final List<Closeable> openFiles = new ArrayList<>();
     private final List<Cancellable> timers = new ArrayList<>();
     private final List<VolumeScanner> finishedScans = new ArrayList<>();
     private boolean scansPublished;
@@ -59,9 +59,9 @@ final class VolumeSet implements Closeable {
 
     /**
      * Scans the volumes in parallel. They enter service together, so that duplicates are resolved before any
-     * operation runs; {@code openReplicaSink} receives the open replicas first.
+     * operation runs; {@code scanSink} receives each finished scan first.
      */
-    void startScans(Consumer<OpenReplica> openReplicaSink) {
+    void startScans(Consumer<VolumeScanner> scanSink) {
         List<VolumeStatus> statuses = inventory.getVolumes();
         if (statuses.stream().noneMatch(status -> status.state() == VolumeState.SCANNING)) {
             throw new ConfigurationException("This node has no usable volume: "
@@ -69,20 +69,20 @@ final class VolumeSet implements Closeable {
         }
         for (Volume volume : volumes) {
             if (volume.getState() == VolumeState.SCANNING) {
-                workers.execute(() -> scanVolume(volume, openReplicaSink));
+                workers.execute(() -> scanVolume(volume, scanSink));
             }
         }
         EventLoop loop = runtime.getEventLoop("control");
         Duration timeout = configuration.get(VolumeSettings.SCAN_TIMEOUT);
-        timers.add(loop.schedule(timeout, () -> failUnfinishedScans(timeout, openReplicaSink)));
+        timers.add(loop.schedule(timeout, () -> failUnfinishedScans(timeout, scanSink)));
         timers.add(loop.scheduleRepeating(REFRESH_INTERVAL, this::refreshVolumes));
     }
 
     @Override
     public void close() throws IOException {
         timers.forEach(Cancellable::cancel);
-        for (Closeable lock : directoryLocks) {
-            lock.close();
+        for (Closeable file : openFiles) {
+            file.close();
         }
     }
 
@@ -115,14 +115,14 @@ final class VolumeSet implements Closeable {
     /** A read-only file system and another process's lock both make the volume unusable. */
     private void lockVolume(Volume volume) {
         try {
-            directoryLocks.add(
-                    runtime.getDisk().lockDirectory(volume.getLayout().root()));
+            openFiles.add(runtime.getDisk().lockDirectory(volume.getLayout().root()));
+            openFiles.add(volume.openProbeFile());
         } catch (IOException e) {
             volume.failVolume(e.toString());
         }
     }
 
-    private void scanVolume(Volume volume, Consumer<OpenReplica> openReplicaSink) {
+    private void scanVolume(Volume volume, Consumer<VolumeScanner> scanSink) {
         VolumeScanner scanner = new VolumeScanner(runtime.getDisk(), volume);
         try {
             scanner.scanVolume(replicaCount -> inventory.recordScanProgress(volume.getIndex(), replicaCount));
@@ -131,18 +131,18 @@ final class VolumeSet implements Closeable {
         }
         synchronized (this) {
             finishedScans.add(scanner);
-            publishFinishedScans(openReplicaSink);
+            publishFinishedScans(scanSink);
         }
     }
 
-    private synchronized void failUnfinishedScans(Duration timeout, Consumer<OpenReplica> openReplicaSink) {
+    private synchronized void failUnfinishedScans(Duration timeout, Consumer<VolumeScanner> scanSink) {
         volumes.stream()
                 .filter(this::isScanRunning)
                 .forEach(volume -> volume.failVolume("its scan exceeded " + timeout.toSeconds() + " s"));
-        publishFinishedScans(openReplicaSink);
+        publishFinishedScans(scanSink);
     }
 
-    private synchronized void publishFinishedScans(Consumer<OpenReplica> openReplicaSink) {
+    private synchronized void publishFinishedScans(Consumer<VolumeScanner> scanSink) {
         if (scansPublished || volumes.stream().anyMatch(this::isScanRunning)) {
             return;
         }
@@ -152,9 +152,7 @@ final class VolumeSet implements Closeable {
         for (int index = 1; index < finishedScans.size(); index++) {
             finishedScans.subList(0, index).forEach(finishedScans.get(index)::resolveDuplicates);
         }
-        for (VolumeScanner scan : finishedScans) {
-            scan.getOpenReplicas().values().forEach(openReplicaSink);
-        }
+        finishedScans.forEach(scanSink);
         synchronized (inventory) {
             finishedScans.forEach(
                     scan -> inventory.installTable(scan.getVolume().getIndex(), scan.getTable()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import org.keelfs.core.report.proto.SnapshotBegin;
 import org.keelfs.core.report.proto.SnapshotVerdict;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
 
@@ -164,6 +166,30 @@ class ReportTest {
 
         assertThat(heartbeats.getFirst().getNamespaceId()).isEqualTo(7);
         assertThat(heartbeats.getFirst().getHighestPosition()).isEqualTo(position);
+    }
+
+    @Test
+    void trashesDuplicateOnlyAfterItsListedReplicaWasAccepted() throws IOException {
+        Path acceptedDuplicate = SimulatedStorageNode.VOLUME.resolve("blocks/1/1_9_0.finalized");
+        Path rejectedDuplicate = SimulatedStorageNode.VOLUME.resolve("blocks/2/2_9_0.finalized");
+        SimulatedDisk disk = storage.machine.getDisk();
+        disk.replaceFile(acceptedDuplicate, new byte[1]);
+        disk.replaceFile(rejectedDuplicate, new byte[1]);
+        disk.syncAll();
+        storage.restartAfterPowerLoss();
+        String volumeId = receiveSnapshot();
+        simulation.runFor(Duration.ofSeconds(6));
+        assertThat(disk.exists(acceptedDuplicate)).isTrue();
+
+        sendVerdict(SnapshotVerdict.newBuilder()
+                .setVolumeId(volumeId)
+                .addRejectedBlockIds(2)
+                .addRejectedStamps(11));
+        simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(disk.exists(acceptedDuplicate)).isFalse();
+        assertThat(disk.exists(rejectedDuplicate)).isTrue();
+        assertThat(heartbeats.getLast().getUptimeMillis()).isBetween(10_000L, 13_000L);
     }
 
     /** Returns the volume's id. */

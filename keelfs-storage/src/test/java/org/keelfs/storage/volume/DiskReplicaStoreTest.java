@@ -52,6 +52,21 @@ final class DiskReplicaStoreTest {
     }
 
     @Test
+    void keepsDeletedReplicaReadableOnlyForClientsOfItsGeneration() throws IOException {
+        ReplicaWriter writer = fixture.writeOpen(BLOCK_ID, 1, CONTENTS);
+        writer.markAcknowledged(PREFIX.length);
+        store.deleteReplica(BLOCK_ID, 1);
+
+        assertThat(store.getVisibleLength(BLOCK_ID, 1)).hasValue(PREFIX.length);
+        assertThat(StoreFixture.readAll(store.openClientReader(BLOCK_ID, 1))).isEqualTo(CONTENTS);
+        assertRefused(Reason.NOT_FOUND, () -> store.openClientReader(BLOCK_ID, 2));
+        assertRefused(Reason.NOT_FOUND, () -> store.openReader(BLOCK_ID, 1));
+
+        fixture.writeCopy(BLOCK_ID, 2, PREFIX);
+        assertThat(StoreFixture.readAll(store.openClientReader(BLOCK_ID, 1))).isEqualTo(PREFIX);
+    }
+
+    @Test
     void appendsWithAnotherChecksumFormat() throws IOException {
         fixture.writeFinalized(BLOCK_ID, 1, PREFIX);
         ReplicaWriter writer = store.resumeReplica(BLOCK_ID, 1, 2, 700, 700);

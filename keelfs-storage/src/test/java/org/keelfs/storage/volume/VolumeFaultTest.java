@@ -67,6 +67,16 @@ final class VolumeFaultTest {
     }
 
     @Test
+    void keepsVolumeInServiceWhileFileDescriptorsAreExhausted() throws IOException {
+        fixture.disk.exhaustDescriptors();
+        assertThatIOException().isThrownBy(() -> fixture.readBlock(1));
+        fixture.disk.clearFaults();
+
+        assertThat(fixture.getVolumeStates()).containsOnly(HEALTHY);
+        assertThat(fixture.readBlock(1)).isEqualTo(CONTENTS);
+    }
+
+    @Test
     void detectsFailureOfIdleVolume() {
         fixture.disk.failOperations(firstVolume);
         fixture.simulation.runUntil(() -> fixture.getVolumeStates().contains(FAILED));
@@ -135,10 +145,7 @@ final class VolumeFaultTest {
     /** HDFS-8486. */
     @Test
     void listsBetterDuplicateAndDeletesNeither() throws IOException {
-        fixture.disk.failOperations(firstVolume);
-        fixture.restartStore();
-        Replica newer = fixture.writeCopy(1, 2, CONTENTS);
-        fixture.disk.clearFaults();
+        Replica newer = createDuplicate();
         Path unknownFile = firstVolume.resolve("blocks/1/notes.txt");
         fixture.disk.replaceFile(unknownFile, new byte[1]);
         fixture.restartStore();
@@ -147,6 +154,54 @@ final class VolumeFaultTest {
         assertThat(fixture.store.takeSnapshot(0).getReplicaCount()).isZero();
         assertThat(fixture.findFiles(1)).hasSize(2);
         assertThat(fixture.disk.exists(unknownFile)).isTrue();
+    }
+
+    @Test
+    void trashesDuplicateTogetherWithListedReplica() throws IOException {
+        createDuplicate();
+
+        fixture.store.deleteReplica(1, 2);
+
+        assertThat(fixture.findFiles(1)).isEmpty();
+        assertThat(fixture.store.getDuplicatedBlockIds()).isEmpty();
+    }
+
+    @Test
+    void keepsDuplicateOfDamagedSurvivor() throws IOException {
+        Replica survivor = createDuplicate();
+        fixture.disk.corrupt(fixture.findFiles(1).getLast(), StoreFixture.DATA_POSITION);
+
+        assertRefused(Reason.CORRUPT, () -> fixture.store.trashDuplicates(survivor));
+
+        assertThat(fixture.findFiles(1)).hasSize(2);
+    }
+
+    @Test
+    void neverTrashesListedFileThatTookThePathOfItsDuplicate() throws IOException {
+        Replica survivor = createDuplicate();
+        fixture.disk.failOperations(fixture.directories.getLast());
+        fixture.simulation.runUntil(() -> fixture.store.findReplica(survivor.blockId()) == null);
+
+        fixture.store.trashDuplicates(fixture.writeCopy(1, 1, CONTENTS));
+
+        assertThat(fixture.readBlock(1)).isEqualTo(CONTENTS);
+    }
+
+    @Test
+    void reusesSpareFilesOfFailedRefills() throws IOException {
+        Path directory = firstVolume.resolve("blocks/5");
+        SpareFiles spareFiles = new SpareFiles(fixture.disk, Runnable::run);
+        fixture.disk.failOperations(directory.resolve("spare-6"));
+        for (int attempt = 0; attempt < 10; attempt++) {
+            assertThat(spareFiles.adoptFile(directory, "replica")).isFalse();
+        }
+        fixture.disk.clearFaults();
+        fixture.disk.failOperations(directory.resolve("replica"));
+        for (int attempt = 0; attempt < 100; attempt++) {
+            assertThatIOException().isThrownBy(() -> spareFiles.adoptFile(directory, "replica"));
+        }
+
+        assertThat(fixture.disk.list(directory)).hasSizeLessThanOrEqualTo(12);
     }
 
     @Test
@@ -163,6 +218,16 @@ final class VolumeFaultTest {
         fixture.restartStore();
         assertThat(fixture.store.getNodeState()).containsExactly(2);
         assertThat(fixture.getVolumeStates()).containsOnly(HEALTHY);
+    }
+
+    /** Returns a replica of block 1 with stamp 2, which was copied to the second volume while the first had failed. */
+    private Replica createDuplicate() throws IOException {
+        fixture.disk.failOperations(firstVolume);
+        fixture.restartStore();
+        Replica newer = fixture.writeCopy(1, 2, CONTENTS);
+        fixture.disk.clearFaults();
+        fixture.restartStore();
+        return newer;
     }
 
     private NodeRuntime restartProcess() {

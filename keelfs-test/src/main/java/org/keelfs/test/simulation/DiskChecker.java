@@ -37,9 +37,6 @@ final class DiskChecker {
         /** The bytes that the node has synced, and so must keep. */
         byte[] syncedData = {};
 
-        /** A node ignores the second file of a block until it restarts, so such a file may outlast the run. */
-        boolean duplicated;
-
         /** The stamp in the last delete order, or 0 if there was none. */
         long deletedStamp;
 
@@ -98,10 +95,7 @@ final class DiskChecker {
         for (BlockFacts facts : reference.getLiveBlocks()) {
             int replication = reference.state.blocks().getReplication(facts.blockId);
             List<SimulatedNode> holders = findCurrentHolders(facts);
-            long uniqueCount = holders.stream()
-                    .filter(holder -> !getHolding(new Key(holder, facts.blockId)).duplicated)
-                    .count();
-            if (holders.size() < replication || uniqueCount > replication) {
+            if (holders.size() != replication) {
                 deviations.add(
                         reference.getVersion(facts.blockId) + " with replication " + replication + " is on " + holders);
             }
@@ -109,7 +103,7 @@ final class DiskChecker {
         holdings.forEach((key, holding) -> {
             boolean current = reference.state.blocks().exists(key.blockId())
                     && findCurrentHolders(reference.getFacts(key.blockId())).contains(key.node());
-            if (!current && !holding.duplicated) {
+            if (!current || holding.replicas.size() > 1) {
                 holding.replicas.forEach(replica -> deviations.add(key.node() + " keeps " + replica.file()));
             }
         });
@@ -206,7 +200,6 @@ final class DiskChecker {
     private void checkChange(Key key) {
         BlockFacts facts = reference.getFacts(key.blockId());
         Holding holding = getHolding(key);
-        holding.duplicated |= holding.replicas.size() > 1;
         int intactLength = 0;
         for (DiskReplica replica : holding.replicas) {
             intactLength = Math.max(intactLength, replica.getIntactLength(facts.getContent()));

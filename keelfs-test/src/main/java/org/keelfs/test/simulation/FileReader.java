@@ -42,7 +42,7 @@ final class FileReader {
 
     /** Returns the first {@code block.length()} bytes of a replica, after the checks of the data transfer server. */
     static byte[] readReplica(StorageProcess process, BlockVersion block) throws IOException {
-        try (ReplicaReader reader = process.store().openReader(block.blockId(), block.generation())) {
+        try (ReplicaReader reader = process.store().openClientReader(block.blockId(), block.generation())) {
             Replica replica = reader.getReplica();
             if (!process.node().getReadGate().test(replica) || replica.length() < block.length()) {
                 throw new IOException(replica + " cannot serve " + block);
@@ -89,8 +89,7 @@ final class FileReader {
             LocatedBlock last = locations.lastBlock();
             return locations.lastBlockComplete()
                     ? reads
-                    : reads.thenCompose(_ -> fetchVisibleLength(
-                                    last.block(), last.nodes(), last.block().length() == 0))
+                    : reads.thenCompose(_ -> fetchVisibleLength(last.block(), last.nodes()))
                             .thenCompose(length -> {
                                 long blockId = last.block().blockId();
                                 long expectedLength = durableLengths.getOrDefault(blockId, 0L);
@@ -129,13 +128,10 @@ final class FileReader {
                 && view.blocks().stream().limit(blocks.size()).toList().equals(blocks);
     }
 
-    /** Asks the nodes in turn. It takes a block with no recorded bytes as empty if none of them has it. */
-    private CompletableFuture<Long> fetchVisibleLength(
-            BlockVersion block, List<NodeLocation> nodes, boolean absentSoFar) {
+    /** Asks the nodes in turn. A node that lacks a block with no recorded bytes answers 0. */
+    private CompletableFuture<Long> fetchVisibleLength(BlockVersion block, List<NodeLocation> nodes) {
         if (nodes.isEmpty()) {
-            return absentSoFar
-                    ? CompletableFuture.completedFuture(0L)
-                    : Futures.refuse("no node knows the length of " + block);
+            return Futures.refuse("no node knows the length of " + block);
         }
         CompletableFuture<Long> length = client.callStorageNode(
                 client.getMachine(nodes.getFirst()),
@@ -144,10 +140,9 @@ final class FileReader {
                         .orElseThrow(() -> new IOException("the node restarted")));
         return Futures.catchRefusal(
                 length,
-                refusal -> fetchVisibleLength(
-                        block,
-                        nodes.subList(1, nodes.size()),
-                        absentSoFar && refusal.getKind() == ErrorKind.FILE_NOT_FOUND));
+                refusal -> block.length() == 0 && refusal.getKind() == ErrorKind.FILE_NOT_FOUND
+                        ? CompletableFuture.completedFuture(0L)
+                        : fetchVisibleLength(block, nodes.subList(1, nodes.size())));
     }
 
     /** The bytes must be those of a writer no older than the one whose index {@code contentIndexes} gives. */

@@ -8,12 +8,14 @@ import static org.keelfs.test.pipeline.PipelineCluster.createContents;
 import static org.keelfs.test.pipeline.PipelineCluster.writeRange;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.client.HdfsDataOutputStream.SyncFlag;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
@@ -127,18 +129,24 @@ class MemberFailureIT {
         finishFile(output, FLUSHED_LENGTH);
     }
 
-    /** The client itself times out the first member; the member before it times out any other. */
+    /**
+     * The client itself times out the first member; the member before it times out any other. The sync
+     * waits for as much of the client's window as this machine allows its send buffer to hold.
+     */
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
     void dropsPausedMemberAndNoOther(int memberIndex) throws IOException {
-        DFSOutputStream output = cluster.createFile(path, Map.of("client.data-timeout", "2s"));
+        int maxBufferBytes = Integer.parseInt(
+                Files.readAllLines(Path.of("/proc/sys/net/core/wmem_max")).getFirst());
+        int syncedLength = FLUSHED_LENGTH + Math.min(5_000_000, maxBufferBytes + maxBufferBytes / 4);
+        DFSOutputStream output = cluster.createFile(path, 4 * BLOCK_BYTES, Map.of("client.data-timeout", "2s"));
         writeRange(output, 0, FLUSHED_LENGTH);
         output.hflush();
         List<String> otherMembers = new ArrayList<>(cluster.getNodeNames(output.getPipeline()));
         String pausedMember = otherMembers.remove(memberIndex);
         cluster.processes.pause(pausedMember);
         try {
-            writeRange(output, FLUSHED_LENGTH, 120_000);
+            writeRange(output, FLUSHED_LENGTH, syncedLength);
             output.hsync();
         } finally {
             cluster.processes.resume(pausedMember);
@@ -147,7 +155,21 @@ class MemberFailureIT {
         assertThat(cluster.getNodeNames(output.getPipeline()))
                 .containsAll(otherMembers)
                 .doesNotContain(pausedMember);
-        finishFile(output, 120_000);
+        output.close();
+        assertWritten(syncedLength);
+    }
+
+    @Test
+    void opensFileWhoseNewBlockHasADeadMember() throws IOException {
+        AtomicLong visibleLength = new AtomicLong(-1);
+        cluster.runAfterNextCall("addBlock", block -> {
+            killMember(((LocatedBlock) block).getLocations(), 0);
+            visibleLength.set(cluster.readFile(path).length);
+        });
+
+        cluster.writeFile(path, FLUSHED_LENGTH);
+
+        assertThat(visibleLength).hasValue(0);
     }
 
     /** HDFS-13840. */

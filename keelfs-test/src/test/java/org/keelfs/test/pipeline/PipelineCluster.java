@@ -122,12 +122,12 @@ final class PipelineCluster implements AutoCloseable {
     }
 
     DFSOutputStream createFile(String path) throws IOException {
-        return createFile(path, Map.of());
+        return createFile(path, BLOCK_BYTES, Map.of());
     }
 
     /** Creates a file with the client configuration that the cluster generates under {@code settings}. */
-    DFSOutputStream createFile(String path, Map<String, String> settings) throws IOException {
-        return (DFSOutputStream) createWriter(settings).create(path, false, (short) 3, BLOCK_BYTES);
+    DFSOutputStream createFile(String path, int blockBytes, Map<String, String> settings) throws IOException {
+        return (DFSOutputStream) createWriter(settings).create(path, false, (short) 3, blockBytes);
     }
 
     DFSOutputStream appendFile(String path) throws IOException {

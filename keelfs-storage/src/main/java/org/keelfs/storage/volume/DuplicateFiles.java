@@ -1,0 +1,47 @@
+package org.keelfs.storage.volume;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replica files that the start-up scan did not list, because the node has a better replica of their block. A power
+ * loss that undoes a move to the trash leaves one, and so does a failed volume that returns. Thread-safe.
+ */
+final class DuplicateFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(DuplicateFiles.class);
+
+    private record Duplicate(Volume volume, ReplicaName name) {}
+
+    private final Map<Long, List<Duplicate>> duplicatesByBlockId = new ConcurrentHashMap<>();
+
+    /** Called before the volumes enter service. */
+    void addFile(Volume volume, ReplicaName name) {
+        duplicatesByBlockId
+                .computeIfAbsent(name.blockId(), _ -> new ArrayList<>())
+                .add(new Duplicate(volume, name));
+    }
+
+    List<Long> getBlockIds() {
+        return duplicatesByBlockId.keySet().stream().sorted().toList();
+    }
+
+    /**
+     * Moves a block's duplicates to the trash. The caller holds the block's lock, and names the file of the listed replica,
+     * which can have taken a duplicate's path since the scan. A duplicate on a failed volume is found by the next scan.
+     */
+    void trashFiles(Volume listedVolume, ReplicaName listedName) throws IOException {
+        for (Duplicate duplicate : duplicatesByBlockId.getOrDefault(listedName.blockId(), List.of())) {
+            Volume volume = duplicate.volume();
+            if (volume.getState().isServing() && !duplicate.equals(new Duplicate(listedVolume, listedName))) {
+                volume.trashFile(duplicate.name(), duplicate.name());
+                LOG.info("Moved the duplicate {} on volume {} to the trash", duplicate.name(), volume.getIndex());
+            }
+        }
+        duplicatesByBlockId.remove(listedName.blockId());
+    }
+}
