@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest.GetAdditionalNodes;
@@ -31,8 +32,14 @@ final class BlockWriter {
     private static final ChecksumFormat FORMAT = ChecksumFormat.DEFAULT;
     private static final int MAX_RECOVERY_COUNT = 5;
 
-    /** The file that is written, and by whom. */
-    record Session(ClusterClient client, String path, long fileId, String clientName, int replication) {}
+    /** The file that is written, and by whom. The writer dies, even within a packet, when {@code death} is true. */
+    record Session(
+            ClusterClient client,
+            String path,
+            long fileId,
+            String clientName,
+            int replication,
+            BooleanSupplier death) {}
 
     /** A member's end of the pipeline, which dies with its process. */
     private record Member(StorageProcess process, ReplicaWriter writer) {}
@@ -215,10 +222,14 @@ final class BlockWriter {
     private CompletableFuture<Boolean> runOnPipeline(
             Function<SimulatedNode, ClusterClient.StorageOperation<Done>> operations) {
         List<CompletableFuture<Boolean>> results = pipeline.stream()
+                .takeWhile(_ -> !session.death().getAsBoolean())
                 .map(node -> awaitSuccess(client.callStorageNode(node, operations.apply(node))))
                 .toList();
         return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> {
+                .thenCompose(_ -> {
+                    if (results.size() < pipeline.size() || session.death().getAsBoolean()) {
+                        return Futures.refuse("the writer has died");
+                    }
                     int failedIndex = results.stream()
                             .map(CompletableFuture::join)
                             .toList()
@@ -226,7 +237,7 @@ final class BlockWriter {
                     if (failedIndex >= 0) {
                         failedNodes.add(pipeline.remove(failedIndex));
                     }
-                    return failedIndex < 0;
+                    return CompletableFuture.completedFuture(failedIndex < 0);
                 });
     }
 

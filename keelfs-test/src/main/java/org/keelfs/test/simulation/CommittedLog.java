@@ -5,28 +5,38 @@ import static org.keelfs.test.simulation.Violations.check;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.keelfs.journal.disk.Envelope;
 import org.keelfs.journal.proto.AppendReply;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.LogReply;
 import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.proto.Witness;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.sim.SimulatedNode;
 
 /**
  * Derives the committed log from the journal's messages, independently of any server's opinion: a position is committed
- * once a majority of nodes have called it durable in its own epoch. There must be only one such log (I1, I11).
+ * once every node has called it durable in its own epoch, or a majority has and it is in the writer's witness file. There
+ * must be only one such log (I1, I11).
  */
 final class CommittedLog {
+    private static final Path WITNESS_FILE = SimulatedCluster.DATA_DIRECTORY.resolve("journal-witness");
+
     private record Transaction(long epoch, long transactionId) {}
 
     private record Entry(long previousEpoch, ByteString record) {}
@@ -36,13 +46,26 @@ final class CommittedLog {
     private final Map<Transaction, Entry> proposedEntries = new HashMap<>();
     private final Map<Long, SimulatedNode> writersByEpoch = new HashMap<>();
     private final Map<Long, long[]> durableIdsByEpoch = new HashMap<>();
+    private final Map<Long, Long> witnessedIdsByEpoch = new HashMap<>();
+    private final Set<SimulatedNode> serversWithChangedWitness = new LinkedHashSet<>();
 
     /** The epoch of each committed transaction, by id. */
     private final List<Long> committedEpochs = new ArrayList<>(List.of(0L));
 
-    CommittedLog(List<SimulatedNode> journalMachines, Consumer<EditRecord> recordConsumer) {
-        this.journalMachines = journalMachines;
+    CommittedLog(SimulatedCluster cluster, Consumer<EditRecord> recordConsumer) {
+        this.journalMachines = cluster.journalMachines;
         this.recordConsumer = recordConsumer;
+        for (SimulatedNode server : cluster.serverMachines) {
+            server.getDisk().setChangeListener(path -> {
+                if (path.toString().startsWith(WITNESS_FILE.toString())) {
+                    serversWithChangedWitness.add(server);
+                }
+            });
+        }
+        cluster.simulation.addInvariant(() -> {
+            serversWithChangedWitness.forEach(this::readWitness);
+            serversWithChangedWitness.clear();
+        });
     }
 
     long getCommittedId() {
@@ -51,6 +74,11 @@ final class CommittedLog {
 
     long getEpoch() {
         return committedEpochs.getLast();
+    }
+
+    boolean isCommitted(Position position) {
+        return position.getTransactionId() <= getCommittedId()
+                && committedEpochs.get((int) position.getTransactionId()) == position.getEpoch();
     }
 
     void observeMessage(SimulatedNode source, SimulatedNode target, Object message) {
@@ -88,12 +116,36 @@ final class CommittedLog {
         int nodeIndex = journalMachines.indexOf(node);
         if (position.getTransactionId() > durableIds[nodeIndex]) {
             durableIds[nodeIndex] = position.getTransactionId();
-            long[] sortedIds = durableIds.clone();
-            Arrays.sort(sortedIds);
-            long majorityId = sortedIds[sortedIds.length / 2];
-            if (majorityId > 0) {
-                commitUpTo(new Transaction(position.getEpoch(), majorityId));
+            advanceCommit(position.getEpoch());
+        }
+    }
+
+    private void readWitness(SimulatedNode server) {
+        if (server.getDisk().findFiles(WITNESS_FILE).isEmpty()) {
+            return;
+        }
+        ByteBuffer buffer = server.getDisk().inspectFile(WITNESS_FILE);
+        byte[] contents = new byte[buffer.remaining()];
+        buffer.get(contents);
+        try {
+            Position position =
+                    Envelope.decode(WITNESS_FILE, contents, Witness.parser()).getPosition();
+            if (writersByEpoch.get(position.getEpoch()) == server) {
+                witnessedIdsByEpoch.merge(position.getEpoch(), position.getTransactionId(), Math::max);
+                advanceCommit(position.getEpoch());
             }
+        } catch (IOException e) {
+            // A torn or corrupted witness commits nothing.
+        }
+    }
+
+    private void advanceCommit(long epoch) {
+        long[] sortedIds = durableIdsByEpoch.getOrDefault(epoch, new long[1]).clone();
+        Arrays.sort(sortedIds);
+        long committedId = Math.min(
+                sortedIds[sortedIds.length / 2], Math.max(sortedIds[0], witnessedIdsByEpoch.getOrDefault(epoch, 0L)));
+        if (committedId > 0) {
+            commitUpTo(new Transaction(epoch, committedId));
         }
     }
 

@@ -1,6 +1,6 @@
 package org.keelfs.test.simulation;
 
-/** The kinds of fault and operator action. Each seed enables a random subset, which makes rare combinations likelier. */
+/** The kinds of fault and operator action. Each seed's {@link Profile} enables a random subset. */
 enum Fault {
     CRASH,
     CRASH_ACTIVE_SERVER,
@@ -22,6 +22,8 @@ enum Fault {
     DELAYED_APPENDS,
     /** Several storage nodes fail at once, in different ways, and their writers' leases end meanwhile. */
     STORAGE_OUTAGE,
+    /** One member of an open block's pipeline loses its replica, and the others fail in different ways. */
+    PIPELINE_OUTAGE,
     CONNECTION_RESET,
     SLOW_DISK,
     CLOCK_JUMP,
@@ -31,9 +33,11 @@ enum Fault {
     EMPTY_STORAGE_DISK,
     OLD_STORAGE_DISK,
     EMPTY_JOURNAL_DISK,
+    OLD_JOURNAL_DISK,
     /** A journal node loses its disk while one peer lags, and the peer that does not is then cut off. */
     EMPTY_JOURNAL_DISK_WITH_LAGGING_PEER,
-    OLD_JOURNAL_DISK,
+    /** The same with a disk that is a moment old, so that no high-water mark reveals it. */
+    OLD_JOURNAL_DISK_WITH_LAGGING_PEER,
     CORRUPT_JOURNAL_DISK,
     EMPTY_SERVER_DISK,
     CORRUPT_SERVER_DISK,

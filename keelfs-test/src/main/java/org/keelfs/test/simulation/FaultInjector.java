@@ -5,7 +5,6 @@ import static org.keelfs.test.simulation.SimulatedCluster.DATA_DIRECTORY;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,26 +34,35 @@ final class FaultInjector {
     private final RandomGenerator random;
     private final StorageDamage storageDamage;
     private final OperatorActions operator;
+    private final JournalFenceChecker journalFences;
     private final List<Fault> enabledFaults;
+    private final int minDurationExponent;
     private final Map<Fault, Integer> faultCounts = new EnumMap<>(Fault.class);
     private final Map<SimulatedNode, SimulatedDisk.Snapshot> oldJournalDisks = new HashMap<>();
-    private final Set<SimulatedNode> emptiedJournalMachines = new LinkedHashSet<>();
+
+    /** The journal nodes that have lost some or all of their disks, and have not caught up since. */
+    private final Set<SimulatedNode> tamperedJournalMachines = new LinkedHashSet<>();
 
     private final Set<SimulatedNode> corruptedServerMachines = new HashSet<>();
 
     /** The nodes that may halt on an I/O error, because their disk has been full, failing or corrupt. */
     private final Set<SimulatedNode> nodesWithDiskErrors = new HashSet<>();
 
-    FaultInjector(SimulatedCluster cluster, StorageDamage storageDamage, OperatorActions operator) {
+    FaultInjector(
+            SimulatedCluster cluster,
+            StorageDamage storageDamage,
+            OperatorActions operator,
+            JournalFenceChecker journalFences,
+            Profile profile) {
         this.cluster = cluster;
         this.storageDamage = storageDamage;
         this.operator = operator;
+        this.journalFences = journalFences;
         simulation = cluster.simulation;
         network = simulation.getNetwork();
         random = simulation.createRandom();
-        enabledFaults = Arrays.stream(Fault.values())
-                .filter(fault -> fault == Fault.CRASH || random.nextInt(3) == 0)
-                .toList();
+        enabledFaults = profile.drawFaults(random);
+        minDurationExponent = random.nextInt(3) == 0 ? 11 : 5;
         for (SimulatedNode node : cluster.machines) {
             node.setHaltHandler((reason, cause) -> {
                 if (!nodesWithDiskErrors.contains(node) || !isCausedByDiskError(cause)) {
@@ -74,10 +82,14 @@ final class FaultInjector {
         return faultCounts;
     }
 
-    void injectFault() {
-        emptiedJournalMachines.removeIf(this::hasJournalNodeRecovered);
+    /** Injects a fault, usually on one of {@code preferredNodes} if it can happen there. */
+    void injectFault(List<SimulatedNode> preferredNodes) {
+        tamperedJournalMachines.removeIf(this::hasJournalNodeRecovered);
         Fault fault = choose(enabledFaults);
-        SimulatedNode node = choose(getCandidates(fault));
+        List<SimulatedNode> candidates = getCandidates(fault);
+        List<SimulatedNode> preferred =
+                candidates.stream().filter(preferredNodes::contains).toList();
+        SimulatedNode node = choose(preferred.isEmpty() || random.nextInt(4) == 0 ? candidates : preferred);
         LOG.info("Injecting {} on {}", fault, node);
         if (applyFault(fault, node)) {
             faultCounts.merge(fault, 1, Integer::sum);
@@ -101,8 +113,11 @@ final class FaultInjector {
             case CRASH_ACTIVE_SERVER, PAUSE_ACTIVE_SERVER, ISOLATION_FROM_JOURNAL, DELAYED_ORDERS, DELAYED_APPENDS ->
                 List.of(cluster.guessActiveServer());
             case EMPTY_SERVER_DISK, CORRUPT_SERVER_DISK, PLANNED_FAILOVER -> cluster.serverMachines;
-            case EMPTY_JOURNAL_DISK, EMPTY_JOURNAL_DISK_WITH_LAGGING_PEER, OLD_JOURNAL_DISK, CORRUPT_JOURNAL_DISK ->
-                cluster.journalMachines;
+            case EMPTY_JOURNAL_DISK,
+                    EMPTY_JOURNAL_DISK_WITH_LAGGING_PEER,
+                    OLD_JOURNAL_DISK,
+                    OLD_JOURNAL_DISK_WITH_LAGGING_PEER,
+                    CORRUPT_JOURNAL_DISK -> cluster.journalMachines;
             case ISOLATION_FROM_SERVERS,
                     FAILED_VOLUME,
                     CORRUPT_REPLICA,
@@ -143,6 +158,7 @@ final class FaultInjector {
             case DELAYED_ORDERS -> delayMessagesAcrossFailover(node, cluster.storageMachines);
             case DELAYED_APPENDS -> delayMessagesAcrossFailover(node, cluster.journalMachines);
             case STORAGE_OUTAGE -> failStorageNodes();
+            case PIPELINE_OUTAGE -> failPipeline();
             case CONNECTION_RESET ->
                 applyUntilEnd(() -> network.resetConnections(node), network::resetRandomConnection);
             case SLOW_DISK ->
@@ -158,8 +174,12 @@ final class FaultInjector {
                 storageDamage.mayDamageNode(node) && stopNodes(List.of(node), storageDamage::replaceDisk);
             case OLD_STORAGE_DISK ->
                 storageDamage.mayRestoreOldDisk(node) && stopNodes(List.of(node), storageDamage::restoreOldDisk);
-            case EMPTY_JOURNAL_DISK -> eraseJournalDisk(node);
-            case EMPTY_JOURNAL_DISK_WITH_LAGGING_PEER -> eraseJournalDiskWithLaggingPeer(node);
+            case EMPTY_JOURNAL_DISK -> tamperWithJournalDisk(node, node.getDisk()::erase);
+            case EMPTY_JOURNAL_DISK_WITH_LAGGING_PEER -> tamperWithLaggingPeers(node, node.getDisk()::erase);
+            case OLD_JOURNAL_DISK_WITH_LAGGING_PEER -> {
+                SimulatedDisk.Snapshot oldDisk = node.getDisk().createSnapshot();
+                yield tamperWithLaggingPeers(node, () -> node.getDisk().restore(oldDisk));
+            }
             case OLD_JOURNAL_DISK -> {
                 SimulatedDisk.Snapshot oldDisk =
                         oldJournalDisks.put(node, node.getDisk().createSnapshot());
@@ -201,23 +221,62 @@ final class FaultInjector {
         return true;
     }
 
-    private boolean eraseJournalDisk(SimulatedNode node) {
-        return emptiedJournalMachines.size() < cluster.journalMachines.size() / 2
-                && emptiedJournalMachines.add(node)
-                && stopNodes(List.of(node), FaultInjector::eraseDisk);
+    private boolean failPipeline() {
+        List<SimulatedNode> members = storageDamage.drawPipeline();
+        if (members.isEmpty()) {
+            return false;
+        }
+        Fault damage = choose(List.of(
+                Fault.CORRUPT_REPLICA,
+                Fault.EMPTY_STORAGE_DISK,
+                Fault.OLD_STORAGE_DISK,
+                Fault.FAILED_VOLUME,
+                Fault.POWER_LOSS));
+        if (damage == Fault.OLD_STORAGE_DISK) {
+            storageDamage.copyDisk(members.getFirst());
+            simulation.runFor(Duration.ofMillis(random.nextInt(300)));
+        }
+        applyFault(damage, members.getFirst());
+        for (SimulatedNode member : members.subList(1, members.size())) {
+            switch (random.nextInt(6)) {
+                case 0 -> applyFault(Fault.CRASH, member);
+                case 1 -> applyFault(Fault.POWER_LOSS, member);
+                case 2 -> applyFault(Fault.PAUSE, member);
+                case 3 -> applyFault(Fault.ISOLATION, member);
+                default -> {
+                    // Long enough for the lease to end and for the member to be declared lost.
+                    cluster.serverMachines.forEach(server -> network.block(member, server));
+                    simulation.schedule(
+                            Duration.ofMillis(random.nextInt(2000, 8000)),
+                            () -> cluster.serverMachines.forEach(server -> network.unblock(member, server)));
+                }
+            }
+        }
+        return true;
     }
 
-    private boolean eraseJournalDiskWithLaggingPeer(SimulatedNode node) {
+    /** An empty, old or damaged journal disk is safe under any other faults, on a minority of the nodes. */
+    private boolean tamperWithJournalDisk(SimulatedNode node, Runnable change) {
+        return tamperedJournalMachines.size() < cluster.journalMachines.size() / 2
+                && tamperedJournalMachines.add(node)
+                && stopNodes(List.of(node), _ -> {
+                    node.losePower();
+                    change.run();
+                    journalFences.resetNode(node);
+                });
+    }
+
+    private boolean tamperWithLaggingPeers(SimulatedNode node, Runnable change) {
         List<SimulatedNode> peers =
                 cluster.journalMachines.stream().filter(peer -> peer != node).toList();
         List<SimulatedNode> laggingPeers = peers.subList(0, peers.size() / 2);
         laggingPeers.forEach(SimulatedNode::crash);
         simulation.runFor(Duration.ofMillis(random.nextInt(500)));
-        boolean erased = eraseJournalDisk(node);
+        boolean tampered = tamperWithJournalDisk(node, change);
         peers.subList(peers.size() / 2, peers.size()).forEach(peer -> applyFault(Fault.ISOLATION, peer));
-        applyFault(Fault.CRASH, cluster.guessActiveServer());
+        applyFault(random.nextBoolean() ? Fault.CRASH : Fault.CRASH_ALL_SERVERS, cluster.guessActiveServer());
         laggingPeers.forEach(cluster::startNode);
-        return erased;
+        return tampered;
     }
 
     private boolean stopNodes(List<SimulatedNode> nodes, Consumer<SimulatedNode> stop) {
@@ -245,9 +304,9 @@ final class FaultInjector {
         return true;
     }
 
-    /** Most faults are short, and some outlast every timeout. */
+    /** In most seeds most faults are short, and some outlast every timeout. */
     private void scheduleEnd(Runnable end) {
-        simulation.schedule(Duration.ofMillis(1 + random.nextInt(1 << random.nextInt(5, 14))), end);
+        simulation.schedule(Duration.ofMillis(1 + random.nextInt(1 << random.nextInt(minDurationExponent, 14))), end);
     }
 
     private void restartAfterTrap(SimulatedNode node) {
@@ -259,34 +318,19 @@ final class FaultInjector {
         node.jumpWallClock(Duration.ofSeconds(random.nextLong(-100_000, 100_000)));
     }
 
-    /** A journal node cannot see that its disk is old, so the fault model asks that the others be reachable meanwhile. */
-    private boolean tamperWithJournalDisk(SimulatedNode node, Runnable change) {
-        removeFaults();
-        awaitJournalRecovery();
-        node.crash();
-        change.run();
-        if (random.nextBoolean()) {
-            cluster.serverMachines.forEach(SimulatedNode::crash);
-        }
-        cluster.startStoppedNodes();
-        awaitJournalRecovery();
-        return true;
-    }
-
-    private void awaitJournalRecovery() {
-        Violations.check(
-                simulation.tryRunUntil(
-                        () -> cluster.journalMachines.stream().allMatch(this::hasJournalNodeRecovered),
-                        Duration.ofMinutes(1)),
-                "progress: a journal node did not recover");
-    }
-
-    private boolean hasJournalNodeRecovered(SimulatedNode machine) {
+    /** Damage that the peers have trimmed away cannot be fetched, and stays until the node trims its own log. */
+    boolean hasJournalNodeRecovered(SimulatedNode machine) {
         JournalNode node = cluster.findJournalNode(machine);
         return node != null
                 && node.getStatus().admitted()
                 && node.getStatus().voting()
-                && node.getStatus().damagedRangeCount() == 0;
+                && (node.getStatus().damagedRangeCount() == 0
+                        || cluster.journalMachines.stream()
+                                .filter(peer -> peer != machine)
+                                .map(cluster::findJournalNode)
+                                .allMatch(peer -> peer != null
+                                        && peer.getStatus().firstTransactionId()
+                                                > node.getStatus().firstTransactionId()));
     }
 
     private boolean corruptFile(SimulatedNode node) {

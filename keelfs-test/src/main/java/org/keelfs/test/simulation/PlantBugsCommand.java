@@ -33,6 +33,12 @@ final class PlantBugsCommand implements Callable<Integer> {
             description = "Only the bugs whose description contains this text.")
     private String descriptionPart;
 
+    @Option(
+            names = "--failures",
+            defaultValue = "1",
+            description = "Simulate each bug until this many seeds have failed, which measures how rare it is.")
+    private int failureCount;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         boolean allCaught = true;
@@ -63,7 +69,7 @@ final class PlantBugsCommand implements Callable<Integer> {
             command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
             command.addAll(
                     List.of("-cp", directory + File.pathSeparator + CLASS_PATH, SimulationCommand.class.getName()));
-            command.addAll(List.of("--max-failures=1", "--seeds=" + seedCount));
+            command.addAll(List.of("--max-failures=" + failureCount, "--seeds=" + seedCount));
             Process process = new ProcessBuilder(command)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
@@ -71,7 +77,8 @@ final class PlantBugsCommand implements Callable<Integer> {
             process.waitFor();
             return lines.stream()
                     .filter(line -> line.startsWith(SimulationCommand.FAILURE_PREFIX))
-                    .findFirst();
+                    .findFirst()
+                    .map(line -> lines.getLast() + "; " + line);
         } finally {
             PathUtils.deleteDirectory(directory);
         }

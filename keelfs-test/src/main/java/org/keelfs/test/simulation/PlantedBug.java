@@ -37,6 +37,31 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "!state.getRecovering() && !hasUncommittedDamage()",
                     "true"),
             new PlantedBug(
+                    "A journal node accepts an old epoch",
+                    "journal.node.LogService",
+                    "append.getEpoch() < replica.getPromisedEpoch()",
+                    "false"),
+            new PlantedBug(
+                    "A journal node hides its promise from an old epoch",
+                    "journal.node.LogService",
+                    ".setPromisedEpoch(replica.getPromisedEpoch())",
+                    ".setPromisedEpoch(append.getEpoch())"),
+            new PlantedBug(
+                    "A restarted journal node is trusted",
+                    "journal.client.Election",
+                    "verifiedCount >= links.getMajority() || awaitedCount == 0",
+                    "true"),
+            new PlantedBug(
+                    "An election ignores the witnessed position",
+                    "journal.client.Election",
+                    "&& !Positions.isBefore(bestPosition, report.getWitnessed())",
+                    ""),
+            new PlantedBug(
+                    "A commit does not wait for the witness",
+                    "journal.client.QuorumWriter",
+                    "Math.min(majorityId, Math.max(unanimousId, witnessedId))",
+                    "majorityId"),
+            new PlantedBug(
                     "Replies do not wait for the commit",
                     "metadata.server.CommitGate",
                     "editLog.runWhenCommitted(this);",
@@ -85,6 +110,16 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "Recovery takes an unreachable member for empty",
                     "metadata.recovery.RecoveryAttempt",
                     "members.stream().anyMatch(this::isAwaited)",
+                    "false"),
+            new PlantedBug(
+                    "Recovery takes a lost member for empty",
+                    "metadata.recovery.RecoveryAttempt",
+                    "&& !members.stream().allMatch(Member::hasAnswered)",
+                    "&& false"),
+            new PlantedBug(
+                    "Recovery commits below the minimum count",
+                    "metadata.recovery.RecoveryAttempt",
+                    "holders.size() < request.minimumReplicaCount() && hasAlternative",
                     "false"),
             new PlantedBug(
                     "A storage node accepts an old epoch",

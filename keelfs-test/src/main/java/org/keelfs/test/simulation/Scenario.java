@@ -5,6 +5,7 @@ import static org.keelfs.test.simulation.Violations.check;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.journal.client.JournalStatus;
+import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.proto.EditRecord;
@@ -43,22 +45,33 @@ public final class Scenario {
     private final DiskChecker disks;
     private final Workload workload;
     private final OperatorActions operator;
+    private final RandomGenerator random;
+    private final Profile profile;
+    private final StorageDamage storageDamage;
     private final FaultInjector faults;
+    private final JournalFenceChecker journalFences;
     private final OrderFenceChecker orderFences = new OrderFenceChecker();
     private final Map<String, Long> counts = new TreeMap<>();
+    private List<SimulatedNode> lastMessageTargets = List.of();
 
     public Scenario(long seed) {
         simulation = new Simulation(seed);
+        random = simulation.createRandom();
+        profile = Profile.values()[random.nextInt(Profile.values().length)];
         cluster = SimulatedCluster.createRandom(simulation);
         reference = new ReferenceState(cluster, Workload.PATHS);
         disks = new DiskChecker(cluster, reference);
-        log = new CommittedLog(cluster.journalMachines, this::applyRecord);
-        workload = new Workload(cluster, reference, disks);
+        log = new CommittedLog(cluster, this::applyRecord);
+        journalFences = new JournalFenceChecker(log);
+        workload = new Workload(cluster, reference, disks, profile);
         operator = new OperatorActions(cluster, reference);
-        faults = new FaultInjector(
-                cluster, new StorageDamage(cluster, reference, disks, orderFences, workload), operator);
+        storageDamage = new StorageDamage(cluster, reference, disks, orderFences, workload);
+        faults = new FaultInjector(cluster, storageDamage, operator, journalFences, profile);
         simulation.getNetwork().setMessageObserver(this::observeMessage);
-        simulation.getNetwork().setSendObserver(orderFences::observeSentMessage);
+        simulation.getNetwork().setSendObserver((source, target, message) -> {
+            orderFences.observeSentMessage(source, target, message);
+            journalFences.observeSentMessage(source, message);
+        });
         simulation.addInvariant(disks::checkStep);
     }
 
@@ -68,7 +81,7 @@ public final class Scenario {
 
     /** Runs the scenario, and throws {@link AssertionError} at the first violation. */
     public Result run() {
-        RandomGenerator random = simulation.createRandom();
+        LOG.info("Profile {}", profile);
         simulation.getNetwork().setDelay(Duration.ofNanos(50_000), Duration.ofMillis(1L << random.nextInt(6)));
         cluster.startStoppedNodes();
         awaitProgress(
@@ -76,9 +89,9 @@ public final class Scenario {
                 () -> reference.state.roster().getNodeCount() == cluster.storageMachines.size());
         workload.start();
         for (int faultIndex = 0; faultIndex < FAULT_COUNT; faultIndex++) {
-            simulation.runFor(Duration.ofMillis(1 + random.nextInt(1 << random.nextInt(7, 12))));
+            List<SimulatedNode> involvedNodes = awaitFaultTime();
             compareServerStates();
-            faults.injectFault();
+            faults.injectFault(involvedNodes);
             // The next fault may come before the next step, and must see what this one did to the disks.
             disks.checkStep();
         }
@@ -87,15 +100,36 @@ public final class Scenario {
         faults.removeFaults();
         checkProgress();
         faults.getFaultCounts().forEach((fault, count) -> counts.put("fault " + fault, (long) count));
+        counts.put("profile " + profile, 1L);
         counts.put("steps", simulation.getStepCount());
         counts.put("virtual milliseconds", simulation.nowNanos() / 1_000_000);
         counts.put("epochs", log.getEpoch());
         return new Result(simulation.getTraceHash(), counts);
     }
 
+    /** Runs for a random time, or until just after a trigger event, and returns the nodes that take part in it. */
+    private List<SimulatedNode> awaitFaultTime() {
+        List<String> events = profile.getTriggerEvents();
+        if (events.isEmpty() || random.nextInt(3) == 0) {
+            simulation.runFor(Duration.ofMillis(1 + random.nextInt(1 << random.nextInt(7, 12))));
+            return List.of();
+        }
+        String event = events.get(random.nextInt(events.size()));
+        long oldCount = counts.getOrDefault(event, 0L);
+        simulation.tryRunUntil(() -> counts.getOrDefault(event, 0L) > oldCount, Duration.ofSeconds(2));
+        List<SimulatedNode> involvedNodes =
+                new ArrayList<>(event.startsWith("edit") ? storageDamage.drawPipeline() : lastMessageTargets);
+        involvedNodes.add(cluster.guessActiveServer());
+        simulation.runFor(Duration.ofNanos(random.nextLong(1L << random.nextInt(18, 27))));
+        return involvedNodes;
+    }
+
     private void checkProgress() {
         ClusterClient client = workload.createClient();
         awaitProgress("the clients to finish", workload::isIdle);
+        awaitProgress(
+                "the journal nodes to recover",
+                () -> cluster.journalMachines.stream().allMatch(faults::hasJournalNodeRecovered));
         for (String path : Workload.PATHS) {
             if (reference.getView(path).blocks().stream()
                     .anyMatch(block -> reference.getFacts(block.blockId()).isOutsideFaultModel())) {
@@ -203,12 +237,19 @@ public final class Scenario {
     private void observeMessage(SimulatedNode source, SimulatedNode target, Object message) {
         LOG.trace("From {}: {} {}", source, message.getClass().getSimpleName(), message);
         log.observeMessage(source, target, message);
-
-        if (message instanceof Order order) {
+        journalFences.observeDeliveredMessage(target, message);
+        if (message instanceof LogRequest request && request.hasPrepare()) {
+            countMessage("journal PREPARE", target);
+        } else if (message instanceof Order order) {
             LOG.debug("From {}: {}", source, order);
             disks.observeOrder(target, order);
             orderFences.observeOrder(source, target, order);
-            counts.merge("order " + order.getKindCase(), 1L, Long::sum);
+            countMessage("order " + order.getKindCase(), target);
         }
+    }
+
+    private void countMessage(String event, SimulatedNode target) {
+        counts.merge(event, 1L, Long::sum);
+        lastMessageTargets = List.of(target);
     }
 }

@@ -2,6 +2,9 @@ package org.keelfs.test.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +50,10 @@ final class StorageDamage {
         return oldDisks.putIfAbsent(node, node.getDisk().createSnapshot()) != null && mayDamageNode(node);
     }
 
+    void copyDisk(SimulatedNode node) {
+        oldDisks.put(node, node.getDisk().createSnapshot());
+    }
+
     void restoreOldDisk(SimulatedNode node) {
         powerOffAndDamage(node);
         node.getDisk().restore(requireNonNull(oldDisks.remove(node)));
@@ -81,10 +88,16 @@ final class StorageDamage {
         }
     }
 
+    /** Corrupts a replica of a random block, preferring open ones. */
     boolean corruptReplica(SimulatedNode node) {
-        for (BlockFacts facts : findBlocksOn(node)) {
+        List<BlockFacts> blocks = new ArrayList<>(findBlocksOn(node));
+        Collections.shuffle(blocks, random);
+        if (random.nextBoolean()) {
+            blocks.sort(Comparator.comparing(facts -> !reference.state.blocks().isOpen(facts.blockId)));
+        }
+        for (BlockFacts facts : blocks) {
             for (DiskReplica replica : disks.getReplicas(node, facts.blockId)) {
-                if (replica.data().length > 0 && mayDamageReplica(node, facts) && random.nextBoolean()) {
+                if (replica.data().length > 0 && mayDamageReplica(node, facts)) {
                     disks.noteDamage(node, facts);
                     node.getDisk()
                             .corrupt(
@@ -94,6 +107,21 @@ final class StorageDamage {
             }
         }
         return false;
+    }
+
+    /** Returns the members of a random open block in random order, or none if no block is open. */
+    List<SimulatedNode> drawPipeline() {
+        List<BlockFacts> openBlocks = reference.getLiveBlocks().stream()
+                .filter(facts -> reference.state.blocks().isOpen(facts.blockId))
+                .toList();
+        List<SimulatedNode> members = new ArrayList<>();
+        if (!openBlocks.isEmpty()) {
+            reference
+                    .getMembers(openBlocks.get(random.nextInt(openBlocks.size())).blockId)
+                    .forEach(name -> members.add(cluster.simulation.getNode(name)));
+        }
+        Collections.shuffle(members, random);
+        return members;
     }
 
     private void powerOffAndDamage(SimulatedNode node) {

@@ -18,10 +18,29 @@ import org.keelfs.metadata.api.FileStatus;
 
 /** Clients that work on the same few files, so that they overwrite, recover and delete what others are writing. */
 final class Workload {
-    static final List<String> PATHS = List.of("/a", "/b", "/c", "/d", "/e", "/f", "/g", "/h");
+    /** What a client does next, and how often in a seed without a bias. */
+    enum Operation {
+        OVERWRITE(2),
+        WRITE(4),
+        DELETE(1),
+        RENAME(1),
+        RECOVER_LEASE(1),
+        TRUNCATE(2),
+        SET_REPLICATION(2),
+        READ(6);
 
-    /** Only the first paths are deleted or replaced, so that the other files live through long faults. */
-    private static final int SHORT_LIVED_PATH_COUNT = 4;
+        private final int weight;
+
+        Operation(int weight) {
+            this.weight = weight;
+        }
+
+        int getWeight() {
+            return weight;
+        }
+    }
+
+    static final List<String> PATHS = List.of("/a", "/b", "/c", "/d", "/e", "/f", "/g", "/h");
 
     private static final int CLIENT_COUNT = 3;
 
@@ -29,6 +48,11 @@ final class Workload {
     private final ReferenceState reference;
     private final DiskChecker disks;
     private final RandomGenerator random;
+    private final List<Operation> operations;
+    private final int pathCount;
+    /** One writer in this many dies with its file open. */
+    private final int writersPerDeath;
+
     private final int maxThinkMillis;
     private final boolean mixesReplication;
     private int clientCount;
@@ -37,11 +61,14 @@ final class Workload {
     private int replicationChangeCount;
     private boolean stopping;
 
-    Workload(SimulatedCluster cluster, ReferenceState reference, DiskChecker disks) {
+    Workload(SimulatedCluster cluster, ReferenceState reference, DiskChecker disks, Profile profile) {
         this.cluster = cluster;
         this.reference = reference;
         this.disks = disks;
         random = cluster.simulation.createRandom();
+        operations = profile.drawOperations(random);
+        pathCount = profile == Profile.UNBIASED ? PATHS.size() : random.nextInt(2, PATHS.size() + 1);
+        writersPerDeath = profile == Profile.UNBIASED ? 5 : random.nextInt(2, 6);
         maxThinkMillis = 50 << random.nextInt(4);
         mixesReplication = random.nextInt(3) == 0;
     }
@@ -75,7 +102,7 @@ final class Workload {
         String clientName = "writer-" + ++writerCount;
         int replication = mixesReplication ? random.nextInt(1, 4) : 3;
         return client.call(new Create(path, 0644, clientName, true, true, true, replication, BlockFacts.BLOCK_SIZE))
-                .thenCompose(status -> writePackets(createWriter(client, path, clientName, status), closes));
+                .thenCompose(status -> writePackets(createWriter(client, path, clientName, status, closes), closes));
     }
 
     private void runClient(ClusterClient client) {
@@ -96,24 +123,25 @@ final class Workload {
     }
 
     private CompletableFuture<?> runOperation(ClusterClient client) {
-        String path = PATHS.get(random.nextInt(PATHS.size()));
-        boolean closes = random.nextInt(5) > 0;
-        return switch (random.nextInt(20)) {
-            case 0, 1 -> createFile(client, drawShortLivedPath(), closes);
-            case 2, 3, 4, 5, 6 ->
+        String path = PATHS.get(random.nextInt(pathCount));
+        boolean closes = random.nextInt(writersPerDeath) > 0;
+        return switch (operations.get(random.nextInt(operations.size()))) {
+            case OVERWRITE -> createFile(client, drawShortLivedPath(), closes);
+            case WRITE ->
                 reference.getView(path).fileId() == 0
                         ? createFile(client, path, closes)
                         : appendToFile(client, path, closes);
-            case 7 -> client.call(new Delete(drawShortLivedPath(), false));
-            case 8 -> client.call(new Rename2(drawShortLivedPath(), drawShortLivedPath(), random.nextBoolean(), false));
-            case 9 -> client.call(new RecoverLease(path, "recoverer"));
-            case 10, 11 -> client.call(new Truncate(path, random.nextLong(BlockFacts.BLOCK_SIZE), "truncater"));
-            case 12, 13 -> {
+            case DELETE -> client.call(new Delete(drawShortLivedPath(), false));
+            case RENAME ->
+                client.call(new Rename2(drawShortLivedPath(), drawShortLivedPath(), random.nextBoolean(), false));
+            case RECOVER_LEASE -> client.call(new RecoverLease(path, "recoverer"));
+            case TRUNCATE -> client.call(new Truncate(path, random.nextLong(BlockFacts.BLOCK_SIZE), "truncater"));
+            case SET_REPLICATION -> {
                 replicationChangeCount++;
                 yield client.call(new SetReplication(path, random.nextInt(1, 5)))
                         .whenComplete((_, _) -> replicationChangeCount--);
             }
-            default -> new FileReader(client, reference, disks).readFile(path);
+            case READ -> new FileReader(client, reference, disks).readFile(path);
         };
     }
 
@@ -121,7 +149,7 @@ final class Workload {
         String clientName = "writer-" + ++writerCount;
         return client.call(new ClientRequest.Append(path, clientName, random.nextInt(8) == 0))
                 .thenCompose(result -> {
-                    FileWriter writer = createWriter(client, path, clientName, result.status());
+                    FileWriter writer = createWriter(client, path, clientName, result.status(), closes);
                     return writer.resumeBlock(result.lastBlock()).thenCompose(_ -> writePackets(writer, closes));
                 });
     }
@@ -134,9 +162,16 @@ final class Workload {
         return closes ? packets.thenCompose(_ -> writer.closeFile()) : packets.thenApply(_ -> false);
     }
 
-    private FileWriter createWriter(ClusterClient client, String path, String clientName, FileStatus status) {
+    private FileWriter createWriter(
+            ClusterClient client, String path, String clientName, FileStatus status, boolean closes) {
         return new FileWriter(
-                new BlockWriter.Session(client, path, status.fileId(), clientName, status.replication()),
+                new BlockWriter.Session(
+                        client,
+                        path,
+                        status.fileId(),
+                        clientName,
+                        status.replication(),
+                        () -> !closes && random.nextInt(24) == 0),
                 reference,
                 disks,
                 random);
@@ -146,7 +181,8 @@ final class Workload {
         return cluster.remoteCalls.sleep(Duration.ofMillis(random.nextInt(maxThinkMillis)));
     }
 
+    /** Only half of the paths are deleted or replaced, so that the other files live through long faults. */
     private String drawShortLivedPath() {
-        return PATHS.get(random.nextInt(SHORT_LIVED_PATH_COUNT));
+        return PATHS.get(random.nextInt(pathCount / 2));
     }
 }

@@ -50,8 +50,8 @@ public final class FuzzedCluster {
     public FuzzedCluster() {
         ReferenceState reference = new ReferenceState(cluster, Workload.PATHS);
         DiskChecker disks = new DiskChecker(cluster, reference);
-        Workload workload = new Workload(cluster, reference, disks);
-        CommittedLog log = new CommittedLog(cluster.journalMachines, record -> {
+        Workload workload = new Workload(cluster, reference, disks, Profile.UNBIASED);
+        CommittedLog log = new CommittedLog(cluster, record -> {
             editRecords.add(record);
             reference.applyRecord(record);
             disks.observeRecord(record);

@@ -1,0 +1,127 @@
+package org.keelfs.test.simulation;
+
+import static org.keelfs.test.simulation.Fault.CONNECTION_RESET;
+import static org.keelfs.test.simulation.Fault.CORRUPT_JOURNAL_DISK;
+import static org.keelfs.test.simulation.Fault.CORRUPT_REPLICA;
+import static org.keelfs.test.simulation.Fault.CRASH;
+import static org.keelfs.test.simulation.Fault.CRASH_ACTIVE_SERVER;
+import static org.keelfs.test.simulation.Fault.DECLARED_LOSS;
+import static org.keelfs.test.simulation.Fault.DECOMMISSION;
+import static org.keelfs.test.simulation.Fault.DELAYED_APPENDS;
+import static org.keelfs.test.simulation.Fault.DELAYED_ORDERS;
+import static org.keelfs.test.simulation.Fault.EMPTY_JOURNAL_DISK_WITH_LAGGING_PEER;
+import static org.keelfs.test.simulation.Fault.EMPTY_SERVER_DISK;
+import static org.keelfs.test.simulation.Fault.FAILED_VOLUME;
+import static org.keelfs.test.simulation.Fault.ISOLATION_FROM_JOURNAL;
+import static org.keelfs.test.simulation.Fault.ISOLATION_FROM_SERVERS;
+import static org.keelfs.test.simulation.Fault.OLD_JOURNAL_DISK_WITH_LAGGING_PEER;
+import static org.keelfs.test.simulation.Fault.OLD_STORAGE_DISK;
+import static org.keelfs.test.simulation.Fault.PAUSE;
+import static org.keelfs.test.simulation.Fault.PAUSE_ACTIVE_SERVER;
+import static org.keelfs.test.simulation.Fault.PIPELINE_OUTAGE;
+import static org.keelfs.test.simulation.Fault.PLANNED_FAILOVER;
+import static org.keelfs.test.simulation.Fault.POWER_LOSS;
+import static org.keelfs.test.simulation.Fault.POWER_LOSS_DURING_WRITE;
+import static org.keelfs.test.simulation.Fault.POWER_LOSS_EVERYWHERE;
+import static org.keelfs.test.simulation.Fault.SLOW_DISK;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.keelfs.test.simulation.Workload.Operation;
+
+/** The protocol on which a seed concentrates its calls and faults, and the events at which it aims the faults. */
+@SuppressWarnings("ImmutableEnumChecker") // The collections are unmodifiable.
+enum Profile {
+    UNBIASED(List.of(), List.of(), List.of()),
+    LEASE_RECOVERY(
+            List.of(Operation.WRITE, Operation.RECOVER_LEASE),
+            List.of(
+                    PIPELINE_OUTAGE,
+                    PIPELINE_OUTAGE,
+                    CORRUPT_REPLICA,
+                    POWER_LOSS_DURING_WRITE,
+                    DELAYED_ORDERS,
+                    PLANNED_FAILOVER),
+            List.of("edit FSYNC", "edit BEGIN_RECOVERY", "order FENCE", "order FINALIZE")),
+    PIPELINE_RECOVERY(
+            List.of(Operation.WRITE, Operation.READ),
+            List.of(PIPELINE_OUTAGE, CRASH, POWER_LOSS, POWER_LOSS_DURING_WRITE, CONNECTION_RESET, PAUSE, SLOW_DISK),
+            List.of("edit ADD_BLOCK", "edit ISSUE_GENERATION", "edit UPDATE_PIPELINE")),
+    APPEND_AND_TRUNCATE(
+            List.of(Operation.WRITE, Operation.TRUNCATE, Operation.SET_REPLICATION),
+            List.of(
+                    PIPELINE_OUTAGE,
+                    OLD_STORAGE_DISK,
+                    CORRUPT_REPLICA,
+                    POWER_LOSS_DURING_WRITE,
+                    ISOLATION_FROM_SERVERS,
+                    PLANNED_FAILOVER),
+            List.of("edit APPEND", "edit RESERVE_BLOCK", "order COPY_PREFIX", "edit TRUNCATE")),
+    TRIM(
+            List.of(Operation.SET_REPLICATION, Operation.WRITE),
+            List.of(
+                    DELAYED_ORDERS,
+                    PLANNED_FAILOVER,
+                    DECLARED_LOSS,
+                    DECOMMISSION,
+                    CORRUPT_REPLICA,
+                    FAILED_VOLUME,
+                    POWER_LOSS,
+                    SLOW_DISK),
+            List.of("order CONFIRM", "order DELETE", "order COPY")),
+    FAILOVER(
+            List.of(Operation.READ, Operation.RENAME, Operation.OVERWRITE),
+            List.of(
+                    CRASH_ACTIVE_SERVER,
+                    PAUSE_ACTIVE_SERVER,
+                    ISOLATION_FROM_JOURNAL,
+                    DELAYED_APPENDS,
+                    PLANNED_FAILOVER,
+                    POWER_LOSS_EVERYWHERE,
+                    EMPTY_JOURNAL_DISK_WITH_LAGGING_PEER,
+                    OLD_JOURNAL_DISK_WITH_LAGGING_PEER,
+                    CORRUPT_JOURNAL_DISK,
+                    EMPTY_SERVER_DISK),
+            List.of("journal PREPARE"));
+
+    private static final int FAVOURED_WEIGHT = 6;
+
+    private final List<Operation> favouredOperations;
+    private final List<Fault> favouredFaults;
+    private final List<String> triggerEvents;
+
+    Profile(List<Operation> favouredOperations, List<Fault> favouredFaults, List<String> triggerEvents) {
+        this.favouredOperations = favouredOperations;
+        this.favouredFaults = favouredFaults;
+        this.triggerEvents = triggerEvents;
+    }
+
+    /** Returns the names of the events after which a fault is most likely to find a bug. */
+    List<String> getTriggerEvents() {
+        return triggerEvents;
+    }
+
+    /** Returns one seed's operations, each as often as its weight. */
+    List<Operation> drawOperations(RandomGenerator random) {
+        List<Operation> operations = new ArrayList<>(List.of(Operation.WRITE));
+        for (Operation operation : Operation.values()) {
+            int weight = operation.getWeight() + (favouredOperations.contains(operation) ? FAVOURED_WEIGHT : 0);
+            operations.addAll(Collections.nCopies(this == UNBIASED ? weight : random.nextInt(weight + 1), operation));
+        }
+        return operations;
+    }
+
+    /** Returns one seed's faults, each as often as its weight. A small subset makes rare combinations repeat. */
+    List<Fault> drawFaults(RandomGenerator random) {
+        List<Fault> faults = new ArrayList<>(List.of(CRASH));
+        for (Fault fault : Fault.values()) {
+            if (random.nextInt(this == UNBIASED ? 3 : 6) == 0) {
+                faults.add(fault);
+            }
+        }
+        favouredFaults.forEach(fault -> faults.addAll(Collections.nCopies(random.nextInt(FAVOURED_WEIGHT), fault)));
+        return faults;
+    }
+}
