@@ -84,23 +84,28 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders) 
         ReplicaScanner scanner = new ReplicaScanner(cluster.runtime(), cluster.blocks(), cluster.locations());
         cluster.runtime().getWorkerPool("census", 1).execute(() -> {
             LongList blockIds = scanner.findUncoveredBlocks(MAX_BLOCKS_PER_RECORD);
-            // The gate never runs its action once the epoch has ended.
-            cluster.applyLoop()
-                    .execute(() -> editLog.runWhenCommitted(() -> {
-                        if (!blockIds.isEmpty()) {
-                            editLog.append(RepairOperations.createRecord(
-                                            cluster, operator, "declare-lost " + blockIds.size() + " blocks")
-                                    .setSafeMode(SafeModeEdit.newBuilder()
-                                            .setBlocksDeclaredLost(BlocksDeclaredLost.newBuilder()
-                                                    .addAllBlockIds(blockIds))));
-                        }
-                        if (blockIds.size() == MAX_BLOCKS_PER_RECORD) {
-                            declareNextBlocksLost(operator, declaredCount + blockIds.size(), reply);
-                        } else {
-                            reply.succeed(RepairOperations.createResult(
-                                    "Declared " + (declaredCount + blockIds.size()) + " blocks lost"));
-                        }
-                    }));
+            cluster.applyLoop().execute(() -> {
+                // The end of the epoch fails the call.
+                if (editLog.isOpen()) {
+                    journalLostBlocks(operator, blockIds, declaredCount + blockIds.size(), reply);
+                }
+            });
         });
+    }
+
+    private void journalLostBlocks(
+            Operator operator, LongList blockIds, long declaredCount, Reply<ActionResult> reply) {
+        if (!blockIds.isEmpty()) {
+            editLog.append(
+                    RepairOperations.createRecord(cluster, operator, "declare-lost " + blockIds.size() + " blocks")
+                            .setSafeMode(SafeModeEdit.newBuilder()
+                                    .setBlocksDeclaredLost(
+                                            BlocksDeclaredLost.newBuilder().addAllBlockIds(blockIds))));
+        }
+        if (blockIds.size() == MAX_BLOCKS_PER_RECORD) {
+            editLog.runWhenCommitted(() -> declareNextBlocksLost(operator, declaredCount, reply));
+        } else {
+            reply.succeed(RepairOperations.createResult("Declared " + declaredCount + " blocks lost"));
+        }
     }
 }

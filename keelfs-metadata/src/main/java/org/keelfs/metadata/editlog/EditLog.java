@@ -28,6 +28,12 @@ public interface EditLog {
         runWhenCommitted(action);
     }
 
+    /**
+     * Returns whether records may still be appended. During a handover, actions that already wait for a round run after
+     * this has turned false, so one that appends must check it.
+     */
+    boolean isOpen();
+
     long getEpoch();
 
     long getLastAppliedTransactionId();

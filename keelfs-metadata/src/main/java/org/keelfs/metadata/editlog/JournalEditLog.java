@@ -55,6 +55,11 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
     }
 
     @Override
+    public boolean isOpen() {
+        return !closed;
+    }
+
+    @Override
     public long getEpoch() {
         return epoch;
     }

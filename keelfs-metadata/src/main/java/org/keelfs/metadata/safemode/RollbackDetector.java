@@ -87,7 +87,7 @@ public final class RollbackDetector implements AutoCloseable {
 
     private void journalEvidence() {
         String evidence = findEvidence();
-        if (evidence != null && !safeMode.isRollbackJournaled()) {
+        if (editLog.isOpen() && evidence != null && !safeMode.isRollbackJournaled()) {
             LOGGER.error("The metadata was rolled back: {}", evidence);
             editLog.append(EditRecord.newBuilder()
                     .setSafeMode(SafeModeEdit.newBuilder()

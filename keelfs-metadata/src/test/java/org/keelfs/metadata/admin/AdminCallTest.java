@@ -74,6 +74,11 @@ class AdminCallTest {
         }
 
         @Override
+        public boolean isOpen() {
+            return active;
+        }
+
+        @Override
         public long getEpoch() {
             return 1;
         }

@@ -219,6 +219,11 @@ abstract class NamespaceFixture {
         }
 
         @Override
+        public boolean isOpen() {
+            return true;
+        }
+
+        @Override
         public long getEpoch() {
             return 1;
         }

@@ -63,6 +63,7 @@ public final class BlockServer implements EditLog {
     private int appliedCount;
     private long epoch;
     private boolean deposed;
+    private boolean open = true;
 
     /** Starts a process that listens, and has loaded nothing yet. */
     public BlockServer(SimulatedNode machine, List<Consumer<BlockServer>> journal, Map<String, String> settings) {
@@ -165,6 +166,12 @@ public final class BlockServer implements EditLog {
         deposed = true;
     }
 
+    /** Refuses further records and still commits, as the log does during a handover. */
+    public void beginHandover() {
+        open = false;
+        monitor.close();
+    }
+
     /** Journals and applies a change of the block table. */
     public void changeBlocks(Consumer<BlockTable> change) {
         journal.add(server -> change.accept(server.blocks));
@@ -218,6 +225,7 @@ public final class BlockServer implements EditLog {
 
     @Override
     public long append(EditRecord.Builder builder) {
+        assertThat(open).as("the epoch is open").isTrue();
         EditRecord record = builder.build();
         journal.add(server -> {
             if (record.hasRoster()) {
@@ -235,6 +243,11 @@ public final class BlockServer implements EditLog {
         if (!deposed) {
             applyLoop.execute(action);
         }
+    }
+
+    @Override
+    public boolean isOpen() {
+        return open;
     }
 
     @Override

@@ -188,6 +188,22 @@ class SafeModeTest {
     }
 
     @Test
+    void journalsNoRollbackWhenItsRoundEndsDuringAHandover() {
+        int backupLength = cluster.journal.size();
+        cluster.active.writeBlock(node);
+        cluster.journal.subList(backupLength, cluster.journal.size()).clear();
+        BlockServer server = cluster.restartActive();
+        server.beginHandover();
+        int recordCount = cluster.journal.size();
+
+        node.reportTo(server);
+        cluster.simulation.runFor(ofSeconds(5));
+
+        assertThat(server.safeMode.getStatus().rollbackEvidence()).isNotNull();
+        assertThat(cluster.journal).hasSize(recordCount);
+    }
+
+    @Test
     void deposedServerJournalsNoRollback() {
         BlockServer deposed = cluster.active;
         deposed.depose();
