@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import org.keelfs.bench.deployment.Deployment;
 import org.keelfs.bench.deployment.Fault;
@@ -22,7 +21,8 @@ public final class FailoverCommand extends OutageCommand {
             names = "--fault",
             split = ",",
             defaultValue = "kill",
-            description = "Any of kill, pause and planned. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "Any of kill, pause, cut-off and planned. With cut-off, all traffic of the metadata servers passes through relays. Default: ${DEFAULT-VALUE}.")
     private List<Fault> faults;
 
     @Option(
@@ -34,7 +34,7 @@ public final class FailoverCommand extends OutageCommand {
 
     @Override
     protected void runBenchmark(Path runDirectory, Results results) throws IOException {
-        try (Deployment deployment = Deployments.start(options, runDirectory, false)) {
+        try (Deployment deployment = Deployments.startForFaults(options, runDirectory, faults)) {
             measureOutages(deployment, runDirectory, results);
         }
     }
@@ -47,7 +47,7 @@ public final class FailoverCommand extends OutageCommand {
         double readOutageSeconds = 0;
         double restoreOutageSeconds = 0;
         for (Fault fault : faults) {
-            String faultName = fault.name().toLowerCase(Locale.ROOT);
+            String faultName = fault.toString();
             for (int index = 0; index < failoverCount; index++) {
                 deployment.failOver(fault);
                 LoadSummary outage = awaitRecovery(load, faultName, results);

@@ -1,5 +1,7 @@
 package org.keelfs.bench.keelfs;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.bench.deployment.BenchOptions;
 import org.keelfs.bench.deployment.Deployment;
@@ -18,6 +21,7 @@ import org.keelfs.bench.deployment.Progress;
 import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.fleet.StorageFleet;
 import org.keelfs.bench.process.Machine;
+import org.keelfs.bench.relay.ServerRelays;
 import org.keelfs.bench.synthetic.KeelfsStorageHost;
 import org.keelfs.bench.synthetic.SyntheticStorageHost;
 import org.keelfs.cli.client.AdminException;
@@ -27,29 +31,36 @@ import org.keelfs.cli.cluster.NodeProcess;
 import org.keelfs.cli.cluster.PortRange;
 import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.demo.TrainCommand;
 import org.keelfs.cli.node.AotCache;
 import org.keelfs.cli.support.Polling;
 import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.proto.FailoverRequest;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.ServerStatus.Role;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus.State;
 import org.keelfs.metadata.checkpoint.CheckpointSettings;
+import org.keelfs.metadata.server.StartTimeline.Milestone;
 import org.keelfs.storage.node.StorageNodeSettings;
 
 /** KeelFS on the dataset: a local cluster of metadata servers and journal nodes, and synthetic storage nodes. */
 public final class KeelfsDeployment implements Deployment {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final int MIN_WARMED_UP_BLOCK_COUNT = 1_000_000;
+    private static final String WARM_UP_KEY = NodeSettings.WARM_UP_ROUNDS.name();
     private static final String INTERVAL_KEY = CheckpointSettings.INTERVAL_RECORDS.name();
 
     private final DatasetSpec dataset;
     private final long checkpointIntervalRecords;
+    private final boolean warmsUp;
     private final LocalCluster cluster;
     private final PortRange ports;
     private final StorageFleet<KeelfsStorageHost> fleet;
+    private @Nullable ServerRelays relays;
 
     /**
      * Builds the dataset if necessary and starts the journal nodes. The metadata servers and the storage nodes stay
@@ -66,11 +77,18 @@ public final class KeelfsDeployment implements Deployment {
         Map<String, String> allSettings = new HashMap<>(settings);
         // On one machine, the scrubbers of all nodes would only burn the processors that the servers need.
         allSettings.put(StorageNodeSettings.SCRUB_BANDWIDTH.name(), "1KB");
+        // A local cluster skips the warm-up. A dataset of a test's size has no figures to gain from it.
+        if (dataset.blockCount() >= MIN_WARMED_UP_BLOCK_COUNT) {
+            allSettings.put(
+                    WARM_UP_KEY,
+                    Configuration.of(Map.of()).get(NodeSettings.WARM_UP_ROUNDS).toString());
+        }
         allSettings.putAll(options.getSettings());
         cluster = LocalCluster.create(
                 runDirectory.resolve("cluster"),
                 ClusterSpec.DEFAULT.withStorageNodes(0, 1).withSettings(allSettings));
         checkpointIntervalRecords = cluster.getConfiguration().get(CheckpointSettings.INTERVAL_RECORDS);
+        warmsUp = cluster.getConfiguration().get(NodeSettings.WARM_UP_ROUNDS) > 0;
         KeelfsDataset.install(datasetDirectory, cluster);
         ports = PortRange.reserve(dataset.nodeCount() * FleetSpec.PORTS_PER_NODE);
         FleetSpec spec = new FleetSpec(
@@ -89,11 +107,15 @@ public final class KeelfsDeployment implements Deployment {
 
     /** Starts all storage nodes and both metadata servers, and returns when both have every report. */
     public void startAll() throws IOException {
+        startAll(0);
+    }
+
+    /** The same, with {@code metadata-ACTIVE_INDEX} as the active server. Clients try {@code metadata-0} first. */
+    public void startAll(int activeIndex) throws IOException {
         Progress.print("starting the cluster in " + cluster.getDirectory());
         fleet.startNodes(_ -> true);
-        // Clients try metadata-0 first, so it should win the first election.
-        cluster.restart(getServerName(0));
-        waitForServer(0, "be active", status -> status.getRole() == Role.ACTIVE);
+        cluster.restart(getServerName(activeIndex));
+        waitForServer(activeIndex, "be active", status -> status.getRole() == Role.ACTIVE);
         restoreStandby();
         int firstPort = fleet.getSpec().firstPort();
         Polling.waitUntil(
@@ -106,6 +128,11 @@ public final class KeelfsDeployment implements Deployment {
     /** Stops checkpoints until {@link #restartCold}, so that the backlog can grow. Call it before {@link #startAll}. */
     public void suspendCheckpoints() throws IOException {
         cluster.updateSettings(Map.of(INTERVAL_KEY, "1000000000"));
+    }
+
+    /** Routes the metadata servers' traffic through relays, which {@link Fault#CUT_OFF} needs. Call it before {@link #startAll}. */
+    public void startRelays(Path logDirectory) throws IOException {
+        relays = new ServerRelays(cluster, logDirectory);
     }
 
     public LocalCluster getCluster() {
@@ -171,6 +198,7 @@ public final class KeelfsDeployment implements Deployment {
         switch (fault) {
             case KILL -> cluster.kill(getServerName(activeIndex));
             case PAUSE -> cluster.pause(getServerName(activeIndex));
+            case CUT_OFF -> requireNonNull(relays).getRelay(activeIndex).suspendForwarding();
             case PLANNED ->
                 cluster.getAdminClient()
                         .call(
@@ -190,7 +218,11 @@ public final class KeelfsDeployment implements Deployment {
         switch (cluster.getNode(standbyName).getState()) {
             case STOPPED -> cluster.restart(standbyName);
             case PAUSED -> cluster.resume(standbyName);
-            case RUNNING -> {}
+            case RUNNING -> {
+                if (relays != null) {
+                    relays.getRelay(1 - activeIndex).resumeForwarding();
+                }
+            }
         }
         waitForServer(activeIndex, "be ready", KeelfsDeployment::isReady);
         long transactionId = getActiveStatus(false).getAppliedTransactionId();
@@ -199,6 +231,7 @@ public final class KeelfsDeployment implements Deployment {
                 "be a ready standby",
                 status -> status.getRole() == Role.STANDBY
                         && isReady(status)
+                        && (!warmsUp || Milestone.WARMED_UP.isReachedIn(status))
                         && status.getAppliedTransactionId() >= transactionId);
     }
 
@@ -232,7 +265,8 @@ public final class KeelfsDeployment implements Deployment {
 
     @Override
     public void close() throws IOException {
-        try (ports;
+        try (ServerRelays _ = relays;
+                ports;
                 cluster) {
             fleet.close();
         }

@@ -36,8 +36,8 @@ class BenchmarksIT {
 
     @Test
     void failoversLoseNothingAndOrderNothing() {
-        assertThat(runBenchmark("failover --count 1 --fault kill,pause,planned"))
-                .contains("\"kill\":[", "\"pause\":[", "\"planned\":[");
+        assertThat(runBenchmark("failover --count 1 --fault kill,pause,cut-off,planned"))
+                .contains("\"kill\":[", "\"pause\":[", "\"cut-off\":[", "\"planned\":[");
     }
 
     @Test

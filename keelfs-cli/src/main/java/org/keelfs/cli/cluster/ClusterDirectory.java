@@ -51,15 +51,22 @@ public final class ClusterDirectory {
         int journalPort = basePort + spec.metadataServerCount() * Port.METADATA_SERVER_PORT_COUNT;
         int storagePort = journalPort + spec.journalNodeCount() * Port.NODE_PORT_COUNT;
         Map<String, String> entries = Map.of(
-                ClusterSettings.CLUSTER_ID.name(), "keelfs",
-                ClusterSettings.SECRET_FILE.name(), "secret",
+                ClusterSettings.CLUSTER_ID.name(),
+                "keelfs",
+                ClusterSettings.SECRET_FILE.name(),
+                "secret",
                 ClusterSettings.METADATA_SERVERS.name(),
-                        formatAddresses(basePort, spec.metadataServerCount(), Port.METADATA_SERVER_PORT_COUNT),
+                formatAddresses(basePort, spec.metadataServerCount(), Port.METADATA_SERVER_PORT_COUNT),
                 ClusterSettings.JOURNAL_NODES.name(),
-                        formatAddresses(journalPort, spec.journalNodeCount(), Port.NODE_PORT_COUNT),
-                NodeSettings.RACK_FILE.name(), "racks",
-                NodeSettings.DIRECTORY.name(), "{node}/data",
-                NodeSettings.VOLUMES.name(), "{node}/data/volume-0, {node}/data/volume-1");
+                formatAddresses(journalPort, spec.journalNodeCount(), Port.NODE_PORT_COUNT),
+                NodeSettings.RACK_FILE.name(),
+                "racks",
+                NodeSettings.WARM_UP_ROUNDS.name(),
+                "0",
+                NodeSettings.DIRECTORY.name(),
+                "{node}/data",
+                NodeSettings.VOLUMES.name(),
+                "{node}/data/volume-0, {node}/data/volume-1");
         AllSettings.validate(new Configuration("--set", spec.settings()));
         Configuration configuration = new Configuration(file.toString(), entries).with(spec.settings());
 

@@ -49,6 +49,7 @@ public final class LocalCluster implements AutoCloseable {
     private final @Nullable PortRange ports;
     private final Map<String, NodeProcess> nodesByName = new LinkedHashMap<>();
     private final Map<NodeKind, List<String>> jvmOptionsByKind = new ConcurrentHashMap<>();
+    private final Map<String, Map<String, String>> settingsByNodeName = new ConcurrentHashMap<>();
     private final AdminClient adminClient;
     /** Present if the processes end with this object or this JVM; otherwise they outlive both. */
     private final @Nullable Thread shutdownHook;
@@ -123,6 +124,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Adds JVM options, such as {@code -Xmx4g}, for nodes that this object starts from now on. */
     public void setJvmOptions(NodeKind kind, List<String> options) {
         jvmOptionsByKind.put(kind, List.copyOf(options));
+    }
+
+    /** Overrides settings on one node, whenever this object starts it from now on. */
+    public void setNodeSettings(String name, Map<String, String> settings) {
+        settingsByNodeName.put(getNode(name).getName(), Map.copyOf(settings));
     }
 
     /** Returns a new Hadoop configuration with the entries of {@code client-conf/}. */
@@ -270,6 +276,9 @@ public final class LocalCluster implements AutoCloseable {
                 node.getKind(),
                 jvmOptionsByKind.getOrDefault(node.getKind(), List.of()),
                 List.of("--dir", directory.toString(), "--name", node.getName())));
+        settingsByNodeName
+                .getOrDefault(node.getName(), Map.of())
+                .forEach((key, value) -> command.add("--set=" + key + "=" + value));
         Files.createDirectories(node.getDirectory());
         node.start(command);
     }

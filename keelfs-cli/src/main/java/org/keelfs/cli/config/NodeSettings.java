@@ -34,7 +34,16 @@ public final class NodeSettings {
             "a file path",
             NodeSettings::parsePathText);
 
-    static final List<ConfigKey<?>> KEYS = List.of(RACK_FILE, DIRECTORY, VOLUMES);
+    public static final ConfigKey<Integer> WARM_UP_ROUNDS = ConfigKey.ofInt(
+            "node.warm-up-rounds",
+            6_000,
+            0,
+            100_000,
+            "How often a starting metadata server runs each common call on a temporary namespace, so that the JVM has"
+                    + " compiled it before a failover. The default takes about 20 s of processor time. A local cluster"
+                    + " sets 0.");
+
+    static final List<ConfigKey<?>> KEYS = List.of(RACK_FILE, DIRECTORY, VOLUMES, WARM_UP_ROUNDS);
 
     private NodeSettings() {}
 

@@ -21,10 +21,13 @@ import org.apache.hadoop.fs.permission.FsPermission;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.node.AotCache;
 import org.keelfs.cli.support.ExitCode;
+import org.keelfs.cli.support.Polling;
 import org.keelfs.metadata.checkpoint.CheckpointSettings;
 import org.keelfs.metadata.safemode.SafeModeSettings;
+import org.keelfs.metadata.server.StartTimeline.Milestone;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
@@ -40,8 +43,8 @@ public final class TrainCommand implements Callable<Integer> {
     private static final int FILES_PER_CLIENT = 20;
     private static final int CLIENT_COUNT = 8;
 
-    /** Enough for each kind of call to reach the optimizing compiler, whose profiles the cache keeps. */
-    private static final int ITERATIONS_PER_CLIENT = 700;
+    /** Enough to compile the journal's part of a call. The server's warm-up provides the profiles of the rest. */
+    private static final int ITERATIONS_PER_CLIENT = 150;
 
     @Spec
     private CommandSpec spec;
@@ -71,16 +74,24 @@ public final class TrainCommand implements Callable<Integer> {
         try (LocalCluster cluster = LocalCluster.start(directory, clusterSpec);
                 CheckedLoad load = new CheckedLoad(cluster)) {
             // The trained server then starts as a real one does: from a checkpoint, a log and reports.
-            load.start();
-            runLoad(cluster, load, 20);
+            runLoad(cluster, 20);
             cluster.setJvmOptions(
                     NodeKind.METADATA_SERVER,
                     List.of(
                             "-XX:AOTCacheOutput=" + trainedFile,
                             "-Xlog:class+init:file=" + logPattern + ":none:filecount=0"));
+            cluster.setNodeSettings(SERVER_NAME, Map.of(NodeSettings.WARM_UP_ROUNDS.name(), "6000"));
             cluster.restart(SERVER_NAME);
             cluster.waitUntilWritable();
-            runLoad(cluster, load, ITERATIONS_PER_CLIENT);
+            Polling.waitUntil(
+                    LOAD_TIMEOUT,
+                    Duration.ofMillis(100),
+                    "the warm-up of " + SERVER_NAME,
+                    () -> Milestone.WARMED_UP.isReachedIn(
+                            cluster.getAdminClient().getActiveStatus()));
+            load.start();
+            runLoad(cluster, ITERATIONS_PER_CLIENT);
+            load.waitForOperations(FILES_PER_CLIENT, LOAD_TIMEOUT);
             load.stop();
             // The JVM writes the cache when it exits in an orderly way.
             ProcessHandle server = ProcessHandle.of(
@@ -99,7 +110,7 @@ public final class TrainCommand implements Callable<Integer> {
         return cacheFile;
     }
 
-    private static void runLoad(LocalCluster cluster, CheckedLoad load, int iterationCount) throws IOException {
+    private static void runLoad(LocalCluster cluster, int iterationCount) {
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             IntStream.range(0, CLIENT_COUNT)
                     .mapToObj(index ->
@@ -107,7 +118,6 @@ public final class TrainCommand implements Callable<Integer> {
                     .toList()
                     .forEach(CompletableFuture::join);
         }
-        load.waitForOperations(FILES_PER_CLIENT, LOAD_TIMEOUT);
     }
 
     private static void runClient(LocalCluster cluster, int clientIndex, int iterationCount) {

@@ -1,12 +1,15 @@
 package org.keelfs.cli.node;
 
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.http.MetadataMonitor;
@@ -22,16 +25,27 @@ import org.keelfs.hdfs.namenode.NameNodeProtocols;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.rpc.RpcSettings;
+import org.keelfs.metadata.admin.AdminService;
 import org.keelfs.metadata.admin.ClusterAdminService;
+import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.namespace.UserDirectory;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.ServerContext;
+import org.keelfs.metadata.server.StartTimeline;
+import org.keelfs.metadata.server.StartTimeline.Milestone;
 import org.keelfs.metadata.table.NativeTableMemory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 
 /** {@code keelfs metadata-server}. */
 @Command(name = "metadata-server", description = "Runs a metadata server in the foreground.")
 public final class MetadataServerCommand extends NodeCommand {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataServerCommand.class);
+
+    /** Enough for the connections of 10,000 clients and 3,000 storage nodes. The kernel needs 8 bytes for each. */
+    private static final int RESERVED_DESCRIPTOR_COUNT = 32_768;
+
     private static final Duration ACTIVE_SEARCH_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration ACTION_TIMEOUT = Duration.ofMinutes(10);
 
@@ -51,25 +65,46 @@ public final class MetadataServerCommand extends NodeCommand {
                 new BlockTokens(ClusterSecret.load(configuration), runtime.getClock(), configuration));
         MetadataServer server = startServer(context, () -> frontEnd.thenAccept(RpcServer::closeConnections));
         UserDirectory users = new UserDirectory(configuration);
-        List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
+        AdminService clusterAdmin = new ClusterAdminService(
+                runtime, configuration.get(ClusterSettings.METADATA_SERVERS), ACTIVE_SEARCH_TIMEOUT, ACTION_TIMEOUT);
+        Function<ClientService, List<RpcProtocol>> protocolFactory = service -> NameNodeProtocols.createProtocols(
                 configuration,
-                server.getClientService(),
+                service,
                 server.getAdminService(),
-                new ClusterAdminService(
-                        runtime,
-                        configuration.get(ClusterSettings.METADATA_SERVERS),
-                        ACTIVE_SEARCH_TIMEOUT,
-                        ACTION_TIMEOUT),
+                clusterAdmin,
                 user -> users.getUser(user).superuser());
+        EventLoopGroup rpcEventLoops = NettyTransport.createGroup(
+                "rpc", RpcSettings.getThreadCount(configuration, runtime.getProcessorCount()));
         RpcServer rpcServer = new RpcServer(
-                NettyTransport.createGroup(
-                        "rpc", RpcSettings.getThreadCount(configuration, runtime.getProcessorCount())),
+                rpcEventLoops,
                 context.getAddress().resolve(Port.MAIN),
                 configuration,
-                protocols);
+                protocolFactory.apply(server.getClientService()));
         frontEnd.complete(rpcServer);
         runtime.getWorkerPool("class-initializer", 1).execute(AotCache::initializeClasses);
+        runtime.getWorkerPool("warm-up", 1)
+                .execute(() -> warmUp(server, new ClientPathWarmUp(runtime, rpcEventLoops, protocolFactory)));
         return new MetadataMonitor(server.getAdminService(), rpcServer::getStatistics);
+    }
+
+    /**
+     * The warm-up waits for the replay, which needs the processors more, and ends early once real clients write. Its
+     * failure costs only speed, so the server continues.
+     */
+    private static void warmUp(MetadataServer server, ClientPathWarmUp warmUp) {
+        DescriptorTable.reserve(RESERVED_DESCRIPTOR_COUNT);
+        int roundCount = server.getContext().configuration().get(NodeSettings.WARM_UP_ROUNDS);
+        if (roundCount == 0) {
+            return;
+        }
+        StartTimeline timeline = server.getTimeline();
+        timeline.awaitMilestone(Milestone.LOG_REPLAYED).join();
+        try {
+            warmUp.runRounds(roundCount, timeline.awaitMilestone(Milestone.FIRST_WRITE)::isDone);
+        } catch (IOException | CompletionException e) {
+            LOG.warn("The warm-up failed, so the first calls after a failover will be slow", e);
+        }
+        server.getContext().getApplyLoop().execute(() -> timeline.recordMilestone(Milestone.WARMED_UP));
     }
 
     private static MetadataServer startServer(ServerContext context, Runnable clientDisconnector) throws IOException {

@@ -6,7 +6,9 @@ import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.ConsoleAppender;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.ContextAwareBase;
+import ch.qos.logback.core.spi.FilterReply;
 import org.slf4j.Logger;
 
 /**
@@ -14,6 +16,9 @@ import org.slf4j.Logger;
  * parser would add to every process's start time and memory. A file that Logback is given takes precedence.
  */
 public final class LoggingConfigurator extends ContextAwareBase implements Configurator {
+    /** The thread of a metadata server's scratch state. Its messages, such as "Safe mode is off", would mislead. */
+    public static final String WARM_UP_THREAD_NAME = "scratch";
+
     /** Control characters are replaced, so that a path or a user name cannot forge a log line. */
     private static final String PATTERN =
             "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX, UTC} %-5level [%thread] %logger{0}: %replace(%msg){'\\p{Cntrl}', '?'}%n";
@@ -32,6 +37,14 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         appender.setContext(loggerContext);
         appender.setTarget("System.err");
         appender.setEncoder(encoder);
+        appender.addFilter(new Filter<>() {
+            @Override
+            public FilterReply decide(ILoggingEvent event) {
+                boolean dropped = event.getThreadName().startsWith(WARM_UP_THREAD_NAME)
+                        && !event.getLevel().isGreaterOrEqual(Level.ERROR);
+                return dropped ? FilterReply.DENY : FilterReply.NEUTRAL;
+            }
+        });
         appender.start();
         ch.qos.logback.classic.Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
         root.addAppender(appender);

@@ -2,7 +2,6 @@ package org.keelfs.metadata.admin;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.TextFormat;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.keelfs.metadata.admin.proto.AuditEntry;
@@ -40,14 +39,14 @@ public final class AuditTrail implements DurableState {
             entries.removeFirst();
         }
         totalCount++;
-        // The text format quotes and escapes the operator's text, so that it stays on one line.
+        // Printing the message by reflection would take 100 ms the first time, in the middle of a planned failover.
         LOG.info(
-                "Operator action {}: {}",
+                "Operator action {}: user: {} action: {} reason: {} coverage: {}",
                 totalCount,
-                TextFormat.printer()
-                        .escapingNonAscii(false)
-                        .emittingSingleLine(true)
-                        .printToString(entry));
+                quoteText(entry.getUser()),
+                quoteText(entry.getAction()),
+                quoteText(entry.getReason()),
+                entry.getCoverage());
     }
 
     public AuditLog getLog() {
@@ -72,5 +71,9 @@ public final class AuditTrail implements DurableState {
         AuditLog log = AuditLog.parseFrom(section);
         entries.addAll(log.getEntriesList());
         totalCount = log.getTotalCount();
+    }
+
+    private static String quoteText(String text) {
+        return '"' + text.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n") + '"';
     }
 }

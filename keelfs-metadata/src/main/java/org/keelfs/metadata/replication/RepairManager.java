@@ -35,6 +35,15 @@ public final class RepairManager implements AutoCloseable {
     /** Catches what has no event, such as space that became free. */
     private static final long IDLE_CENSUS_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
 
+    /**
+     * A census takes a quarter of the processors, so the first one after a promotion or safe mode waits for the clients'
+     * backlog to drain: this long for each slot, because a small table's census is over at once, and 3 s at most.
+     */
+    private static final long FIRST_CENSUS_DELAY_NANOS_PER_SLOT = 300;
+
+    private static final long MAX_FIRST_CENSUS_DELAY_NANOS =
+            Duration.ofSeconds(3).toNanos();
+
     private static final double DEADLINE_TRANSFER_FACTOR = 1.25;
     private static final Duration DEADLINE_SLACK = Duration.ofSeconds(10);
 
@@ -50,6 +59,7 @@ public final class RepairManager implements AutoCloseable {
     private final Events events = new Events();
     private final Cancellable tickTimer;
     private BlockCensus lastCensus = new BlockCensus(0, 0);
+    private long earliestCensusNanos;
     private long censusEndNanos;
     private long censusDurationNanos;
     private boolean censusRunning;
@@ -73,6 +83,7 @@ public final class RepairManager implements AutoCloseable {
         obsoleteReplicaDeleter = new ObsoleteReplicaDeleter(cluster, orders);
         drainMonitor = new DrainMonitor(cluster, editLog);
         censusEndNanos = cluster.nowNanos();
+        delayFirstCensus();
         cluster.blocks().addListener(events);
         cluster.locations().addReceiptListener(events);
         cluster.accounting().addListener(events);
@@ -132,6 +143,7 @@ public final class RepairManager implements AutoCloseable {
     private void handleTick() {
         if (cluster.safeMode().isOn()) {
             censusNeeded = true;
+            delayFirstCensus();
             return;
         }
         censusNeeded |= evidence.pollLossWitnessed();
@@ -141,9 +153,17 @@ public final class RepairManager implements AutoCloseable {
         queue.resumeWork();
         List<RosterNode> drainingNodes = drainMonitor.findDrainingNodes();
         if (!censusRunning
+                && cluster.nowNanos() - earliestCensusNanos >= 0
                 && cluster.nowNanos() - censusEndNanos >= computeCensusPauseNanos(!drainingNodes.isEmpty())) {
             startCensus(drainingNodes);
         }
+    }
+
+    private void delayFirstCensus() {
+        earliestCensusNanos = cluster.nowNanos()
+                + Math.min(
+                        cluster.blocks().getSlotCount() * FIRST_CENSUS_DELAY_NANOS_PER_SLOT,
+                        MAX_FIRST_CENSUS_DELAY_NANOS);
     }
 
     private long computeCensusPauseNanos(boolean isDraining) {

@@ -109,7 +109,6 @@ public final class MetadataServer implements AutoCloseable {
         return instance;
     }
 
-    /** Apply thread only. */
     public StartTimeline getTimeline() {
         return timeline;
     }

@@ -159,10 +159,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         epochSettled = new CompletableFuture<>();
         editLog = new JournalEditLog(context.runtime(), journal, epoch, state::apply);
         activeServices = new ActiveServices(context, state, standingServices, editLog);
-        commitGate = new CommitGate(
-                editLog,
-                activeServices.getClientService(),
-                () -> server.getTimeline().recordMilestone(Milestone.FIRST_WRITE));
+        commitGate = new CommitGate(editLog, activeServices.getClientService(), this::handleCommittedChange);
         server.handlePromotion(editLog, activeServices);
     }
 
@@ -270,6 +267,13 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     private void startReplay(long transactionId) {
         server.getTimeline().recordMilestone(Milestone.CHECKPOINT_LOADED);
         journal.startTailing(transactionId);
+    }
+
+    /** Safe mode answers the retry of a change that committed earlier, which is not a write of this process. */
+    private void handleCommittedChange() {
+        if (!state.safeMode().isOn()) {
+            server.getTimeline().recordMilestone(Milestone.FIRST_WRITE);
+        }
     }
 
     private void handleSafeModeChange() {

@@ -5,7 +5,10 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.keelfs.core.runtime.Clock;
+import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,15 +25,22 @@ public final class StartTimeline {
         ELECTED,
         COVERAGE_REACHED,
         SAFE_MODE_ENDED,
-        FIRST_WRITE;
+        FIRST_WRITE,
+        WARMED_UP;
 
         public String getLabel() {
             return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        }
+
+        public boolean isReachedIn(ServerStatus status) {
+            return status.getTimelineList().stream()
+                    .anyMatch(phase -> phase.getName().equals(getLabel()));
         }
     }
 
     private final Clock clock;
     private final long startNanos;
+    private final Map<Milestone, CompletableFuture<Duration>> futuresByMilestone = new ConcurrentHashMap<>();
     private final Map<Milestone, Duration> elapsedByMilestone = new EnumMap<>(Milestone.class);
 
     StartTimeline(Clock clock, Duration processAge) {
@@ -43,15 +53,21 @@ public final class StartTimeline {
         return Collections.unmodifiableMap(elapsedByMilestone);
     }
 
+    /** Returns a future that completes on the apply thread when {@code milestone} is reached. Thread-safe. */
+    public CompletableFuture<Duration> awaitMilestone(Milestone milestone) {
+        return futuresByMilestone.computeIfAbsent(milestone, _ -> new CompletableFuture<>());
+    }
+
     Duration getProcessAge() {
         return Duration.ofNanos(clock.nowNanos() - startNanos);
     }
 
-    void recordMilestone(Milestone milestone) {
+    public void recordMilestone(Milestone milestone) {
         if (!elapsedByMilestone.containsKey(milestone)) {
             Duration elapsed = getProcessAge();
             elapsedByMilestone.put(milestone, elapsed);
             LOG.info("Start timeline: {} after {} ms", milestone.getLabel(), elapsed.toMillis());
+            awaitMilestone(milestone).complete(elapsed);
         }
     }
 }

@@ -1,0 +1,76 @@
+package org.keelfs.cli.node;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.keelfs.cli.support.LoggingConfigurator;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.hdfs.rpc.RpcProtocol;
+import org.keelfs.hdfs.rpc.RpcServer;
+import org.keelfs.hdfs.warmup.WarmUpClient;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.server.ScratchServer;
+import org.keelfs.metadata.table.NativeTableMemory;
+
+/**
+ * Runs client calls against a {@link ScratchServer}, through a temporary loopback port on the real network threads. A
+ * standby gets no calls, and would otherwise compile their path while the backlog of all clients arrives.
+ *
+ * @param protocolFactory returns the protocols to serve for a service
+ */
+record ClientPathWarmUp(
+        NodeRuntime runtime, EventLoopGroup rpcEventLoops, Function<ClientService, List<RpcProtocol>> protocolFactory) {
+    private static final int CLIENT_COUNT = 8;
+
+    /** Blocks until {@code roundCount} rounds of {@link WarmUpClient#runRound} have ended or {@code isCancelled} holds, and frees the state. */
+    void runRounds(int roundCount, BooleanSupplier isCancelled) throws IOException {
+        EventLoop loop = runtime.getEventLoop(LoggingConfigurator.WARM_UP_THREAD_NAME);
+        ScratchServer server = CompletableFuture.supplyAsync(
+                        () -> new ScratchServer(runtime, loop, new NativeTableMemory()), loop)
+                .join();
+        try (RpcServer frontEnd = new RpcServer(
+                rpcEventLoops,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                Configuration.of(Map.of()),
+                protocolFactory.apply(server.getClientService()))) {
+            runClients(frontEnd.getAddress(), roundCount, isCancelled);
+        } finally {
+            CompletableFuture.runAsync(server::close, loop).join();
+        }
+    }
+
+    private void runClients(InetSocketAddress address, int roundCount, BooleanSupplier isCancelled) throws IOException {
+        try (WarmUpClient superuser = new WarmUpClient(address, 0)) {
+            superuser.prepare();
+        }
+        Executor pool = runtime.getWorkerPool("warm-up-client", CLIENT_COUNT);
+        CompletableFuture.allOf(IntStream.rangeClosed(1, CLIENT_COUNT)
+                        .mapToObj(index -> CompletableFuture.runAsync(
+                                () -> runClient(address, index, Math.ceilDiv(roundCount, CLIENT_COUNT), isCancelled),
+                                pool))
+                        .toArray(CompletableFuture[]::new))
+                .join();
+    }
+
+    private static void runClient(
+            InetSocketAddress address, int clientIndex, int roundCount, BooleanSupplier isCancelled) {
+        try (WarmUpClient client = new WarmUpClient(address, clientIndex)) {
+            for (int round = 0; round < roundCount && !isCancelled.getAsBoolean(); round++) {
+                client.runRound();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

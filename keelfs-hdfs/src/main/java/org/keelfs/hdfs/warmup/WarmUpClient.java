@@ -1,0 +1,252 @@
+package org.keelfs.hdfs.warmup;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CompleteRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateFlagProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.CreateResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetListingRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetServerDefaultsRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.MkdirsRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Rename2RequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenewLeaseRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetPermissionRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.CryptoProtocolVersionProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
+import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+import org.keelfs.metadata.server.ScratchServer;
+
+/**
+ * Makes the common calls on a {@link ScratchServer}. The compiler turns a branch that was never taken into a
+ * deoptimization, so the calls vary as real ones do: in the depth and length of paths, the sizes of files and directories,
+ * retries, errors and the way in which connections end. Not thread-safe.
+ */
+public final class WarmUpClient implements AutoCloseable {
+    private static final int CLIENT_ID_BYTES = 16;
+    private static final int MAX_NAME_LENGTH = 64;
+    private static final int MAX_DEPTH = 8;
+    private static final int PREFETCH_BLOCK_COUNT = 10;
+
+    /** More entries than a page of a listing has. */
+    private static final int LARGE_DIRECTORY_SIZE = 1_050;
+
+    private final WarmUpConnection connection;
+    private final SplittableRandom random;
+    private final String clientName;
+    private final List<String> directories = new ArrayList<>();
+    private final List<String> files = new ArrayList<>();
+
+    /** Creates a client of {@code address}. Clients 0 and 1 are the superuser. */
+    public WarmUpClient(InetSocketAddress address, int clientIndex) throws IOException {
+        random = new SplittableRandom(clientIndex);
+        clientName = "DFSClient_warm-up_" + clientIndex;
+        byte[] clientId = new byte[CLIENT_ID_BYTES];
+        random.nextBytes(clientId);
+        connection = new WarmUpConnection(
+                address, clientIndex <= 1 ? ScratchServer.SUPERUSER : "user-" + clientIndex, clientId);
+        directories.add("/shared/" + clientIndex);
+    }
+
+    /** Creates the directories that all clients use. A superuser calls it before the first round. */
+    public void prepare() throws IOException {
+        createDirectory("/shared", 0777);
+        for (int index = 0; index < LARGE_DIRECTORY_SIZE; index++) {
+            createDirectory(drawPath("/large"), 0755);
+        }
+    }
+
+    /** Makes each kind of call about once, on a new connection. */
+    public void runRound() throws IOException {
+        String parent = drawElement(directories);
+        String directory = drawPath(countComponents(parent) < MAX_DEPTH ? parent : directories.getFirst());
+        createDirectory(directory, 0755);
+        String file = drawPath(random.nextBoolean() ? directory : drawElement(directories));
+        writeFile(file);
+        setPermission(file);
+        String target = drawPath(random.nextBoolean() ? getParent(file) : drawElement(directories));
+        renameFile(file, target);
+        files.add(target);
+        readFiles();
+        if (random.nextBoolean()) {
+            directories.add(directory);
+        }
+        if (random.nextBoolean()) {
+            deleteFile(files.remove(random.nextInt(files.size())));
+        }
+        MessageLite renewal =
+                RenewLeaseRequestProto.newBuilder().setClientName(clientName).build();
+        if (isRare()) {
+            connection.call("renewLease", renewal);
+            connection.call("getServerDefaults", GetServerDefaultsRequestProto.getDefaultInstance());
+            connection.disconnect();
+        } else {
+            connection.abandonCall("renewLease", renewal);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        connection.close();
+    }
+
+    private void readFiles() throws IOException {
+        openFile(drawElement(files));
+        openFile(drawElement(files));
+        String statPath = isRare() ? drawPath(drawElement(directories)) : drawElement(files);
+        connection.call(
+                "getFileInfo",
+                GetFileInfoRequestProto.newBuilder()
+                        .setSrc(isRare() ? getParent(statPath) : statPath)
+                        .build());
+        connection.call(
+                "getListing",
+                GetListingRequestProto.newBuilder()
+                        .setSrc(random.nextInt(256) == 0 ? "/large" : getParent(drawElement(files)))
+                        .setStartAfter(isRare() ? ByteString.copyFromUtf8(drawName()) : ByteString.EMPTY)
+                        .setNeedLocation(isRare())
+                        .build());
+        if (isRare()) {
+            try {
+                openFile(drawPath(drawElement(directories)));
+            } catch (WarmUpConnection.RemoteFailure _) {
+                // The file does not exist, which exercises the path of errors.
+            }
+        }
+    }
+
+    private void openFile(String path) throws IOException {
+        connection.call(
+                "getBlockLocations",
+                GetBlockLocationsRequestProto.newBuilder()
+                        .setSrc(path)
+                        .setOffset(isRare() ? ScratchServer.BLOCK_LENGTH : 0)
+                        .setLength(PREFETCH_BLOCK_COUNT * ScratchServer.BLOCK_LENGTH)
+                        .build());
+    }
+
+    private void writeFile(String path) throws IOException {
+        int blockCount = isRare() ? 1 + random.nextInt(2 * PREFETCH_BLOCK_COUNT) : 1;
+        CreateRequestProto.Builder create = CreateRequestProto.newBuilder()
+                .setSrc(path)
+                .setMasked(encodePermission(0644))
+                .setClientName(clientName)
+                .setCreateFlag(
+                        CreateFlagProto.CREATE_VALUE | (random.nextBoolean() ? CreateFlagProto.OVERWRITE_VALUE : 0))
+                .setCreateParent(true)
+                .setReplication(isRare() ? 1 + random.nextInt(2) : 3)
+                .setBlockSize(ScratchServer.BLOCK_LENGTH * (blockCount == 1 ? 2 : 1))
+                .addCryptoProtocolVersion(CryptoProtocolVersionProto.ENCRYPTION_ZONES);
+        if (random.nextBoolean()) {
+            create.setUnmasked(encodePermission(0666));
+        }
+        long fileId = CreateResponseProto.parseFrom(sendChange("create", create.build()))
+                .getFs()
+                .getFileId();
+        AddBlockRequestProto.Builder addition = AddBlockRequestProto.newBuilder()
+                .setSrc(path)
+                .setClientName(clientName)
+                .setFileId(fileId);
+        for (int index = 0; index < blockCount; index++) {
+            ExtendedBlockProto block = AddBlockResponseProto.parseFrom(sendChange("addBlock", addition.build()))
+                    .getBlock()
+                    .getB();
+            addition.setPrevious(block.toBuilder().setNumBytes(ScratchServer.BLOCK_LENGTH));
+        }
+        if (isRare()) {
+            openFile(path);
+        }
+        sendChange(
+                "complete",
+                CompleteRequestProto.newBuilder()
+                        .setSrc(path)
+                        .setClientName(clientName)
+                        .setLast(addition.getPrevious())
+                        .setFileId(fileId)
+                        .build());
+    }
+
+    private void createDirectory(String path, int mode) throws IOException {
+        sendChange(
+                "mkdirs",
+                MkdirsRequestProto.newBuilder()
+                        .setSrc(path)
+                        .setMasked(encodePermission(mode))
+                        .setCreateParent(!path.startsWith("/shared/") || files.isEmpty() || random.nextBoolean())
+                        .build());
+    }
+
+    private void setPermission(String path) throws IOException {
+        sendChange(
+                "setPermission",
+                SetPermissionRequestProto.newBuilder()
+                        .setSrc(path)
+                        .setPermission(encodePermission(random.nextBoolean() ? 0640 : 0644))
+                        .build());
+    }
+
+    private void renameFile(String source, String target) throws IOException {
+        sendChange(
+                "rename2",
+                Rename2RequestProto.newBuilder()
+                        .setSrc(source)
+                        .setDst(target)
+                        .setOverwriteDest(random.nextBoolean())
+                        .build());
+    }
+
+    private void deleteFile(String path) throws IOException {
+        sendChange(
+                "delete",
+                DeleteRequestProto.newBuilder()
+                        .setSrc(path)
+                        .setRecursive(random.nextBoolean())
+                        .build());
+    }
+
+    private CodedInputStream sendChange(String methodName, MessageLite request) throws IOException {
+        CodedInputStream response = connection.call(methodName, request);
+        return isRare() ? connection.repeatCall(methodName, request) : response;
+    }
+
+    private boolean isRare() {
+        return random.nextInt(16) == 0;
+    }
+
+    /** Prefers the first elements, so that some directories grow large. */
+    private String drawElement(List<String> elements) {
+        return elements.get(random.nextInt(1 + random.nextInt(elements.size())));
+    }
+
+    private String drawPath(String parent) {
+        return parent + "/" + drawName();
+    }
+
+    private String drawName() {
+        String suffix = Long.toString(random.nextLong(Long.MAX_VALUE), Character.MAX_RADIX);
+        return "n".repeat(random.nextBoolean() ? 0 : random.nextInt(MAX_NAME_LENGTH - suffix.length())) + suffix;
+    }
+
+    private static String getParent(String path) {
+        return path.substring(0, path.lastIndexOf('/'));
+    }
+
+    private static long countComponents(String path) {
+        return path.chars().filter(character -> character == '/').count();
+    }
+
+    private static FsPermissionProto encodePermission(int mode) {
+        return FsPermissionProto.newBuilder().setPerm(mode).build();
+    }
+}

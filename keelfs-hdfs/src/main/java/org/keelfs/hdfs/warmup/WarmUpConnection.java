@@ -1,0 +1,160 @@
+package org.keelfs.hdfs.warmup;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.util.Set;
+import org.apache.hadoop.ipc.RetriableException;
+import org.apache.hadoop.ipc.StandbyException;
+import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.IpcConnectionContextProto;
+import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.UserInformationProto;
+import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcKindProto;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
+import org.apache.hadoop.thirdparty.protobuf.ExtensionRegistryLite;
+import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+import org.keelfs.hdfs.rpc.RpcFrames;
+
+/**
+ * A blocking Hadoop RPC client that connects on demand. It decodes from direct buffers as the server does, so that the
+ * code they share is compiled for the same types. Not thread-safe.
+ */
+final class WarmUpConnection implements AutoCloseable {
+    private static final String PROTOCOL_NAME = "org.apache.hadoop.hdfs.protocol.ClientProtocol";
+    private static final Set<String> RETRIED_EXCEPTIONS =
+            Set.of(StandbyException.class.getName(), RetriableException.class.getName());
+    private static final int MAX_RESPONSE_BYTES = 1 << 20;
+
+    /** The server answered a call with an exception. */
+    static final class RemoteFailure extends IOException {
+        private static final long serialVersionUID = 1;
+
+        RemoteFailure(String methodName, RpcResponseHeaderProto header) {
+            super(methodName + " failed with " + header.getExceptionClassName() + ": " + header.getErrorMsg());
+        }
+    }
+
+    private final InetSocketAddress address;
+    private final String user;
+    private final ByteString clientId;
+    private final ByteBuffer input = ByteBuffer.allocateDirect(MAX_RESPONSE_BYTES);
+    private SocketChannel channel = SocketChannel.open();
+    private int callId;
+
+    WarmUpConnection(InetSocketAddress address, String user, byte[] clientId) throws IOException {
+        this.address = address;
+        this.user = user;
+        this.clientId = ByteString.copyFrom(clientId);
+    }
+
+    /** Returns the response message, which is valid until the next call. A temporary refusal is retried. */
+    CodedInputStream call(String methodName, MessageLite request) throws IOException {
+        callId++;
+        return sendAttempts(methodName, request, 0);
+    }
+
+    /** Sends the previous call again, as a client does that has lost the response. */
+    CodedInputStream repeatCall(String methodName, MessageLite request) throws IOException {
+        return sendAttempts(methodName, request, 1);
+    }
+
+    /** Sends a call, and resets the connection without reading the response. A reset leaves no port in TIME_WAIT. */
+    void abandonCall(String methodName, MessageLite request) throws IOException {
+        callId++;
+        sendAttempt(methodName, request, 0);
+        channel.setOption(StandardSocketOptions.SO_LINGER, 0);
+        disconnect();
+    }
+
+    void disconnect() throws IOException {
+        channel.close();
+        channel = SocketChannel.open();
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+
+    private CodedInputStream sendAttempts(String methodName, MessageLite request, int firstRetryCount)
+            throws IOException {
+        for (int retryCount = firstRetryCount; ; retryCount++) {
+            sendAttempt(methodName, request, retryCount);
+            CodedInputStream response = readFrame();
+            RpcResponseHeaderProto header =
+                    response.readMessage(RpcResponseHeaderProto.parser(), ExtensionRegistryLite.getEmptyRegistry());
+            if (header.getStatus() == RpcResponseHeaderProto.RpcStatusProto.SUCCESS) {
+                response.pushLimit(response.readRawVarint32());
+                return response;
+            }
+            if (!RETRIED_EXCEPTIONS.contains(header.getExceptionClassName())) {
+                throw new RemoteFailure(methodName, header);
+            }
+        }
+    }
+
+    private void sendAttempt(String methodName, MessageLite request, int retryCount) throws IOException {
+        if (!channel.isConnected()) {
+            connect();
+        }
+        RequestHeaderProto method = RequestHeaderProto.newBuilder()
+                .setMethodName(methodName)
+                .setDeclaringClassProtocolName(PROTOCOL_NAME)
+                .setClientProtocolVersion(1)
+                .build();
+        writeBuffer(RpcFrames.encodeFrame(ByteBufAllocator.DEFAULT, createHeader(callId, retryCount), method, request));
+    }
+
+    private void connect() throws IOException {
+        channel.setOption(StandardSocketOptions.TCP_NODELAY, true).connect(address);
+        writeBuffer(ByteBufAllocator.DEFAULT
+                .ioBuffer()
+                .writeInt(RpcFrames.MAGIC)
+                .writeByte(RpcFrames.VERSION)
+                .writeByte(0)
+                .writeByte(RpcFrames.SIMPLE_AUTHENTICATION));
+        IpcConnectionContextProto context = IpcConnectionContextProto.newBuilder()
+                .setProtocol(PROTOCOL_NAME)
+                .setUserInfo(UserInformationProto.newBuilder().setEffectiveUser(user))
+                .build();
+        writeBuffer(RpcFrames.encodeFrame(
+                ByteBufAllocator.DEFAULT, createHeader(RpcFrames.CONNECTION_CONTEXT_CALL_ID, -1), context));
+    }
+
+    private RpcRequestHeaderProto createHeader(int headerCallId, int retryCount) {
+        return RpcRequestHeaderProto.newBuilder()
+                .setRpcKind(RpcKindProto.RPC_PROTOCOL_BUFFER)
+                .setRpcOp(RpcRequestHeaderProto.OperationProto.RPC_FINAL_PACKET)
+                .setCallId(headerCallId)
+                .setClientId(clientId)
+                .setRetryCount(retryCount)
+                .build();
+    }
+
+    private void writeBuffer(ByteBuf buffer) throws IOException {
+        try {
+            channel.write(buffer.nioBuffer());
+        } finally {
+            buffer.release();
+        }
+    }
+
+    /** One call is outstanding at most, so no bytes follow the frame. */
+    private CodedInputStream readFrame() throws IOException {
+        input.clear();
+        while (input.position() < Integer.BYTES || input.position() < Integer.BYTES + input.getInt(0)) {
+            if (channel.read(input) <= 0) {
+                throw new EOFException("incomplete response from " + address + " after " + input.position() + " bytes");
+            }
+        }
+        return CodedInputStream.newInstance(input.flip().position(Integer.BYTES));
+    }
+}

@@ -1,0 +1,219 @@
+package org.keelfs.metadata.server;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.report.ReplicaDigest;
+import org.keelfs.core.report.proto.Heartbeat;
+import org.keelfs.core.report.proto.ReplicaStatus;
+import org.keelfs.core.report.proto.VolumeHealth;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.token.BlockTokens;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.block.Replica;
+import org.keelfs.metadata.block.ReplicaUpdater;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.editlog.EditRecords;
+import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.namespace.LiveStorageCluster;
+import org.keelfs.metadata.namespace.NamespaceService;
+import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.order.OrderSender;
+import org.keelfs.metadata.placement.BlockPlacement;
+import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.proto.NodeRegistration;
+import org.keelfs.metadata.proto.RosterEdit;
+import org.keelfs.metadata.recovery.BlockRecovery;
+import org.keelfs.metadata.recovery.MemberStates;
+import org.keelfs.metadata.recovery.PrefixCopier;
+import org.keelfs.metadata.recovery.ReplicaVerifier;
+import org.keelfs.metadata.safemode.SafeModeSettings;
+import org.keelfs.metadata.server.CallDispatcher.Route;
+import org.keelfs.metadata.table.TableMemory;
+
+/**
+ * An active server's path of client calls on a temporary state, for getting that code compiled before a promotion
+ * (journal/0140). It shares nothing with the real server: it has no journal, no files and no connections, its storage
+ * nodes exist only in its roster, and its tokens are signed with a random key. Used on its own event loop.
+ */
+public final class ScratchServer implements AutoCloseable {
+    /** The length with which every block is reported. */
+    public static final long BLOCK_LENGTH = 128 << 20;
+
+    public static final String SUPERUSER = "warm-up";
+
+    private static final int NODE_COUNT = 200;
+    private static final int RACK_COUNT = 10;
+    private static final int VOLUMES_PER_NODE = 2;
+
+    /** Small enough to fill, so that entries are also evicted. */
+    private static final int RETRY_CACHE_CAPACITY = 2_000;
+
+    /** A failover holds and refuses calls, and a branch that was never taken is compiled as a deoptimization. */
+    private static final int ROUTES_PER_HOLD = 256;
+
+    private static final Route HOLD = new Route.Hold("held", Duration.ZERO, Duration.ofSeconds(1));
+    private static final int BLOCKS_PER_DELAYED_RECEIPT = 16;
+
+    private final NodeRuntime runtime;
+    private final EventLoop loop;
+    private final TableMemory memory;
+    private final MetadataState state;
+    private final ReplicaUpdater updater;
+    private final NamespaceService namespace;
+    private final CommitGate gate;
+    private final CallDispatcher dispatcher;
+    private long routeCount;
+
+    /** Creates an empty, writable file system. Call it on {@code loop}. */
+    public ScratchServer(NodeRuntime runtime, EventLoop loop, TableMemory memory) {
+        this.runtime = runtime;
+        this.loop = loop;
+        this.memory = memory;
+        Configuration configuration = Configuration.of(Map.of())
+                .with(SafeModeSettings.GRACE_PERIOD, "0s")
+                .with(NamespaceSettings.SUPERUSER, SUPERUSER)
+                .with(NamespaceSettings.RETRY_CACHE_CAPACITY, RETRY_CACHE_CAPACITY);
+        state = MetadataState.createEmpty(configuration, runtime.getClock(), loop, memory);
+        updater = new ReplicaUpdater(state.blocks(), state.locations());
+        Liveness liveness = new Liveness(configuration, state.roster());
+        VolumeAccounting accounting = new VolumeAccounting(state.roster());
+        EditLog editLog = new UnjournaledEditLog();
+        for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
+            addNode(nodeIndex, editLog, liveness, accounting);
+        }
+        state.safeMode().onCaughtUp();
+        BlockPlacement placement = new BlockPlacement(runtime, state.roster(), liveness, accounting);
+        OrderSender orders = new DiscardingOrderSender();
+        MemberStates members = new MemberStates(state.roster()::isLost, accounting::isNodeAccounted);
+        LiveStorageCluster cluster = new LiveStorageCluster(
+                state.roster(),
+                liveness,
+                accounting,
+                state.safeMode(),
+                state.locations(),
+                placement,
+                new BlockRecovery(loop, orders, members, placement),
+                new PrefixCopier(orders),
+                new ReplicaVerifier(orders));
+        ClusterSecret secret = new ClusterSecret(
+                runtime.createRandom().longs(2).boxed().toList().toString());
+        BlockTokens tokens = new BlockTokens(secret, runtime.getClock(), configuration);
+        namespace = new NamespaceService(
+                configuration, state.namespace(), cluster, tokens, editLog, loop, runtime.getClock());
+        gate = new CommitGate(editLog, namespace, () -> {});
+        dispatcher = new CallDispatcher(loop, runtime.getEventLoop("reply"), runtime.getClock(), this::chooseRoute);
+    }
+
+    /** Thread-safe. It refuses a few first attempts as a standby does. */
+    public ClientService getClientService() {
+        return dispatcher;
+    }
+
+    /** Frees the state. No call may be running. */
+    @Override
+    public void close() {
+        namespace.close();
+        state.safeMode().close();
+        memory.close();
+    }
+
+    private Route chooseRoute() {
+        return ++routeCount % ROUTES_PER_HOLD == 0 ? HOLD : new Route.Serve(gate);
+    }
+
+    private void addNode(int nodeIndex, EditLog editLog, Liveness liveness, VolumeAccounting accounting) {
+        NodeRegistration.Builder registration = NodeRegistration.newBuilder()
+                .setName("node-" + nodeIndex)
+                .setRack("rack-" + nodeIndex % RACK_COUNT)
+                .setHost("127.0.0." + (1 + nodeIndex % 3))
+                .setPort(10_000 + nodeIndex);
+        Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setNodeName(registration.getName());
+        for (int position = 0; position < VOLUMES_PER_NODE; position++) {
+            String volumeId = nodeIndex + "-" + position;
+            registration.addVolumeIds(volumeId);
+            heartbeat
+                    .addVolumesBuilder()
+                    .setVolumeId(volumeId)
+                    .setHealth(VolumeHealth.VOLUME_HEALTH_READY)
+                    .setCapacityBytes(2 * NODE_COUNT * BLOCK_LENGTH)
+                    .setAvailableBytes((NODE_COUNT + nodeIndex) * BLOCK_LENGTH);
+        }
+        editLog.append(EditRecord.newBuilder().setRoster(RosterEdit.newBuilder().setRegistration(registration)));
+        liveness.recordHeartbeat(heartbeat.build());
+        state.roster()
+                .getNode(nodeIndex)
+                .volumeIndexes()
+                .forEach(volumeIndex -> accounting.setReportState(volumeIndex, VolumeAccounting.ReportState.STREAMING));
+    }
+
+    /** Reports the replicas of a new block; now and then so late that the file's close has to wait. */
+    private void scheduleReceipts(long blockId) {
+        long stamp = state.blocks().getStamp(blockId);
+        int[] memberNodeIndexes = state.blocks().getMembers(blockId);
+        loop.schedule(Duration.ofMillis(stamp % BLOCKS_PER_DELAYED_RECEIPT == 0 ? 1 : 0), () -> {
+            for (int nodeIndex : memberNodeIndexes) {
+                int volumeIndex =
+                        state.roster().getNode(nodeIndex).volumeIndexes().getInt(0);
+                updater.applyChange(
+                        new Replica(volumeIndex, blockId, stamp, BLOCK_LENGTH, ReplicaStatus.REPLICA_STATUS_FINALIZED),
+                        new ReplicaDigest());
+                namespace.onReceipt(blockId);
+            }
+        });
+    }
+
+    /** Applies and encodes records, and treats them as committed in the next task. */
+    private final class UnjournaledEditLog implements EditLog {
+        private long transactionId;
+
+        @Override
+        public long append(EditRecord.Builder builder) {
+            EditRecord record = builder.setFormatVersion(EditRecords.FORMAT_VERSION)
+                    .setTimeMillis(runtime.getClock().wallTimeMillis())
+                    .build();
+            state.apply(record);
+            var _ = record.toByteString();
+            if (record.getNamespace().hasAddBlock()) {
+                scheduleReceipts(state.namespace().getLastOutcome().id());
+            }
+            return ++transactionId;
+        }
+
+        @Override
+        public void runWhenCommitted(Runnable action) {
+            loop.execute(action);
+        }
+
+        @Override
+        public long getEpoch() {
+            return 1;
+        }
+
+        @Override
+        public long getLastAppliedTransactionId() {
+            return transactionId;
+        }
+
+        @Override
+        public long getCommittedTransactionId() {
+            return transactionId;
+        }
+    }
+
+    private static final class DiscardingOrderSender implements OrderSender {
+        @Override
+        public void sendOrder(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback) {}
+
+        @Override
+        public void sendCopyOrder(
+                int targetNodeIndex, int sourceNodeIndex, ReplicaVersion replica, Consumer<OrderResult> callback) {}
+    }
+}
