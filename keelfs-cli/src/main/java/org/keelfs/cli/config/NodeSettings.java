@@ -3,6 +3,7 @@ package org.keelfs.cli.config;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
@@ -13,25 +14,33 @@ import org.keelfs.core.net.NodeAddress;
 public final class NodeSettings {
     private static final String NODE_PLACEHOLDER = "{node}";
 
+    /**
+     * Shell syntax, HDFS's "[DISK]file:///data", and a list with another separator than the comma. Each is a valid name,
+     * so the data would go to a new directory on the wrong disk.
+     */
+    private static final Pattern MISREAD_PATH = Pattern.compile("^[~\"'\\[]|[$;]|[:\\s]/");
+
+    private static final String PLAIN = ", without quotes, ~, $ or a URI scheme";
+
     public static final ConfigKey<String> DIRECTORY = new ConfigKey<>(
             "node.directory",
             "/var/lib/keelfs/{node}",
             "The data directory of a journal node or metadata server. `{node}` stands for the node's name.",
-            "a directory path",
+            "a directory path" + PLAIN,
             NodeSettings::parsePathText);
 
     public static final ConfigKey<List<String>> VOLUMES = ConfigKey.ofList(
             "storage.volumes",
             "/var/lib/keelfs/{node}/volume-0",
             "The volumes of a storage node, one for each disk. `{node}` stands for the node's name.",
-            "directory paths",
+            "directory paths" + PLAIN,
             NodeSettings::parsePathText);
 
     public static final ConfigKey<String> RACK_FILE = new ConfigKey<>(
             "cluster.rack-file",
             null,
             "A file with a line `NAME HOST:PORT RACK` for each storage node, which reads its own line when it starts.",
-            "a file path",
+            "a file path" + PLAIN,
             NodeSettings::parsePathText);
 
     public static final ConfigKey<Integer> WARM_UP_ROUNDS = ConfigKey.ofInt(
@@ -82,8 +91,8 @@ public final class NodeSettings {
     }
 
     private static String parsePathText(String text) {
-        if (text.isEmpty()) {
-            throw new IllegalArgumentException("the path is empty");
+        if (text.isEmpty() || MISREAD_PATH.matcher(text).find()) {
+            throw new IllegalArgumentException("expected a plain path, got '" + text + "'");
         }
         return Path.of(text).toString();
     }

@@ -21,7 +21,8 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
 
     /** Control characters are replaced, so that a path or a user name cannot forge a log line. */
     private static final String PATTERN =
-            "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX, UTC} %-5level [%thread] %logger{0}: %replace(%msg){'\\p{Cntrl}', '?'}%n";
+            "%d{yyyy-MM-dd'T'HH:mm:ss.SSSX, UTC} %-5level [%thread] %logger{0}: %replace(%msg){'"
+                    + Text.UNSAFE_CHARACTER.pattern() + "', '?'}%n";
 
     @Override
     public ExecutionStatus configure(LoggerContext loggerContext) {

@@ -193,6 +193,11 @@ public final class ScratchServer implements AutoCloseable {
         }
 
         @Override
+        public boolean isOpen() {
+            return true;
+        }
+
+        @Override
         public long getEpoch() {
             return 1;
         }
