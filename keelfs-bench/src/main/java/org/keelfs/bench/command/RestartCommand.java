@@ -23,6 +23,8 @@ public final class RestartCommand extends OutageCommand {
     /** The most layers of changes that a KeelFS checkpoint can carry, all of which a restart has to apply. */
     private static final int CHECKPOINT_LAYER_COUNT = 8;
 
+    private static final Duration BURST_DURATION = Duration.ofMillis(300);
+
     @Override
     protected void runBenchmark(Path runDirectory, Results results) throws IOException {
         try (Deployment deployment = Deployments.start(options, runDirectory, true)) {
@@ -71,14 +73,16 @@ public final class RestartCommand extends OutageCommand {
         }
     }
 
-    /** Runs the load until at most {@code missingRecordCount} records are missing from the longest backlog. */
+    /**
+     * Runs the load until at most {@code missingRecordCount} records are missing from the longest backlog. It runs in
+     * bursts, because an overloaded server would otherwise still have an unbounded number of operations due at the end.
+     */
     private void appendRecords(Load load, Deployment deployment, long missingRecordCount) throws IOException {
-        load.setRate(Mix.INGEST, 1.5 * loadOptions.getOperationsPerSecond());
-        Polling.waitUntil(
-                Duration.ofMinutes(10),
-                Duration.ofMillis(50),
-                "the edit backlog to fill",
-                () -> deployment.getMissingBacklogRecordCount() <= missingRecordCount);
-        load.pause();
+        Polling.waitUntil(Duration.ofMinutes(10), Duration.ofMillis(1), "the edit backlog to fill", () -> {
+            load.setRate(Mix.INGEST, 2 * loadOptions.getOperationsPerSecond());
+            LoadOptions.sleep(BURST_DURATION);
+            load.pause();
+            return deployment.getMissingBacklogRecordCount() <= missingRecordCount;
+        });
     }
 }

@@ -43,6 +43,7 @@ import org.keelfs.core.config.ConfigurationException;
 public final class HdfsDeployment implements Deployment {
     private static final Duration TIMEOUT = Duration.ofMinutes(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final long BACKLOG_RECORD_COUNT = 200_000;
     private static final StateChangeRequestInfo REQUEST = new StateChangeRequestInfo(RequestSource.REQUEST_BY_USER);
 
     private final Path runDirectory;
@@ -124,10 +125,14 @@ public final class HdfsDeployment implements Deployment {
         return promotionCount;
     }
 
-    /** HDFS replays only the edits of the measured load. */
+    /** HDFS gets as many records as KeelFS, a fifth of what its default checkpoint policy allows. */
     @Override
-    public long getMissingBacklogRecordCount() {
-        return 0;
+    public long getMissingBacklogRecordCount() throws IOException {
+        long backlogRecordCount =
+                Math.min(BACKLOG_RECORD_COUNT, fleet.getSpec().dataset().blockCount() / 10);
+        try (DFSClient client = connectClient()) {
+            return Math.max(0, backlogRecordCount - client.getNamenode().getCurrentEditLogTxid());
+        }
     }
 
     @Override
@@ -180,8 +185,7 @@ public final class HdfsDeployment implements Deployment {
 
     @Override
     public int countLostNodes() throws IOException {
-        try (DFSClient client = new DFSClient(
-                new InetSocketAddress(FleetSpec.HOST, settings.getClientPort(activeIndex)), clientConfiguration)) {
+        try (DFSClient client = connectClient()) {
             return client.datanodeReport(DatanodeReportType.DEAD).length;
         }
     }
@@ -257,6 +261,11 @@ public final class HdfsDeployment implements Deployment {
             }
             return condition.isMet();
         });
+    }
+
+    private DFSClient connectClient() throws IOException {
+        return new DFSClient(
+                new InetSocketAddress(FleetSpec.HOST, settings.getClientPort(activeIndex)), clientConfiguration);
     }
 
     private HAServiceProtocolClientSideTranslatorPB connect(int nameNodeIndex) throws IOException {
