@@ -112,10 +112,14 @@ final class ModelServer implements JournalListener {
     }
 
     @Override
-    public void applyRecord(long transactionId, ByteString record) {
-        history.observeCommit(lastRecordId, transactionId, record);
-        lastRecordId = transactionId;
-        committedRecordId = transactionId;
+    public void applyRecords(long firstTransactionId, List<ByteString> records) {
+        for (int index = 0; index < records.size(); index++) {
+            if (!records.get(index).isEmpty()) {
+                history.observeCommit(lastRecordId, firstTransactionId + index, records.get(index));
+                lastRecordId = firstTransactionId + index;
+                committedRecordId = lastRecordId;
+            }
+        }
     }
 
     @Override

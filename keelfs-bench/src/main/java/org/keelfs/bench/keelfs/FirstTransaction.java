@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.keelfs.core.config.Configuration;
@@ -41,8 +42,10 @@ final class FirstTransaction implements JournalListener {
     }
 
     @Override
-    public void applyRecord(long transactionId, ByteString record) {
-        onReloadRequired("the journal is not empty");
+    public void applyRecords(long firstTransactionId, List<ByteString> records) {
+        if (!records.stream().allMatch(ByteString::isEmpty)) {
+            onReloadRequired("the journal is not empty");
+        }
     }
 
     @Override

@@ -1,14 +1,18 @@
 package org.keelfs.journal.client;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 
 /**
  * Receives records and role changes on the client's event loop. A server starts as a standby. Each {@link #onPromoted}
  * is followed by {@link #onDemoted}, and then by {@link #onStandby} or {@link #onReloadRequired}.
  */
 public interface JournalListener {
-    /** Applies a committed record that this client did not append. Records arrive in order, a few hundred per task. */
-    void applyRecord(long transactionId, ByteString record);
+    /**
+     * Applies consecutive committed records that this client did not append, a few hundred per task. An empty record
+     * marks the start of an epoch, and changes nothing.
+     */
+    void applyRecords(long firstTransactionId, List<ByteString> records);
 
     /**
      * Called once, when this client has first applied everything that a majority of journal nodes report as committed,

@@ -2,6 +2,7 @@ package org.keelfs.journal.client;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -15,7 +16,7 @@ import org.keelfs.journal.protocol.Positions;
 /** Fetches committed batches ahead of the listener, and applies their records in slices. */
 final class Tailer {
     private static final int MAX_QUEUED_BYTES = 8 << 20;
-    private static final int RECORDS_PER_TASK = 512;
+    private static final int RECORDS_PER_TASK = 256;
     private static final long UNKNOWN_EPOCH = -1;
 
     private final EventLoop eventLoop;
@@ -150,17 +151,17 @@ final class Tailer {
 
     private void applySlice() {
         applyScheduled = false;
-        for (int recordCount = 0; recordCount < RECORDS_PER_TASK && !queue.isEmpty(); recordCount++) {
+        long firstTransactionId = appliedId + 1;
+        List<ByteString> records = new ArrayList<>();
+        while (records.size() < RECORDS_PER_TASK && !queue.isEmpty()) {
             Batch batch = queue.element();
             appliedId++;
-            ByteString record = batch.getRecords((int) (appliedId - batch.getFirstTransactionId()));
+            records.add(batch.getRecords((int) (appliedId - batch.getFirstTransactionId())));
             if (appliedId == Positions.getLastTransactionId(batch)) {
                 queuedBytes -= queue.remove().getSerializedSize();
             }
-            if (!record.isEmpty()) {
-                listener.applyRecord(appliedId, record);
-            }
         }
+        listener.applyRecords(firstTransactionId, records);
         if (!closed) {
             scheduleSlice();
             fetch();

@@ -1,7 +1,9 @@
 package org.keelfs.metadata.retry;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import org.keelfs.metadata.proto.CallIdentity;
 import org.keelfs.metadata.table.HashIndex;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableMemory;
@@ -65,6 +67,17 @@ final class CallRing {
         rows.putInt(row, CALL_ID, callId);
         index.addRow(row);
         return row;
+    }
+
+    /** Brings what adding {@code calls} reads into the processor's cache. */
+    void prefetchAdditions(int capacity, List<CallIdentity> calls) {
+        IntArrayList hashes = new IntArrayList(2 * calls.size());
+        long addedCount = rows.getLong(0, 0);
+        for (CallIdentity call : calls) {
+            hashes.add(hashKey(call.getClientIdHigh(), call.getClientIdLow(), call.getCallId()));
+            hashes.add(hashRow((int) (addedCount++ % capacity) + 1));
+        }
+        index.prefetchBuckets(hashes);
     }
 
     private int hashRow(int row) {

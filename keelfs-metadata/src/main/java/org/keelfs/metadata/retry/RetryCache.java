@@ -8,6 +8,7 @@ import static org.keelfs.metadata.retry.CallRing.PAYLOAD;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.proto.CallIdentity;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableMemory;
 
@@ -68,6 +69,14 @@ public final class RetryCache {
         outcomes.putLong(row, OUTCOME_VALUE, outcome.value());
         outcomes.putInt(row, OUTCOME_EDIT_TYPE, outcome.editType());
         outcomes.putInt(row, OUTCOME_DETAIL, outcome.detail());
+    }
+
+    /** Brings what {@link #putOutcome} reads for {@code calls} into the processor's cache. */
+    public void prefetchOutcomes(List<CallIdentity> calls) {
+        int capacity = outcomes.getInt(0, CAPACITY);
+        if (capacity > 0) {
+            outcomeRing.prefetchAdditions(capacity, calls);
+        }
     }
 
     public @Nullable CallOutcome findOutcome(long clientIdHigh, long clientIdLow, int callId) {

@@ -1,7 +1,6 @@
 package org.keelfs.metadata.server;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +16,6 @@ import org.keelfs.metadata.admin.ClusterStatus;
 import org.keelfs.metadata.admin.FutureReplicaCounter;
 import org.keelfs.metadata.checkpoint.CheckpointScheduler;
 import org.keelfs.metadata.checkpoint.CheckpointStore;
-import org.keelfs.metadata.editlog.EditRecords;
 import org.keelfs.metadata.editlog.JournalEditLog;
 import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.safemode.SafeModeStatus.StartupPhase;
@@ -135,12 +133,8 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     }
 
     @Override
-    public void applyRecord(long transactionId, ByteString record) {
-        try {
-            state.apply(EditRecords.parseRecord(record));
-        } catch (InvalidProtocolBufferException | RuntimeException e) {
-            throw context.runtime().halt("cannot apply transaction " + transactionId, e);
-        }
+    public void applyRecords(long firstTransactionId, List<ByteString> records) {
+        RecordReplayer.replayRecords(context.runtime(), state, firstTransactionId, records);
     }
 
     @Override

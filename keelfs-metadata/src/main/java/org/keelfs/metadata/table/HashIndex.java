@@ -1,5 +1,6 @@
 package org.keelfs.metadata.table;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -45,6 +46,18 @@ public final class HashIndex {
     /** Returns the candidate after {@code row}, or 0. */
     public int getNextCandidate(int row) {
         return rows.getInt(row, nextOffset);
+    }
+
+    /** Brings the buckets of {@code hashes}, and the rows in them, into the processor's cache. */
+    public void prefetchBuckets(IntArrayList hashes) {
+        IntArrayList cursors = new IntArrayList(hashes);
+        cursors.replaceAll(this::getBucketRow);
+        RowPrefetcher.prefetchRows(buckets, cursors);
+        cursors.replaceAll(bucketRow -> buckets.getInt(bucketRow, 0));
+        for (cursors.removeIf(row -> row == 0); !cursors.isEmpty(); cursors.removeIf(row -> row == 0)) {
+            RowPrefetcher.prefetchRows(rows, cursors);
+            cursors.replaceAll(this::getNextCandidate);
+        }
     }
 
     /** Adds {@code row}, whose key must not change until the row is removed. */

@@ -3,7 +3,10 @@ package org.keelfs.metadata.namespace.tree;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.keelfs.metadata.table.RowPrefetcher;
 
 /**
  * Keeps each directory's children in signed byte order of their names, like HDFS, as a treap threaded through their inode rows.
@@ -50,6 +53,28 @@ final class ChildOrder {
             }
         }
         return children;
+    }
+
+    /** Brings the search path of each of {@code entries} into the processor's cache, one level of all at a time. */
+    void prefetchPaths(List<DirectoryEntry> entries) {
+        IntArrayList nodes = new IntArrayList(entries.size());
+        List<byte[]> names = new ArrayList<>(entries.size());
+        for (DirectoryEntry entry : entries) {
+            nodes.add(inodes.getChildRoot(entry.directory()));
+            names.add(entry.name());
+        }
+        while (!nodes.isEmpty()) {
+            RowPrefetcher.prefetchRows(inodes.getRows(), nodes);
+            int remainingCount = 0;
+            for (int index = 0; index < nodes.size(); index++) {
+                int node = nodes.getInt(index);
+                if (node != 0) {
+                    nodes.set(remainingCount, inodes.getSibling(node, getSide(node, names.get(index))));
+                    names.set(remainingCount++, names.get(index));
+                }
+            }
+            nodes.size(remainingCount);
+        }
     }
 
     /** Inserts {@code child} below {@code root}, and returns the subtree's new root. */

@@ -3,12 +3,14 @@ package org.keelfs.metadata.namespace.tree;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.keelfs.metadata.table.HashIndex;
+import org.keelfs.metadata.table.RowPrefetcher;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableMemory;
 
@@ -24,6 +26,9 @@ public final class DirectoryTree {
 
     /** The top of the stack of discarded inodes, in row 0 after the allocator's fields. */
     private static final int DISCARDED_TOP = 16;
+
+    /** Ends a prefetch that starts in a free row, whose parent field leads into the free list. */
+    private static final int MAX_PREFETCHED_DEPTH = 12;
 
     private final InodeTable inodes;
     private final RowTable rows;
@@ -142,6 +147,26 @@ public final class DirectoryTree {
             rows.putInt(0, DISCARDED_TOP, rows.getInt(inode, InodeTable.NEXT));
             inodes.freeInode(inode);
         }
+    }
+
+    /** Brings {@code startInodes}, which may be any values, and their ancestors into the processor's cache. */
+    public void prefetchAncestors(IntList startInodes) {
+        IntArrayList cursors = new IntArrayList(startInodes);
+        for (int depth = 0; depth < MAX_PREFETCHED_DEPTH; depth++) {
+            cursors.removeIf(inode -> inode <= ROOT || inode >= rows.getRowCapacity());
+            RowPrefetcher.prefetchRows(rows, cursors);
+            cursors.replaceAll(inodes::getParent);
+        }
+    }
+
+    /** Brings what linking or unlinking {@code entries} reads into the processor's cache. Their directories exist. */
+    public void prefetchEntries(List<DirectoryEntry> entries) {
+        IntArrayList hashes = new IntArrayList(entries.size());
+        for (DirectoryEntry entry : entries) {
+            hashes.add(hashName(entry.directory(), entry.name(), 0, entry.name().length));
+        }
+        nameIndex.prefetchBuckets(hashes);
+        childOrder.prefetchPaths(entries);
     }
 
     private int hashInode(int inode) {

@@ -99,8 +99,12 @@ public final class InodeTable {
     /** Returns the inode with {@code fileId}, which may be unlinked, or 0. */
     public int findInode(long fileId) {
         int inode = (int) fileId;
-        boolean allocated = inode > 0 && inode <= allocator.getHighestRow() && rows.getByte(inode, FLAGS) != 0;
-        return allocated && getFileId(inode) == fileId ? inode : 0;
+        return isAllocated(inode) && getFileId(inode) == fileId ? inode : 0;
+    }
+
+    /** Returns whether {@code inode}, which may be any value, is in use. */
+    public boolean isAllocated(int inode) {
+        return inode > 0 && inode <= allocator.getHighestRow() && rows.getByte(inode, FLAGS) != 0;
     }
 
     public boolean isDirectory(int inode) {
