@@ -17,9 +17,9 @@ public final class JournalSettings {
 
     public static final ConfigKey<Long> CHECKPOINT_BANDWIDTH = ConfigKey.ofBytes(
             "journal.checkpoint-bandwidth",
-            "200MB",
+            "100MB",
             1024,
-            "The checkpoint bytes per second that are written to each journal node.");
+            "The checkpoint bytes per second that are written to each journal node. More delays its log syncs.");
 
     public static final List<ConfigKey<?>> KEYS = List.of(ELECTION_TIMEOUT, SEGMENT_SIZE, CHECKPOINT_BANDWIDTH);
 

@@ -12,11 +12,22 @@ import org.keelfs.bench.deployment.Deployment;
 import org.keelfs.bench.deployment.LoadOptions;
 import org.keelfs.bench.deployment.Progress;
 import org.keelfs.bench.deployment.Results;
+import org.keelfs.bench.deployment.RunOptions.SystemKind;
+import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.keelfs.KeelfsDeployment;
 import org.keelfs.bench.load.Load;
 import org.keelfs.bench.load.LoadSummary;
 import org.keelfs.bench.process.CpuUsage;
+import org.keelfs.bench.process.ThreadPinning;
 import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.support.Polling;
+import org.keelfs.core.order.OrderSettings;
+import org.keelfs.journal.client.JournalStatus;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.NodeSelection;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.checkpoint.CheckpointSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -28,13 +39,20 @@ public final class ThroughputCommand extends BenchCommand {
     private static final int PEAK_OPERATIONS_PER_SECOND = 40_000;
     private static final double MIN_COMPLETED_SHARE = 0.97;
     private static final double STEP_FACTOR = 1.5;
-    private static final int MAX_STEP_COUNT = 8;
+    private static final int MAX_STEP_COUNT = 10;
+
+    /** The synthetic nodes copy real bytes through one machine, so all of them together get this bandwidth by default. */
+    private static final long TOTAL_REPAIR_BYTES_PER_SECOND = 500_000_000;
+
+    private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     /** The search ends when the highest rate that passed is within this factor of the lowest that failed. */
     private static final double RESOLUTION = 1.11;
 
-    /** One measured interval. */
-    record Step(long offeredCallsPerSecond, long callsPerSecond, double p99Millis, double p999Millis) {
+    /** One measured interval. {@code stolenCores} is what a hypervisor took away, which lengthens the tail. */
+    record Step(
+            long offeredCallsPerSecond, long callsPerSecond, double p99Millis, double p999Millis, double stolenCores) {
         boolean meetsLatencyLimit() {
             return p99Millis <= MAX_P99_MILLIS && keepsUp();
         }
@@ -47,22 +65,50 @@ public final class ThroughputCommand extends BenchCommand {
     @Option(names = "--no-search", description = "Measures only at --rate.")
     private boolean skipsSearch;
 
+    /**
+     * Off by default, because servers are seldom deployed so. Turn it on where threads wait while processors are idle: see
+     * journal/0153-the-scheduler-and-pinned-threads.md for the gain.
+     */
+    @Option(
+            names = "--pin-threads",
+            description = "Before each interval, gives the busy threads of all processes fixed processors.")
+    private boolean pinsThreads;
+
+    @Option(
+            names = "--also-at",
+            paramLabel = "N",
+            split = ",",
+            description = "Further rates to measure after --rate, in calls per second.")
+    private List<Integer> furtherRates = List.of();
+
     @Option(
             names = "--disturb",
             description =
-                    "Also measures KeelFS at 40,000 operations per second during a checkpoint, the loss of a journal node, and the deletion of the largest directory.")
+                    "Also measures KeelFS at 40,000 operations per second during checkpoints, the loss of a journal node, the deletion of the largest directory, and the repair of a node's replicas.")
     private boolean disturbs;
 
     @Override
     protected void runBenchmark(Path runDirectory, Results results) throws IOException {
+        if (disturbs && options.getSystem() == SystemKind.KEELFS) {
+            long bytesPerSecond =
+                    TOTAL_REPAIR_BYTES_PER_SECOND / options.getDatasetSpec().nodeCount();
+            options.getSettings().putIfAbsent(OrderSettings.REPAIR_BANDWIDTH.name(), bytesPerSecond + "B");
+        }
         try (Deployment deployment = Deployments.start(options, runDirectory, false);
-                Load load = Load.startLightClients(loadOptions.createSpec("light", deployment, true), runDirectory)) {
+                Load load =
+                        Load.startLightClients(loadOptions.createSpec("light", deployment, !disturbs), runDirectory)) {
             long epoch = deployment.getEpoch();
             loadOptions.warmUp(load, results);
             double callsPerSecond =
                     loadOptions.getOperationsPerSecond() * loadOptions.getMix().getCallsPerOperation();
             Step steady = measureStep(load, callsPerSecond, results);
+            results.put("pinnedThreads", pinsThreads);
             results.put("steady", steady);
+            List<Step> furtherSteps = new ArrayList<>();
+            for (int rate : furtherRates) {
+                furtherSteps.add(measureStep(load, rate, results));
+            }
+            results.put("furtherSteps", furtherSteps);
             Step best = skipsSearch ? steady : searchMaximum(load, steady, results);
             results.put("callsPerSecond", best.callsPerSecond());
             results.put("p99Millis", best.p99Millis());
@@ -85,22 +131,75 @@ public final class ThroughputCommand extends BenchCommand {
         double callsPerSecond =
                 PEAK_OPERATIONS_PER_SECOND * loadOptions.getMix().getCallsPerOperation();
         results.put("atPeak", measureStep(load, callsPerSecond, results));
+        waitUntilCheckpointIsDue(keelfs);
+        results.put(
+                "duringStandbyCheckpoint",
+                measureInterval(load, callsPerSecond, () -> waitForCheckpoint(keelfs), results));
         results.put("duringCheckpoint", measureDuring(load, callsPerSecond, keelfs::writeCheckpoint, results));
+        String journalNode = NodeKind.JOURNAL_NODE.getNodeName(0);
+        results.put(
+                "duringJournalNodeLoss",
+                measureAfter(load, callsPerSecond, () -> keelfs.getCluster().kill(journalNode), results));
+        keelfs.getCluster().restart(journalNode);
+        Polling.waitUntil(
+                CHECKPOINT_TIMEOUT,
+                POLL_INTERVAL,
+                journalNode + " to vote",
+                () -> getStandbyStatus(keelfs).getJournalNodesList().stream()
+                        .allMatch(node -> node.getState().equals(JournalStatus.NodeState.VOTING.name())));
         Dataset dataset = new Dataset(options.getDatasetSpec());
         var largeDirectory =
                 new org.apache.hadoop.fs.Path(dataset.getDirectories().getPath(dataset.getLargeDirectory()));
         try (FileSystem fileSystem = keelfs.getCluster().createFileSystem()) {
-            Action deletion = () -> {
-                results.addViolations(fileSystem.delete(largeDirectory, true) ? 0 : 1, largeDirectory + " is missing");
-                LoadOptions.sleep(loadOptions.getInterval());
-            };
-            Action journalLoss = () -> {
-                keelfs.getCluster().kill(NodeKind.JOURNAL_NODE.getNodeName(0));
-                LoadOptions.sleep(loadOptions.getInterval());
-            };
-            results.put("duringJournalNodeLoss", measureDuring(load, callsPerSecond, journalLoss, results));
-            results.put("duringLargeDelete", measureDuring(load, callsPerSecond, deletion, results));
+            results.addViolations(fileSystem.exists(largeDirectory) ? 0 : 1, largeDirectory + " is missing");
+            results.put(
+                    "duringLargeDelete",
+                    measureAfter(load, callsPerSecond, () -> fileSystem.delete(largeDirectory, true), results));
         }
+        results.put("duringRepair", measureAfter(load, callsPerSecond, () -> drainNode(keelfs), results));
+        results.put("repairCopyOrderCount", keelfs.getFleet().getOrderCounts().copyCount());
+    }
+
+    /** A decommission is repaired like a loss, but leaves the blocks with one replica readable. */
+    private static void drainNode(KeelfsDeployment keelfs) throws IOException {
+        NodeActionRequest request = NodeActionRequest.newBuilder()
+                .setAction(NodeActionRequest.Action.START_DECOMMISSION)
+                .setNodes(NodeSelection.newBuilder().addNodeNames(FleetSpec.getNodeName(0)))
+                .build();
+        keelfs.getCluster().getAdminClient().call(RepairOperations.NODE_ACTION, request, "benchmark");
+    }
+
+    private static void waitUntilCheckpointIsDue(KeelfsDeployment keelfs) throws IOException {
+        long intervalRecords = keelfs.getCluster().getConfiguration().get(CheckpointSettings.INTERVAL_RECORDS);
+        Polling.waitUntil(CHECKPOINT_TIMEOUT, POLL_INTERVAL, "a checkpoint to be due", () -> {
+            ServerStatus status = getStandbyStatus(keelfs);
+            return status.getAppliedTransactionId() - status.getCheckpointTransactionId() >= intervalRecords;
+        });
+    }
+
+    private static void waitForCheckpoint(KeelfsDeployment keelfs) throws IOException {
+        long previousId = getStandbyStatus(keelfs).getCheckpointTransactionId();
+        Polling.waitUntil(
+                CHECKPOINT_TIMEOUT,
+                POLL_INTERVAL,
+                "the standby's checkpoint",
+                () -> getStandbyStatus(keelfs).getCheckpointTransactionId() > previousId);
+    }
+
+    private static ServerStatus getStandbyStatus(KeelfsDeployment keelfs) throws IOException {
+        return keelfs.getCluster().getAdminClient().getServerStatus(1, false);
+    }
+
+    /** Measures from the start of {@code action} until one interval after its end. */
+    private Step measureAfter(Load load, double callsPerSecond, Action action, Results results) throws IOException {
+        return measureDuring(
+                load,
+                callsPerSecond,
+                () -> {
+                    action.run();
+                    LoadOptions.sleep(loadOptions.getInterval());
+                },
+                results);
     }
 
     /** Returns the fastest step that met the latency limit or, if none did, the slowest step. */
@@ -147,7 +246,7 @@ public final class ThroughputCommand extends BenchCommand {
     }
 
     private Step measureStep(Load load, double callsPerSecond, Results results) throws IOException {
-        return measureDuring(load, callsPerSecond, () -> LoadOptions.sleep(loadOptions.getInterval()), results);
+        return measureAfter(load, callsPerSecond, () -> {}, results);
     }
 
     private interface Action {
@@ -158,19 +257,32 @@ public final class ThroughputCommand extends BenchCommand {
     private Step measureDuring(Load load, double callsPerSecond, Action action, Results results) throws IOException {
         load.pause();
         load.setRate(loadOptions.getMix(), callsPerSecond / loadOptions.getMix().getCallsPerOperation());
+        if (pinsThreads) {
+            ThreadPinning pinning = new ThreadPinning();
+            LoadOptions.sleep(Duration.ofMillis(300));
+            pinning.pinBusyThreads();
+        }
         LoadOptions.sleep(Duration.ofSeconds(1));
+        return measureInterval(load, callsPerSecond, action, results);
+    }
+
+    /** Measures the running load while {@code action} runs. */
+    private static Step measureInterval(Load load, double callsPerSecond, Action action, Results results)
+            throws IOException {
         LoadSummary settling = load.takeSummary();
         results.addViolations(settling.getViolationCount(), String.join("; ", settling.problems()));
         long startNanos = System.nanoTime();
         CpuUsage cpuUsage = new CpuUsage();
         action.run();
-        Progress.print("busy cores: " + cpuUsage.getCoresByKind());
+        double stolenCores = cpuUsage.getStolenCores();
+        Progress.print("busy cores: " + cpuUsage.getCoresByKind() + ", stolen: " + stolenCores);
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         LoadSummary summary = LoadOptions.takeSummary(load, Math.round(callsPerSecond) + " calls/s offered", results);
         return new Step(
                 Math.round(callsPerSecond),
                 Math.round(summary.callLatencies().getTotalCount() / seconds),
                 summary.getLatencyMillis(99),
-                summary.getLatencyMillis(99.9));
+                summary.getLatencyMillis(99.9),
+                stolenCores);
     }
 }

@@ -1,6 +1,7 @@
 package org.keelfs.bench.process;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,7 +11,11 @@ import java.util.TreeMap;
 
 /** The processor time of this JVM's child processes since one moment. It shows who competes for the machine. */
 public final class CpuUsage {
+    private static final int STEAL_COLUMN = 8;
+    private static final double NANOS_PER_TICK = 1e7;
+
     private final long startNanos = System.nanoTime();
+    private final long startStolenTickCount = readStolenTickCount();
     private final Map<Long, Duration> startTimesByPid = new HashMap<>();
 
     public CpuUsage() {
@@ -27,6 +32,20 @@ public final class CpuUsage {
         });
         coresByKind.replaceAll((_, cores) -> Math.round(cores * 10) / 10.0);
         return coresByKind;
+    }
+
+    /** Returns the mean number of this machine's cores that were runnable while the hypervisor ran something else. */
+    public double getStolenCores() {
+        double stolenNanos = (readStolenTickCount() - startStolenTickCount) * NANOS_PER_TICK;
+        return Math.round(10 * stolenNanos / (System.nanoTime() - startNanos)) / 10.0;
+    }
+
+    private static long readStolenTickCount() {
+        try {
+            return Long.parseLong(Files.readString(Path.of("/proc/stat")).split("\\s+", -1)[STEAL_COLUMN]);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static Duration getCpuTime(ProcessHandle process) {

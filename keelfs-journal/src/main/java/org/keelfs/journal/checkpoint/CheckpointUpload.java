@@ -50,8 +50,9 @@ final class CheckpointUpload {
     }
 
     void start(long bytesPerSecond) {
+        Throttle sharedThrottle = new Throttle(runtime.getClock(), bytesPerSecond * channels.size());
         for (CheckpointChannel channel : channels) {
-            new NodeUpload(channel, new Throttle(runtime.getClock(), bytesPerSecond)).start();
+            new NodeUpload(channel, new Throttle(runtime.getClock(), bytesPerSecond), sharedThrottle).start();
         }
     }
 
@@ -77,11 +78,16 @@ final class CheckpointUpload {
     private final class NodeUpload {
         private final CheckpointChannel channel;
         private final Throttle throttle;
+
+        /** Makes the nodes take turns, so that at most one of them delays a log sync at a time. */
+        private final Throttle sharedThrottle;
+
         private final Queue<String> missingKeys = new ArrayDeque<>();
         private int inFlightCount;
         private boolean failed;
 
-        NodeUpload(CheckpointChannel channel, Throttle throttle) {
+        NodeUpload(CheckpointChannel channel, Throttle throttle, Throttle sharedThrottle) {
+            this.sharedThrottle = sharedThrottle;
             this.channel = channel;
             this.throttle = throttle;
         }
@@ -111,10 +117,14 @@ final class CheckpointUpload {
             try {
                 Chunk chunk = CheckpointProtocol.createChunk(key, source.readChunk(key));
                 eventLoop.execute(() ->
-                        eventLoop.schedule(throttle.reserve(chunk.getData().size()), () -> sendChunk(chunk)));
+                        eventLoop.schedule(throttle.reserve(chunk.getData().size()), () -> awaitTurn(chunk)));
             } catch (IOException | IllegalArgumentException e) {
                 eventLoop.execute(() -> finish(() -> result.completeExceptionally(e)));
             }
+        }
+
+        private void awaitTurn(Chunk chunk) {
+            eventLoop.schedule(sharedThrottle.reserve(chunk.getData().size()), () -> sendChunk(chunk));
         }
 
         private void sendChunk(Chunk chunk) {

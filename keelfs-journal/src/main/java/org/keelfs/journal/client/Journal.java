@@ -68,6 +68,9 @@ public interface Journal extends AutoCloseable {
      */
     OptionalInt getActiveServerIndex();
 
+    /** Returns whether a journal node hears from a standby that has caught up with the log. */
+    boolean hasStandby();
+
     JournalStatus getStatus();
 
     /** Closes all connections. The listener receives no further call. */

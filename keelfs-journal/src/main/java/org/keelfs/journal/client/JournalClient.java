@@ -161,6 +161,11 @@ public final class JournalClient implements Journal {
     }
 
     @Override
+    public boolean hasStandby() {
+        return links.count(link -> link.isReachable() && link.getReport().getStandbyPresent()) > 0;
+    }
+
+    @Override
     public JournalStatus getStatus() {
         List<NodeStatus> nodes =
                 links.getAll().stream().map(JournalClient::describeNode).toList();

@@ -56,7 +56,12 @@ final class WriterMonitor {
 
     void completeReport(NodeReport.Builder report) {
         if (writer != null) {
-            report.setWriterIndex(writer.getServerIndex());
+            int writerIndex = writer.getServerIndex();
+            report.setWriterIndex(writerIndex)
+                    .setStandbyPresent(sessions.stream()
+                            .anyMatch(session -> session.getRank() > 0
+                                    && session.isLive()
+                                    && session.getServerIndex() != writerIndex));
         }
         if (tickCount >= STARTUP_TICK_COUNT) {
             sessions.stream()

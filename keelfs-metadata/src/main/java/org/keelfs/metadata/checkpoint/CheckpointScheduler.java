@@ -13,15 +13,28 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when to write a checkpoint, and keeps the local cache current. A standby writes after the configured number of
- * records. The active waits for twice as many, so it writes only when no standby does. Runs on the apply thread.
+ * records. The active writes after twice as many, and only if no standby does. Runs on the apply thread.
  */
 public final class CheckpointScheduler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointScheduler.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
+    /** The polls for which a server that has just started leaves its processors and disk to the clients' backlog. */
+    private static final int STARTUP_POLL_COUNT = 3;
+
+    /**
+     * The polls, three minutes, for which the active waits for a standby's next checkpoint however long the backlog is.
+     * Under heavy load each takes more than an interval, and two writers would displace each other's chunks.
+     */
+    private static final int STANDBY_POLL_COUNT = 90;
+
     /** The server whose state is checkpointed. */
     public interface Source {
         boolean isActive();
+
+        default boolean hasStandby() {
+            return false;
+        }
 
         long getAppliedTransactionId();
 
@@ -36,13 +49,21 @@ public final class CheckpointScheduler implements AutoCloseable {
     private final List<CompletableFuture<Long>> requests = new ArrayList<>();
     private long newestTransactionId;
     private long cachedTransactionId;
+    private long pollCount;
+
+    /** The last poll at which the standby was not late: no checkpoint was due, or a new one had appeared. */
+    private long progressPollCount;
+
     private boolean busy;
 
     public CheckpointScheduler(EventLoop applyLoop, Configuration configuration, CheckpointStore store, Source source) {
         this.store = store;
         this.source = source;
         intervalRecords = configuration.get(CheckpointSettings.INTERVAL_RECORDS);
-        timer = applyLoop.scheduleRepeating(POLL_INTERVAL, this::poll);
+        timer = applyLoop.scheduleRepeating(POLL_INTERVAL, () -> {
+            pollCount++;
+            poll();
+        });
     }
 
     /** Completes, on the apply thread, with the transaction id of a stored checkpoint of everything applied so far. */
@@ -88,11 +109,24 @@ public final class CheckpointScheduler implements AutoCloseable {
                 });
     }
 
+    private boolean isDue(long backlogRecordCount) {
+        if (!source.isActive()) {
+            return backlogRecordCount >= intervalRecords;
+        }
+        return backlogRecordCount >= 2 * intervalRecords
+                && pollCount > STARTUP_POLL_COUNT
+                && (!source.hasStandby() || pollCount - progressPollCount > STANDBY_POLL_COUNT);
+    }
+
     private CompletableFuture<?> startWork(List<Checkpoint> checkpoints, boolean requested) {
-        newestTransactionId = checkpoints.isEmpty() ? 0 : checkpoints.getFirst().transactionId();
+        long listedId = checkpoints.isEmpty() ? 0 : checkpoints.getFirst().transactionId();
         long transactionId = source.getAppliedTransactionId();
-        long dueRecordCount = requested ? 1 : intervalRecords * (source.isActive() ? 2 : 1);
-        if (transactionId - newestTransactionId >= dueRecordCount) {
+        long backlogRecordCount = transactionId - listedId;
+        if (listedId != newestTransactionId || backlogRecordCount < intervalRecords) {
+            progressPollCount = pollCount;
+        }
+        newestTransactionId = listedId;
+        if (requested ? backlogRecordCount > 0 : isDue(backlogRecordCount)) {
             LOG.info("Writing a checkpoint at transaction {}", transactionId);
             return store.write(transactionId, source.awaitCommit()).thenRun(() -> {
                 newestTransactionId = transactionId;

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.report.proto.Heartbeat;
@@ -22,6 +23,12 @@ public final class Liveness {
     private final Map<String, NodeHeartbeat> heartbeatsByName = new ConcurrentHashMap<>();
 
     private volatile long listeningNanos;
+
+    /**
+     * By node index, a listening time before which the node is certainly responsive. Every located block asks, and this
+     * stays in the processor's cache.
+     */
+    private volatile AtomicLongArray responsiveDeadlines = new AtomicLongArray(0);
 
     public Liveness(Configuration configuration, Roster roster) {
         this.roster = roster;
@@ -54,6 +61,10 @@ public final class Liveness {
      * before the others. A killed node stops being responsive at once, long before it is silent.
      */
     public boolean isResponsive(int nodeIndex) {
+        AtomicLongArray deadlines = responsiveDeadlines;
+        if (nodeIndex < deadlines.length() && listeningNanos < deadlines.get(nodeIndex)) {
+            return true;
+        }
         NodeHeartbeat heartbeat = findHeartbeat(nodeIndex);
         return heartbeat != null && heartbeat.connected() && !isOverdue(heartbeat);
     }
@@ -82,10 +93,12 @@ public final class Liveness {
     /** Records a heartbeat. Called on the heartbeat thread. */
     public void recordHeartbeat(Heartbeat heartbeat) {
         heartbeatsByName.put(heartbeat.getNodeName(), NodeHeartbeat.of(heartbeat, listeningNanos, true));
+        setResponsiveDeadline(heartbeat.getNodeName(), listeningNanos + silenceTimeoutNanos);
     }
 
     /** Records that the connection closed on which {@code lastHeartbeat} arrived, unless a later one has replaced it. */
     void recordDisconnection(Heartbeat lastHeartbeat) {
+        setResponsiveDeadline(lastHeartbeat.getNodeName(), 0);
         heartbeatsByName.computeIfPresent(
                 lastHeartbeat.getNodeName(),
                 (_, heartbeat) -> heartbeat.message() == lastHeartbeat
@@ -103,6 +116,16 @@ public final class Liveness {
 
     void setListeningNanos(long listeningNanos) {
         this.listeningNanos = listeningNanos;
+    }
+
+    private void setResponsiveDeadline(String nodeName, long deadlineNanos) {
+        RosterNode node = roster.findNode(nodeName);
+        if (node != null) {
+            if (node.index() >= responsiveDeadlines.length()) {
+                responsiveDeadlines = new AtomicLongArray(roster.getNodeCount());
+            }
+            responsiveDeadlines.set(node.index(), deadlineNanos);
+        }
     }
 
     private boolean isAboutToReport(RosterNode node, VolumeAccounting accounting) {

@@ -36,6 +36,10 @@ public final class Roster implements DurableState {
 
     private volatile RosterNode[] nodes = {};
     private volatile RosterVolume[] volumes = {};
+
+    /** Repeats a field of {@code volumes} compactly, because every located block looks it up. */
+    private volatile int[] nodeIndexesByVolume = {};
+
     private volatile int rackCount;
     private volatile long namespaceId;
     private volatile long clockMillis;
@@ -95,7 +99,7 @@ public final class Roster implements DurableState {
     }
 
     public int getNodeIndexOfVolume(int volumeIndex) {
-        return volumes[volumeIndex].nodeIndex();
+        return nodeIndexesByVolume[volumeIndex];
     }
 
     public Stream<RosterVolume> streamVolumes(RosterNode node) {
@@ -219,7 +223,7 @@ public final class Roster implements DurableState {
         }
         namespaceId = section.getNamespaceId();
         clockMillis = section.getClockMillis();
-        volumes = loadedVolumes;
+        extendVolumes(loadedVolumes);
         nodes = loadedNodes;
         for (RosterNode node : loadedNodes) {
             nodeIndexesByName.put(node.name(), node.index());
@@ -253,10 +257,20 @@ public final class Roster implements DurableState {
         RosterNode[] newNodes = Arrays.copyOf(nodes, Math.max(nodes.length, nodeIndex + 1));
         newNodes[nodeIndex] = node;
         // In this order, a reader that finds the name also finds the node and its volumes.
-        volumes = newVolumes;
+        extendVolumes(newVolumes);
         nodes = newNodes;
         nodeIndexesByName.put(node.name(), nodeIndex);
         listeners.forEach(listener -> listener.onNodeRegistered(node));
+    }
+
+    /** Installs {@code newVolumes}, which starts with the current volumes. A volume never changes its node. */
+    private void extendVolumes(RosterVolume[] newVolumes) {
+        int[] nodeIndexes = Arrays.copyOf(nodeIndexesByVolume, newVolumes.length);
+        for (int index = nodeIndexesByVolume.length; index < newVolumes.length; index++) {
+            nodeIndexes[index] = newVolumes[index].nodeIndex();
+        }
+        nodeIndexesByVolume = nodeIndexes;
+        volumes = newVolumes;
     }
 
     /** Changes the volumes that are {@code eligible}, and returns them. */

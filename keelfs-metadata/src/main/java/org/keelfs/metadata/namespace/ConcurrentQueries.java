@@ -18,9 +18,9 @@ import org.keelfs.metadata.api.LocatedBlocks;
  * Answers open, stat and list on the caller's thread, where their cache misses do not queue behind one another.
  * Thread-safe.
  *
- * <p>A query reads the tables without a lock, and its result counts only if no edit that can disturb it was applied meanwhile. What it runs
- * must therefore tolerate inconsistent rows: it may throw, but must terminate and change nothing that another call
- * reads. Every other case, and every error, is left to the apply thread.
+ * <p>A query reads the tables without a lock, and its result counts only if no edit that can disturb it was applied
+ * meanwhile. What it runs must therefore tolerate inconsistent rows: it may throw, but must terminate and change nothing
+ * that another call reads. Every other case, and every error, is left to the apply thread.
  */
 final class ConcurrentQueries {
     /** A second attempt finds its rows in the cache, so it is short and seldom collides again. */
@@ -66,11 +66,12 @@ final class ConcurrentQueries {
 
     /**
      * Returns whether edits of other inodes cannot have disturbed the query. They can make a lookup miss, in the name index
-     * or among the leases and open blocks. A listing is too long to fit between two edits of a busy server.
+     * or among the leases and open blocks, and can cut the path of a file id short. A listing is too long to fit between two edits of a busy server.
      */
     private static boolean readsOnlyOwnRows(ClientRequest<?> request, QueryResult<?> result) {
         return request instanceof GetListing list
                 && !list.needLocations()
+                && !list.path().startsWith(PathResolver.RESERVED_PATH)
                 && !result.value().equals(Optional.empty());
     }
 

@@ -14,7 +14,7 @@ import org.keelfs.metadata.namespace.tree.InodeTable;
 
 /** Validates paths and walks them down the tree. {@code /.reserved/.inodes/ID} names the inode with that file id. */
 final class PathResolver {
-    private static final String RESERVED_PATH = "/.reserved";
+    static final String RESERVED_PATH = "/.reserved";
     private static final ByteString RESERVED_NAME = ByteString.copyFromUtf8(".reserved");
     private static final ByteString SNAPSHOT_NAME = ByteString.copyFromUtf8(".snapshot");
     private static final Pattern FILE_ID_PATH = Pattern.compile("/\\.reserved/\\.inodes/([0-9]{1,18})(/.*)?");

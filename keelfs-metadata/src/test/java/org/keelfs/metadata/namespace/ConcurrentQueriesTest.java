@@ -31,20 +31,39 @@ class ConcurrentQueriesTest extends NamespaceFixture {
             writeFile("/d/" + index, 2 * BLOCK_SIZE);
         }
         CallContext context = createContext();
-        CompletableFuture<Void> reader =
-                CompletableFuture.runAsync(() -> checkQueries(context), Thread.ofPlatform()::start);
-        try {
-            while (!reader.isDone()) {
-                writeFile("/new/" + "n".repeat(100), 2 * BLOCK_SIZE);
-                call(new Rename2("/new/" + "n".repeat(100), "/d/0", true, false));
-                call(new Rename("/d/1", "/d/" + "r".repeat(60)));
-                call(new Rename("/d/" + "r".repeat(60), "/d/1"));
-                records.clear();
-            }
-        } finally {
-            readerStopped.set(true);
-        }
-        reader.join();
+        runBesideEdits(() -> checkQueries(context), () -> {
+            writeFile("/new/" + "n".repeat(100), 2 * BLOCK_SIZE);
+            call(new Rename2("/new/" + "n".repeat(100), "/d/0", true, false));
+            call(new Rename("/d/1", "/d/" + "r".repeat(60)));
+            call(new Rename("/d/" + "r".repeat(60), "/d/1"));
+        });
+    }
+
+    @Test
+    void listsADirectoryByIdWhileItIsRenamed() {
+        makeDirectory("/a/b/c/child", 0755);
+        GetListing request =
+                new GetListing("/.reserved/.inodes/" + getStatus("/a/b/c").fileId(), ByteString.EMPTY, false);
+        CallContext context = createContext();
+        runBesideEdits(
+                () -> {
+                    for (int count = 0; count < RESULT_COUNT && !readerStopped.get(); count++) {
+                        QueryResult<Optional<DirectoryListing>> listing = service.tryQuery(context, request);
+                        if (listing != null) {
+                            assertThat(listing.value()
+                                            .orElseThrow()
+                                            .entries()
+                                            .getFirst()
+                                            .name()
+                                            .toStringUtf8())
+                                    .isEqualTo("child");
+                        }
+                    }
+                },
+                () -> {
+                    call(new Rename("/a/b/c", "/a/b/d"));
+                    call(new Rename("/a/b/d", "/a/b/c"));
+                });
     }
 
     @Test
@@ -58,6 +77,20 @@ class ConcurrentQueriesTest extends NamespaceFixture {
         cluster.nodesByBlock.put(block.blockId(), new int[0]);
         assertThat(service.tryQuery(createContext(), new GetBlockLocations("/f", 0, 1)))
                 .isNull();
+    }
+
+    /** Repeats {@code edits} until {@code queries} ends on another thread. */
+    private void runBesideEdits(Runnable queries, Runnable edits) {
+        CompletableFuture<Void> reader = CompletableFuture.runAsync(queries, Thread.ofPlatform()::start);
+        try {
+            while (!reader.isDone()) {
+                edits.run();
+                discardRecords();
+            }
+        } finally {
+            readerStopped.set(true);
+        }
+        reader.join();
     }
 
     private void checkQueries(CallContext context) {

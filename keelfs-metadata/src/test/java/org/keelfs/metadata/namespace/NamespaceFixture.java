@@ -50,6 +50,7 @@ abstract class NamespaceFixture {
 
     private final NodeRuntime runtime = simulation.getNode("metadata-0").start();
     private int nextCallId;
+    private long discardedRecordCount;
 
     @BeforeEach
     void startService() {
@@ -81,6 +82,12 @@ abstract class NamespaceFixture {
 
     void failOver() {
         failOver(StateImage.replay(records));
+    }
+
+    /** Frees the memory of {@link #records}. Transaction ids keep ascending. */
+    void discardRecords() {
+        discardedRecordCount += records.size();
+        records.clear();
     }
 
     CallContext createContext() {
@@ -210,7 +217,7 @@ abstract class NamespaceFixture {
             records.add(
                     record.setTimeMillis(runtime.getClock().wallTimeMillis()).build());
             image.namespace().apply(records.getLast());
-            return records.size();
+            return discardedRecordCount + records.size();
         }
 
         @Override
@@ -230,12 +237,12 @@ abstract class NamespaceFixture {
 
         @Override
         public long getLastAppliedTransactionId() {
-            return records.size();
+            return discardedRecordCount + records.size();
         }
 
         @Override
         public long getCommittedTransactionId() {
-            return records.size();
+            return discardedRecordCount + records.size();
         }
     }
 }
