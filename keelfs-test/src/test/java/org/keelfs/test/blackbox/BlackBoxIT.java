@@ -23,6 +23,7 @@ class BlackBoxIT {
                         "calls: NAMESPACE_CHANGE OK",
                         "calls: FILE_STREAM OK",
                         "calls: FILE_READ OK",
+                        "closed blocks checked",
                         "copies of current blocks checked",
                         "blocks that needed repair before a deadline"))
                 .as(findings.formatReport())

@@ -24,19 +24,23 @@ final class AvailabilityChecker {
             if (call.kind() == Kind.CREATE || call.kind() == Kind.APPEND) {
                 streamOpenMicros = call.startMicros();
             }
-            if (call.outcome() == Outcome.UNKNOWN && call.kind() != Kind.FENCED_WRITE && !call.usesPinnedClient()) {
+            if (call.kind() != Kind.FENCED_WRITE && !call.usesPinnedClient()) {
                 // A stream reports a broken pipeline only at its next call.
                 long sinceMicros = call.kind().getRole() == Role.FILE_STREAM ? streamOpenMicros : call.startMicros();
-                checkFailure(call, sinceMicros, faults, findings);
+                checkCall(call, sinceMicros, faults, findings);
             }
         }
     }
 
-    private static void checkFailure(Operation call, long sinceMicros, List<Fault> faults, Findings findings) {
-        if (faults.stream().anyMatch(fault -> fault.mayDisturb(sinceMicros, call.endMicros()))) {
+    private static void checkCall(Operation call, long sinceMicros, List<Fault> faults, Findings findings) {
+        boolean hasFailed = call.outcome() == Outcome.UNKNOWN;
+        if (faults.stream().noneMatch(fault -> fault.mayDisturb(sinceMicros, call.endMicros()))) {
+            findings.incrementCount("calls that must not fail");
+            if (hasFailed) {
+                findings.addViolation(Promise.CALLS_FAIL_ONLY_IN_FAULTS, call.toString());
+            }
+        } else if (hasFailed) {
             findings.incrementCount("failures in faults: " + summarizeFailure(call));
-        } else {
-            findings.addViolation(Promise.CALLS_FAIL_ONLY_IN_FAULTS, call.toString());
         }
     }
 

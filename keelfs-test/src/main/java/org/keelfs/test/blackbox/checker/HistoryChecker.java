@@ -58,6 +58,8 @@ public final class HistoryChecker {
         findings.incrementCount("closed blocks checked");
         List<String> holders = timeline.streamReplicas(current.block())
                 .filter(replica -> replica.fromMicros() <= current.fromMicros() + ClusterParameters.CLOCK_SKEW_MICROS)
+                .filter(replica -> replica.ending() != ReplicaTimeline.Ending.REMOVED
+                        || replica.untilMicros() > current.fromMicros() - ClusterParameters.CLOCK_SKEW_MICROS)
                 .map(ReplicaTimeline.Replica::node)
                 .distinct()
                 .toList();
