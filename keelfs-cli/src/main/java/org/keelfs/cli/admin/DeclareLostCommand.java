@@ -40,7 +40,9 @@ final class DeclareLostCommand extends AdminSubcommand {
             String reason = confirmation.confirm(
                     Text.formatCount(client.getActiveStatus().getUnreportedBlocks())
                             + " blocks have no reported replica; 'keelfs admin fsck' lists them. Safe mode will stop waiting for"
-                            + " them. Their files stay, and are readable again if a replica returns.");
+                            + " them. Their files stay, and are readable again if a replica returns.\nA file that was being"
+                            + " written, and has one restarted pipeline member left, closes at that member's length. If its"
+                            + " disk is an old copy, synced bytes are lost.");
             return printResult(client.call(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance(), reason));
         }
         NodeActionRequest request =

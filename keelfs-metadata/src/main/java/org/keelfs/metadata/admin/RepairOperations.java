@@ -11,6 +11,7 @@ import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.replication.RepairManager;
 
@@ -19,7 +20,7 @@ public final class RepairOperations {
     public static final AdminOperation<NodeActionRequest, ActionResult> NODE_ACTION =
             new AdminOperation<>("node-action", NodeActionRequest.parser(), ActionResult.parser());
 
-    /** Excludes the blocks that no node has from safe mode's threshold. */
+    /** Excludes the blocks that no node has from safe mode's threshold, and lets recovery trust a single member. */
     public static final AdminOperation<Empty, ActionResult> DECLARE_BLOCKS_LOST =
             new AdminOperation<>("declare-blocks-lost", Empty.parser(), ActionResult.parser());
 
@@ -40,9 +41,10 @@ public final class RepairOperations {
             ClusterView cluster,
             EditLog editLog,
             OrderSender orders,
+            BlockRecovery recovery,
             RepairManager repair,
             RepairReports reports) {
-        ReplicaActions replicaActions = new ReplicaActions(cluster, editLog, orders);
+        ReplicaActions replicaActions = new ReplicaActions(cluster, editLog, orders, recovery);
         handlers.add(NODE_ACTION, new NodeActions(cluster, editLog, repair))
                 .add(DECLARE_BLOCKS_LOST, (operator, _, reply) -> replicaActions.declareBlocksLost(operator, reply))
                 .add(RESTORE_TRASH, replicaActions::restoreTrash)

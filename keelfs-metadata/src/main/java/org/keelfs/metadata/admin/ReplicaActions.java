@@ -19,10 +19,11 @@ import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.proto.BlocksDeclaredLost;
 import org.keelfs.metadata.proto.SafeModeEdit;
+import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.replication.ClusterView;
 
 /** The operator actions on blocks: accepting their loss, and restoring deleted replicas. Apply thread only. */
-record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders) {
+record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders, BlockRecovery recovery) {
     private static final int MAX_BLOCKS_PER_RECORD = 50_000;
 
     void declareBlocksLost(Operator operator, Reply<ActionResult> reply) throws ClientException {
@@ -33,6 +34,11 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders) 
                     "unreported blocks may be on "
                             + NodeSelections.formatNames(cluster.accounting().getUnaccountedNodes())
                             + "; start these nodes or declare them lost first");
+        }
+        int openBlockCount = recovery.trustSingleMembers();
+        if (openBlockCount > 0) {
+            editLog.append(RepairOperations.createRecord(
+                    cluster, operator, "declare-lost other members of " + openBlockCount + " open blocks"));
         }
         declareNextBlocksLost(operator, 0, reply);
     }

@@ -2,6 +2,8 @@ package org.keelfs.metadata.recovery;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.Consumer;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.metadata.order.OrderSender;
@@ -17,6 +19,8 @@ public final class BlockRecovery implements AutoCloseable {
     private final MemberStates memberStates;
     private final BlockPlacement placement;
     private final Long2ObjectMap<RecoveryAttempt> attemptsByBlockId = new Long2ObjectOpenHashMap<>();
+    private final LongSet failedBlockIds = new LongOpenHashSet();
+    private final LongSet trustedBlockIds = new LongOpenHashSet();
 
     public BlockRecovery(
             EventLoop applyLoop, OrderSender orderSender, MemberStates memberStates, BlockPlacement placement) {
@@ -33,13 +37,33 @@ public final class BlockRecovery implements AutoCloseable {
      */
     public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
         cancelRecovery(request.blockId());
-        RecoveryAttempt attempt =
-                new RecoveryAttempt(applyLoop, orderSender, memberStates, placement, request, outcome -> {
+        RecoveryAttempt attempt = new RecoveryAttempt(
+                applyLoop,
+                orderSender,
+                memberStates,
+                placement,
+                request,
+                trustedBlockIds.contains(request.blockId()),
+                outcome -> {
                     attemptsByBlockId.remove(request.blockId());
+                    if (outcome instanceof RecoveryOutcome.Failed) {
+                        failedBlockIds.add(request.blockId());
+                    } else {
+                        failedBlockIds.remove(request.blockId());
+                        trustedBlockIds.remove(request.blockId());
+                    }
                     callback.accept(outcome);
                 });
         attemptsByBlockId.put(request.blockId(), attempt);
         attempt.start();
+    }
+
+    /** Lets each block whose recovery has failed close on the evidence of one restarted member, and counts them. */
+    public int trustSingleMembers() {
+        int blockCount = failedBlockIds.size();
+        trustedBlockIds.addAll(failedBlockIds);
+        failedBlockIds.clear();
+        return blockCount;
     }
 
     /** Abandons the block's attempt, if there is one. */

@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A byte is acknowledged only when every member has it, and all replicas from the committed stamp on are prefixes of
  * one byte sequence. So one undamaged replica on a member that has not restarted contains every acknowledged byte.
- * Without such a replica, any member may be the only one that has them.
+ * Without such a replica, any member may be the only one that has them. A restarted member has the synced bytes, unless
+ * its disk is an old copy, which only a second member can reveal.
  */
 final class RecoveryAttempt {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryAttempt.class);
@@ -42,6 +43,7 @@ final class RecoveryAttempt {
     private final MemberStates memberStates;
     private final BlockPlacement placement;
     private final RecoveryRequest request;
+    private final boolean trustsSingleMember;
     private final Consumer<RecoveryOutcome> callback;
     private final List<Member> members;
     private @Nullable Cancellable retryTimer;
@@ -54,12 +56,14 @@ final class RecoveryAttempt {
             MemberStates memberStates,
             BlockPlacement placement,
             RecoveryRequest request,
+            boolean trustsSingleMember,
             Consumer<RecoveryOutcome> callback) {
         this.applyLoop = applyLoop;
         this.orderSender = orderSender;
         this.memberStates = memberStates;
         this.placement = placement;
         this.request = request;
+        this.trustsSingleMember = trustsSingleMember;
         this.callback = callback;
         members = Arrays.stream(request.members()).mapToObj(Member::new).toList();
     }
@@ -111,12 +115,15 @@ final class RecoveryAttempt {
         }
         stopFencing();
         long length = holders.stream().mapToLong(Member::getLength).max().orElse(0);
-        if (!hasCompleteReplica
-                && length < request.flushedLength()
-                && !members.stream().allMatch(Member::hasAnswered)) {
-            // A member that is declared lost can return with the missing bytes, which a commit would make stale (I2).
+        // A member that is declared lost can return with the missing bytes, which a commit would make stale (I2).
+        long answerCount = members.stream().filter(Member::hasAnswered).count();
+        boolean mayLackBytes = !hasCompleteReplica && answerCount < members.size();
+        if (mayLackBytes && length < request.flushedLength()) {
             finish(new RecoveryOutcome.Failed("the writer flushed " + request.flushedLength()
                     + " bytes, but the members that answered have " + length));
+        } else if (mayLackBytes && answerCount == 1 && !trustsSingleMember) {
+            finish(new RecoveryOutcome.Failed("the only member that answered may have an old disk; start another, or"
+                    + " run 'keelfs admin declare-lost --blocks'"));
         } else if (length > 0) {
             finalizeReplicas(holders.stream().filter(member -> member.getLength() == length), length);
         } else if (request.minimumLength() == 0 && members.stream().anyMatch(Member::isConclusive)) {
@@ -176,11 +183,8 @@ final class RecoveryAttempt {
             int[] spareNodes = placement.chooseTargets(
                     spareCount, version.getLength(), "", holders.toIntArray(), request.members());
             copyReplica(version, holders, spareNodes, () -> {
-                boolean hasAlternative = spareNodes.length > 0
-                        || members.stream()
-                                .anyMatch(member -> !holders.contains(member.nodeIndex) && !isReplicaLost(member));
                 finish(
-                        holders.size() < request.minimumReplicaCount() && hasAlternative
+                        holders.size() < request.minimumReplicaCount()
                                 ? new RecoveryOutcome.Failed("only " + holders.size() + " of the required "
                                         + request.minimumReplicaCount() + " nodes have the recovered replica")
                                 : new RecoveryOutcome.Recovered(version.getLength(), holders.toIntArray()));

@@ -78,7 +78,7 @@ public final class ActiveServices implements AutoCloseable {
                 orders,
                 rosterMonitor::evaluateAbsences,
                 state.namespace().getTree()::getPath);
-        RepairOperations.addHandlers(adminHandlers, view, editLog, orders, repair, repairReports);
+        RepairOperations.addHandlers(adminHandlers, view, editLog, orders, recovery, repair, repairReports);
         LiveStorageCluster cluster = new LiveStorageCluster(
                 state.roster(),
                 liveness,

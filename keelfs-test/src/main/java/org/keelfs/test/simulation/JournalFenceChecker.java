@@ -16,11 +16,12 @@ import org.keelfs.sim.SimulatedNode;
 
 /**
  * Checks that a journal node which has granted a promise neither stores nor confirms what an older epoch's writer sends
- * afterwards. Either would lose a record or expose a stale read only after several further faults.
+ * afterwards, and that an emptied node does not vote before it is admitted. Each would lose a record or expose a stale read only after several further faults.
  */
 final class JournalFenceChecker {
     /** What one node has seen since it last lost a disk. */
     private static final class Fence {
+        boolean awaitsAdmission;
         long promisedEpoch;
         final Set<Position> timelyBatchEnds = new HashSet<>();
         final Set<Position> lateBatchEnds = new HashSet<>();
@@ -33,14 +34,18 @@ final class JournalFenceChecker {
         this.log = log;
     }
 
+    /** Forgets what a node has seen, because its disk has just been changed. */
     void resetNode(SimulatedNode node) {
         fences.remove(node);
+        getFence(node).awaitsAdmission =
+                node.getDisk().findFiles(SimulatedCluster.DATA_DIRECTORY).isEmpty();
     }
 
     void observeDeliveredMessage(SimulatedNode target, Object message) {
         if (message instanceof LogRequest request && request.hasAppend()) {
             Append append = request.getAppend();
             Fence fence = getFence(target);
+            fence.awaitsAdmission &= !append.getAdmit();
             Set<Position> batchEnds =
                     append.getEpoch() < fence.promisedEpoch ? fence.lateBatchEnds : fence.timelyBatchEnds;
             append.getBatchesList().forEach(batch -> batchEnds.add(Positions.getEnd(batch)));
@@ -50,6 +55,7 @@ final class JournalFenceChecker {
     void observeSentMessage(SimulatedNode source, Object message) {
         if (message instanceof LogReply reply && reply.getPromise().getGranted()) {
             Fence fence = getFence(source);
+            check(!fence.awaitsAdmission, "I11: %s voted with an empty disk", source);
             fence.promisedEpoch =
                     Math.max(fence.promisedEpoch, reply.getPromise().getEpoch());
         } else if (message instanceof LogReply reply && reply.hasAppend()) {

@@ -69,8 +69,13 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "Reads do not wait for a journal round",
                     "metadata.server.CommitGate",
-                    "editLog.runWhenCommitted(this);",
-                    "if (change) editLog.runWhenCommitted(this); else run();"),
+                    "editLog.runWhenConfirmed(",
+                    "((java.util.concurrent.Executor) Runnable::run).execute("),
+            new PlantedBug(
+                    "Reads do not wait for the records that they saw",
+                    "metadata.server.CallDispatcher",
+                    "result.transactionId() > committedId",
+                    "false"),
             new PlantedBug(
                     "Orders do not wait for the commit",
                     "metadata.order.OrderDispatcher",
@@ -114,12 +119,17 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "Recovery takes a lost member for empty",
                     "metadata.recovery.RecoveryAttempt",
-                    "&& !members.stream().allMatch(Member::hasAnswered)",
-                    "&& false"),
+                    "!hasCompleteReplica && answerCount < members.size()",
+                    "false"),
+            new PlantedBug(
+                    "Recovery trusts a single restarted member",
+                    "metadata.recovery.RecoveryAttempt",
+                    "answerCount == 1 && !trustsSingleMember",
+                    "false"),
             new PlantedBug(
                     "Recovery commits below the minimum count",
                     "metadata.recovery.RecoveryAttempt",
-                    "holders.size() < request.minimumReplicaCount() && hasAlternative",
+                    "holders.size() < request.minimumReplicaCount()",
                     "false"),
             new PlantedBug(
                     "A storage node accepts an old epoch",

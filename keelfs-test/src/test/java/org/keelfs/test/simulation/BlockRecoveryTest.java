@@ -3,6 +3,7 @@ package org.keelfs.test.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.order.proto.Order;
+import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaException;
@@ -185,6 +187,7 @@ class BlockRecoveryTest {
         assertThat(isClosed()).isFalse();
 
         cluster.nodes.startNode(cluster.getStorageNode(1));
+        cluster.nodes.startNode(cluster.getStorageNode(2));
         cluster.runSeconds(10);
         assertClosedWithLength(1400);
     }
@@ -205,6 +208,53 @@ class BlockRecoveryTest {
         cluster.nodes.startNode(cluster.getStorageNode(1));
         cluster.runSeconds(10);
         assertClosedWithLength(1400);
+    }
+
+    @Test
+    void keepsSyncedBytesWhenTheOnlyMemberLeftHasAnOldDisk() throws IOException {
+        List<ReplicaWriter> writers = writeReplicas(700, 1400, 1400);
+        for (ReplicaWriter writer : writers) {
+            writer.sync();
+        }
+        restartFirstMemberAndLoseTheOthers();
+
+        startRecovery();
+        cluster.runSeconds(30);
+        assertThat(isClosed()).isFalse();
+
+        cluster.nodes.startNode(cluster.getStorageNode(1));
+        cluster.runSeconds(10);
+        assertClosedWithLength(1400);
+    }
+
+    @Test
+    void closesOnOneRestartedMemberWhenTheOperatorGivesUpTheOthers() throws IOException {
+        writeReplicas(1400, 1400, 1400).getFirst().sync();
+        restartFirstMemberAndLoseTheOthers();
+        startRecovery();
+        cluster.runSeconds(10);
+
+        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.runSeconds(5);
+
+        assertClosedWithLength(1400);
+    }
+
+    @Test
+    void doesNotCommitASingleReplicaWhenEveryOtherNodeIsLost() throws IOException {
+        for (ReplicaWriter writer : writeReplicas(1400, 1400, 1400)) {
+            writer.sync();
+        }
+        cluster.killAndDeclareLost(cluster.getStorageNode(1), cluster.getStorageNode(2), cluster.getStorageNode(3));
+        startRecovery();
+        cluster.runSeconds(30);
+
+        cluster.corruptReplica(cluster.getStorageNode(0), blockId);
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(20);
+
+        assertClosedWithLength(1400);
+        cluster.assertReplicas(blockId, 3, 1400);
     }
 
     @Test
@@ -254,6 +304,12 @@ class BlockRecoveryTest {
             writers.add(cluster.writeReplica(cluster.getStorageNode(index), file.block(), lengths[index]));
         }
         return writers;
+    }
+
+    private void restartFirstMemberAndLoseTheOthers() {
+        cluster.getStorageNode(0).crash();
+        cluster.nodes.startStoppedNodes();
+        cluster.killAndDeclareLost(cluster.getStorageNode(1), cluster.getStorageNode(2));
     }
 
     private void startRecovery() {
