@@ -1,11 +1,14 @@
 package org.keelfs.bench.scenario;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.HdrHistogram.Histogram;
 import org.keelfs.bench.deployment.BenchCommand;
 import org.keelfs.bench.deployment.LoadOptions;
@@ -29,6 +32,7 @@ import picocli.CommandLine.Command;
                         + " paused for longer than the node timeout. No node may be taken for silent, and nothing may be copied.")
 public final class ReportStormCommand extends BenchCommand {
     private static final String SERVER_NAME = NodeKind.METADATA_SERVER.getNodeName(0);
+    private static final Pattern SILENCE_LINE = Pattern.compile("Storage node (\\S+) is silent");
 
     @Override
     protected void runBenchmark(Path runDirectory, Results results) throws IOException {
@@ -84,6 +88,7 @@ public final class ReportStormCommand extends BenchCommand {
         });
         Histogram heartbeats = scenario.deployment().getFleet().takeHeartbeatLatencies();
         load.waitForBacklog();
+        silentNodes.addAll(findLoggedSilentNodes(scenario));
         Results results = scenario.results();
         LoadOptions.takeSummary(load, phase, results);
         results.addViolations(silentNodes.size(), "live nodes were taken for silent or lost after the " + phase);
@@ -91,5 +96,11 @@ public final class ReportStormCommand extends BenchCommand {
         results.put(phase + "HeartbeatCount", heartbeats.getTotalCount());
         results.put(phase + "HeartbeatP99Millis", heartbeats.getValueAtPercentile(99) / 1e3);
         results.put(phase + "HeartbeatMaxMillis", heartbeats.getMaxValue() / 1e3);
+    }
+
+    /** Returns the nodes that the server has ever found silent. Polling its status can miss a short silence. */
+    private static List<String> findLoggedSilentNodes(Scenario scenario) throws IOException {
+        String log = Files.readString(scenario.getCluster().getNode(SERVER_NAME).getLogFile());
+        return SILENCE_LINE.matcher(log).results().map(match -> match.group(1)).toList();
     }
 }

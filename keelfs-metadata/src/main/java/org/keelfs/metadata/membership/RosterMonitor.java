@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +57,7 @@ public final class RosterMonitor implements AutoCloseable {
     /** For each volume, the listening time of the last check at which it was streaming, or of the first check. */
     private final LongArrayList lastStreamingNanos = new LongArrayList();
 
+    private final BitSet silentNodes = new BitSet();
     private Cancellable checkTimer = () -> {};
     private long clockNanos;
     private long lastCheckNanos;
@@ -220,6 +222,10 @@ public final class RosterMonitor implements AutoCloseable {
         }
         for (RosterNode node : roster.getNodes()) {
             boolean silent = liveness.isSilent(node.index());
+            if (silent && !silentNodes.get(node.index())) {
+                LOGGER.warn("Storage node {} is silent", node.name());
+            }
+            silentNodes.set(node.index(), silent);
             for (int position = 0; position < node.volumeIndexes().size(); position++) {
                 RosterVolume volume = roster.getVolume(node.volumeIndexes().getInt(position));
                 boolean present = volume.presence() == Presence.PRESENT;

@@ -24,6 +24,11 @@ final class RepairQueue implements AutoCloseable {
     /** A less urgent block gets its turn after this many more urgent ones in a row were busy. */
     private static final int MAX_BUSY_BLOCK_COUNT = 16;
 
+    private static final Duration SLICE_DELAY = Duration.ofMillis(1);
+
+    /** Follows a slice that found no node busy. It lets the loop poll its sockets and run the calls that are waiting. */
+    private static final Duration BACKLOG_SLICE_DELAY = Duration.ofNanos(100_000);
+
     private static final Duration BUSY_SLICE_DELAY = Duration.ofMillis(5);
 
     private final ClusterView cluster;
@@ -101,7 +106,7 @@ final class RepairQueue implements AutoCloseable {
 
     /** Resumes the work on queued blocks, which stops in safe mode and while every suitable node is busy. */
     void resumeWork() {
-        scheduleSlice(SliceBudget.PAUSE);
+        scheduleSlice(SLICE_DELAY);
     }
 
     @Override
@@ -139,6 +144,7 @@ final class RepairQueue implements AutoCloseable {
         NodeCounts counts = NodeCounts.take(cluster, placement);
         SliceBudget budget = new SliceBudget(cluster);
         boolean madeProgress = false;
+        boolean foundBusyNode = false;
         boolean hasUnvisitedBlocks = false;
         for (Urgency urgency : Urgency.values()) {
             LongLinkedOpenHashSet blockIds = refillBlockIds(urgency);
@@ -149,6 +155,7 @@ final class RepairQueue implements AutoCloseable {
                 if (startWork(blockId, counts) == Attempt.BUSY) {
                     blockIds.add(blockId);
                     busyCount++;
+                    foundBusyNode = true;
                 } else {
                     busyCount = 0;
                     madeProgress = true;
@@ -158,7 +165,7 @@ final class RepairQueue implements AutoCloseable {
         }
         sliceScheduled = false;
         if (madeProgress || hasUnvisitedBlocks) {
-            scheduleSlice(madeProgress ? SliceBudget.PAUSE : BUSY_SLICE_DELAY);
+            scheduleSlice(!foundBusyNode ? BACKLOG_SLICE_DELAY : madeProgress ? SLICE_DELAY : BUSY_SLICE_DELAY);
         }
     }
 

@@ -4,9 +4,6 @@ import java.time.Duration;
 
 /** Bounds one task of repair work on the apply thread, behind which client calls wait. */
 final class SliceBudget {
-    /** The pause between two slices of the same work. */
-    static final Duration PAUSE = Duration.ofMillis(1);
-
     private static final long MAX_NANOS = Duration.ofMillis(1).toNanos() / 3;
 
     /** A slice makes this much progress even if its thread was preempted. */

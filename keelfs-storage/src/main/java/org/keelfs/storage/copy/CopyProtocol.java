@@ -12,7 +12,8 @@ final class CopyProtocol {
     /** The data in one piece, rounded to whole checksum chunks. */
     static final int PIECE_BYTES = 256 * 1024;
 
-    static final int WINDOW_PIECE_COUNT = 4;
+    /** The most bytes of a copy that the target requests beyond those that it has written. */
+    static final int WINDOW_BYTES = 4 * PIECE_BYTES;
 
     static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(1);
 

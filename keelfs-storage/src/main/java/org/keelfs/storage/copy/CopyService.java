@@ -28,7 +28,8 @@ public final class CopyService {
 
     private final NodeRuntime runtime;
     private final ReplicaStore store;
-    private final TransferContext incomingContext;
+    private final ThrottledIo incomingContext;
+    private final PieceBuffers buffers = new PieceBuffers();
     private final Listener listener;
     private final Long2ObjectMap<IncomingCopy> incomingByBlockId = new Long2ObjectOpenHashMap<>(0);
     private final Map<NodeAddress, SourceConnection> connectionsBySource = new HashMap<>();
@@ -40,12 +41,12 @@ public final class CopyService {
             throws IOException {
         this.runtime = runtime;
         this.store = store;
-        incomingContext = new TransferContext(
+        incomingContext = new ThrottledIo(
                 loop,
                 runtime.getWorkerPool("copy-write", WRITER_THREAD_COUNT),
                 store,
                 new BandwidthLimiter(runtime.getClock(), loop, bytesPerSecond));
-        TransferContext outgoingContext = new TransferContext(
+        ThrottledIo outgoingContext = new ThrottledIo(
                 loop,
                 runtime.getWorkerPool("copy-read", READER_THREAD_COUNT),
                 store,
@@ -55,7 +56,7 @@ public final class CopyService {
                         address,
                         CopyProtocol.PROTOCOL,
                         List.of(loop),
-                        connection -> new TargetConnection(outgoingContext, connection));
+                        connection -> new TargetConnection(outgoingContext, buffers, connection));
     }
 
     /** Fetches the replica that {@code order} names. {@code callback} runs once, possibly within this call. */
@@ -80,6 +81,7 @@ public final class CopyService {
         }
         IncomingCopy copy = new IncomingCopy(
                 incomingContext,
+                buffers,
                 connectionsBySource.computeIfAbsent(source, this::connectToSource),
                 version,
                 result -> {

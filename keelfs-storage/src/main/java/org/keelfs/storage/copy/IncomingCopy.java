@@ -1,7 +1,6 @@
 package org.keelfs.storage.copy;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
@@ -12,6 +11,7 @@ import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.storage.copy.PieceBuffers.Piece;
 import org.keelfs.storage.copy.proto.CopyPiece;
 import org.keelfs.storage.copy.proto.CopyRequest;
 import org.keelfs.storage.replica.ChecksumFormat;
@@ -22,34 +22,37 @@ import org.keelfs.storage.replica.ReplicaWriter;
  * the control loop, with at most one write at a time on a worker.
  */
 final class IncomingCopy {
-    private final TransferContext context;
+    private final ThrottledIo context;
+    private final PieceBuffers buffers;
     private final ReplicaVersion version;
     private final Consumer<OrderResult> callback;
-    private final Queue<CopyPiece> pieces = new ArrayDeque<>();
+    private final Queue<Piece> pieces = new ArrayDeque<>();
     private final IdleTimer idleTimer;
     private final SourceConnection source;
     private final long copyId;
     private @Nullable ReplicaWriter writer;
     private @Nullable OrderResult result;
+    private long requestedBytes;
     private long receivedBytes;
+    private long writtenBytes;
+    private boolean awaitingBandwidth;
     private boolean workerBusy;
 
     /** Requests the replica. {@code callback} runs once, never within this call. */
     IncomingCopy(
-            TransferContext context, SourceConnection source, ReplicaVersion version, Consumer<OrderResult> callback) {
+            ThrottledIo context,
+            PieceBuffers buffers,
+            SourceConnection source,
+            ReplicaVersion version,
+            Consumer<OrderResult> callback) {
         this.context = context;
+        this.buffers = buffers;
         this.source = source;
         this.version = version;
         this.callback = callback;
         idleTimer = new IdleTimer(context.loop(), CopyProtocol.IDLE_TIMEOUT, this::handleSourceFailure);
         copyId = source.addCopy(this);
-        source.sendRequest(
-                copyId,
-                CopyRequest.newBuilder()
-                        .setOpen(CopyRequest.Open.newBuilder()
-                                .setBlockId(version.getBlockId())
-                                .setGenerationStamp(version.getGenerationStamp())
-                                .setLength(version.getLength())));
+        requestPiece();
     }
 
     void cancel() {
@@ -61,9 +64,10 @@ final class IncomingCopy {
             abortCopy(Outcome.OUTCOME_SOURCE_FAILED, piece.getError());
             return;
         }
+        boolean isRequested = receivedBytes < requestedBytes || receivedBytes == 0;
         receivedBytes += piece.getData().size();
         if (receivedBytes > version.getLength()
-                || pieces.size() >= CopyProtocol.WINDOW_PIECE_COUNT
+                || !isRequested
                 || piece.getChunkBytes() < 1
                 || piece.getChunkBytes() > ChecksumFormat.MAX_CHUNK_BYTES
                 || piece.getChecksums().size()
@@ -73,7 +77,10 @@ final class IncomingCopy {
                             + " is malformed, or exceeds the window or the length " + version.getLength());
         }
         idleTimer.recordActivity();
-        pieces.add(piece);
+        Piece buffered = buffers.acquirePiece(piece.getData().size(), getFormat(piece));
+        piece.getData().copyTo(buffered.data().duplicate());
+        piece.getChecksums().copyTo(buffered.checksums().duplicate());
+        pieces.add(buffered);
         continueCopy();
     }
 
@@ -81,6 +88,36 @@ final class IncomingCopy {
     void handleSourceFailure(String reason) {
         if (receivedBytes != version.getLength() || (pieces.isEmpty() && !workerBusy)) {
             abortCopy(Outcome.OUTCOME_SOURCE_FAILED, reason);
+        }
+    }
+
+    /** Waits for bandwidth before the request, not before the write, so that no piece waits in memory. */
+    private void requestPiece() {
+        long byteCount = Math.min(CopyProtocol.PIECE_BYTES, version.getLength() - requestedBytes);
+        awaitingBandwidth = true;
+        context.limiter().runWhenAllowed(byteCount, () -> {
+            if (result != null) {
+                return;
+            }
+            CopyRequest.Builder request = CopyRequest.newBuilder();
+            if (requestedBytes == 0) {
+                request.getOpenBuilder()
+                        .setBlockId(version.getBlockId())
+                        .setGenerationStamp(version.getGenerationStamp())
+                        .setLength(version.getLength());
+            }
+            requestedBytes += byteCount;
+            source.sendRequest(copyId, request.setOffsetLimit(requestedBytes));
+            idleTimer.recordActivity();
+            awaitingBandwidth = false;
+            fillWindow();
+        });
+    }
+
+    private void fillWindow() {
+        if (!awaitingBandwidth
+                && requestedBytes < Math.min(version.getLength(), writtenBytes + CopyProtocol.WINDOW_BYTES)) {
+            requestPiece();
         }
     }
 
@@ -100,29 +137,21 @@ final class IncomingCopy {
             workerBusy = true;
             context.runOnWorker(() -> closeWriter(failure), this::finishCopy);
         } else if (!pieces.isEmpty()) {
-            CopyPiece piece = pieces.remove();
+            Piece piece = pieces.remove();
             workerBusy = true;
-            context.limiter()
-                    .runWhenAllowed(
-                            piece.getData().size(),
-                            () -> context.runOnWorker(
-                                    () -> writePiece(piece).map(this::closeWriter), this::finishPiece));
+            context.runOnWorker(
+                    () -> writePiece(piece).map(this::closeWriter), finalResult -> finishPiece(piece, finalResult));
         }
     }
 
     /** Returns the copy's result if this piece ends it. */
-    private Optional<OrderResult> writePiece(CopyPiece piece) {
+    private Optional<OrderResult> writePiece(Piece piece) {
         try {
-            ChecksumFormat format = getFormat(piece);
+            ChecksumFormat format = piece.format();
             if (writer == null) {
                 writer = context.store().createCopy(version.getBlockId(), version.getGenerationStamp(), format);
             }
-            // A writable array lets the checksum intrinsics run; a read-only buffer would be copied in small steps.
-            writer.write(
-                    writer.getLength(),
-                    ByteBuffer.wrap(piece.getData().toByteArray()),
-                    piece.getChecksums().asReadOnlyByteBuffer(),
-                    format);
+            writer.write(writer.getLength(), piece.data(), piece.checksums(), format);
             if (writer.getLength() < version.getLength()) {
                 return Optional.empty();
             }
@@ -140,17 +169,20 @@ final class IncomingCopy {
         return finalResult;
     }
 
-    private void finishPiece(Optional<OrderResult> finalResult) {
+    private void finishPiece(Piece piece, Optional<OrderResult> finalResult) {
+        buffers.releasePiece(piece);
         if (finalResult.isPresent()) {
             finishCopy(finalResult.get());
         } else {
             workerBusy = false;
-            source.sendRequest(copyId, CopyRequest.newBuilder().setPieceWritten(true));
+            writtenBytes += piece.data().capacity();
+            fillWindow();
             continueCopy();
         }
     }
 
     private void finishCopy(OrderResult finalResult) {
+        result = finalResult;
         if (finalResult.getOutcome() != Outcome.OUTCOME_DONE) {
             source.sendRequest(copyId, CopyRequest.newBuilder().setAbort(true));
         }

@@ -1,10 +1,10 @@
 package org.keelfs.storage.copy;
 
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.storage.copy.PieceBuffers.Piece;
 import org.keelfs.storage.copy.proto.CopyPiece;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaReader;
@@ -23,24 +23,27 @@ final class OutgoingCopy {
         void sendPiece(CopyPiece.Builder piece, boolean isLast);
     }
 
-    private final TransferContext context;
+    private final ThrottledIo context;
+    private final PieceBuffers buffers;
     private final ReplicaVersion version;
     private final PieceSender sender;
     private @Nullable ReplicaReader reader;
     private long offset;
-    private int creditCount;
+    private long offsetLimit;
+    private long chargedBytes;
     private boolean reading;
     private boolean aborted;
 
-    OutgoingCopy(TransferContext context, ReplicaVersion version, PieceSender sender) {
+    OutgoingCopy(ThrottledIo context, PieceBuffers buffers, ReplicaVersion version, PieceSender sender) {
         this.context = context;
+        this.buffers = buffers;
         this.version = version;
         this.sender = sender;
     }
 
-    /** Allows {@code pieceCount} further pieces. */
-    void addCredit(int pieceCount) {
-        creditCount += pieceCount;
+    /** Sends the pieces that start below {@code newOffsetLimit}. */
+    void sendUpTo(long newOffsetLimit) {
+        offsetLimit = newOffsetLimit;
         continueCopy();
     }
 
@@ -55,54 +58,57 @@ final class OutgoingCopy {
         }
         if (aborted) {
             context.workers().execute(this::closeReader);
-        } else if (creditCount > 0) {
-            creditCount--;
+        } else if (offset < offsetLimit || offset == 0) {
             reading = true;
-            context.runOnWorker(
-                    this::readNextPiece,
-                    piece -> context.limiter().runWhenAllowed(piece.getData().size(), () -> sendPiece(piece)));
+            // Waiting comes before reading, so that no piece waits in memory.
+            long byteCount = Math.min(offset + CopyProtocol.PIECE_BYTES, version.getLength()) - chargedBytes;
+            chargedBytes += byteCount;
+            context.limiter().runWhenAllowed(byteCount, () -> context.workers().execute(this::readAndSendPiece));
         }
     }
 
-    private CopyPiece.Builder readNextPiece() {
-        CopyPiece.Builder piece = readPiece();
-        offset += piece.getData().size();
-        if (isLastPiece(piece)) {
+    /** Runs on a worker. */
+    private void readAndSendPiece() {
+        try {
+            Piece piece = readPiece();
+            boolean isLast = offset == version.getLength();
+            if (isLast) {
+                closeReader();
+            }
+            context.loop().execute(() -> sendPiece(createMessage(piece), isLast));
+        } catch (IOException e) {
             closeReader();
+            context.loop().execute(() -> sendPiece(CopyPiece.newBuilder().setError(e.toString()), true));
         }
+    }
+
+    private Piece readPiece() throws IOException {
+        if (reader == null) {
+            reader = FinalizedReplicas.openExactly(context.store(), version);
+        }
+        ChecksumFormat format = reader.getChecksumFormat();
+        long pieceBytes = Math.max(format.chunkBytes(), format.getChunkStart(CopyProtocol.PIECE_BYTES));
+        int byteCount = (int) Math.min(pieceBytes, version.getLength() - offset);
+        Piece piece = buffers.acquirePiece(byteCount, format);
+        reader.readVerified(offset, byteCount, piece.data(), piece.checksums());
+        offset += byteCount;
         return piece;
     }
 
-    private CopyPiece.Builder readPiece() {
-        try {
-            if (reader == null) {
-                reader = FinalizedReplicas.openExactly(context.store(), version);
-            }
-            ChecksumFormat format = reader.getChecksumFormat();
-            long pieceBytes = Math.max(format.chunkBytes(), format.getChunkStart(CopyProtocol.PIECE_BYTES));
-            int byteCount = (int) Math.min(pieceBytes, version.getLength() - offset);
-            ByteBuffer data = ByteBuffer.allocate(byteCount);
-            ByteBuffer checksums = ByteBuffer.allocate(format.getChecksumBytes(byteCount));
-            reader.readVerified(offset, byteCount, data, checksums);
-            return CopyPiece.newBuilder()
-                    .setData(UnsafeByteOperations.unsafeWrap(data.array()))
-                    .setChecksums(UnsafeByteOperations.unsafeWrap(checksums.array()))
-                    .setChunkBytes(format.chunkBytes())
-                    .setCastagnoli(format.algorithm() == ChecksumFormat.Algorithm.CRC32C);
-        } catch (IOException e) {
-            return CopyPiece.newBuilder().setError(e.toString());
-        }
+    private CopyPiece.Builder createMessage(Piece piece) {
+        CopyPiece.Builder message = CopyPiece.newBuilder()
+                .setData(ByteString.copyFrom(piece.data().clear()))
+                .setChecksums(ByteString.copyFrom(piece.checksums().clear()))
+                .setChunkBytes(piece.format().chunkBytes())
+                .setCastagnoli(piece.format().algorithm() == ChecksumFormat.Algorithm.CRC32C);
+        buffers.releasePiece(piece);
+        return message;
     }
 
-    private boolean isLastPiece(CopyPiece.Builder piece) {
-        return !piece.getError().isEmpty() || offset == version.getLength();
-    }
-
-    private void sendPiece(CopyPiece.Builder piece) {
+    private void sendPiece(CopyPiece.Builder message, boolean isLast) {
         reading = false;
-        boolean isLast = isLastPiece(piece);
         if (!aborted) {
-            sender.sendPiece(piece, isLast);
+            sender.sendPiece(message, isLast);
         }
         if (!isLast) {
             continueCopy();

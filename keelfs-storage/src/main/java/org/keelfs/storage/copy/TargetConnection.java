@@ -12,14 +12,16 @@ import org.keelfs.storage.copy.proto.CopyRequest;
 
 /** A source's connection from one target, with the copies that run on it. Runs on the control loop. */
 final class TargetConnection implements ConnectionHandler<CopyRequest> {
-    private final TransferContext context;
+    private final ThrottledIo context;
+    private final PieceBuffers buffers;
     private final Connection<CopyPiece> connection;
     private final IdleTimer idleTimer;
     private final Cancellable keepAliveTimer;
     private final Long2ObjectMap<OutgoingCopy> copiesById = new Long2ObjectLinkedOpenHashMap<>();
 
-    TargetConnection(TransferContext context, Connection<CopyPiece> connection) {
+    TargetConnection(ThrottledIo context, PieceBuffers buffers, Connection<CopyPiece> connection) {
         this.context = context;
+        this.buffers = buffers;
         this.connection = connection;
         idleTimer = new IdleTimer(context.loop(), CopyProtocol.IDLE_TIMEOUT, this::onClosed);
         keepAliveTimer = context.loop()
@@ -35,11 +37,12 @@ final class TargetConnection implements ConnectionHandler<CopyRequest> {
             if (copy != null) {
                 throw new ProtocolViolationException("copy " + request.getCopyId() + " is already open");
             }
-            openCopy(request.getCopyId(), request.getOpen());
-        } else if (copy != null && request.hasAbort()) {
+            copy = openCopy(request.getCopyId(), request.getOpen());
+        }
+        if (copy != null && request.getAbort()) {
             copiesById.remove(request.getCopyId()).abort();
         } else if (copy != null) {
-            copy.addCredit(1);
+            copy.sendUpTo(request.getOffsetLimit());
         }
     }
 
@@ -52,9 +55,10 @@ final class TargetConnection implements ConnectionHandler<CopyRequest> {
         copiesById.clear();
     }
 
-    private void openCopy(long copyId, CopyRequest.Open open) {
+    private OutgoingCopy openCopy(long copyId, CopyRequest.Open open) {
         OutgoingCopy copy = new OutgoingCopy(
                 context,
+                buffers,
                 OrderProtocol.createVersion(open.getBlockId(), open.getGenerationStamp(), open.getLength()),
                 (piece, isLast) -> {
                     connection.send(piece.setCopyId(copyId).build());
@@ -63,6 +67,6 @@ final class TargetConnection implements ConnectionHandler<CopyRequest> {
                     }
                 });
         copiesById.put(copyId, copy);
-        copy.addCredit(CopyProtocol.WINDOW_PIECE_COUNT);
+        return copy;
     }
 }

@@ -21,7 +21,7 @@ import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.storage.copy.BandwidthLimiter;
 import org.keelfs.storage.copy.CopyService;
 import org.keelfs.storage.copy.FinalizedReplicas;
-import org.keelfs.storage.copy.TransferContext;
+import org.keelfs.storage.copy.ThrottledIo;
 import org.keelfs.storage.replica.FencedReplica;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
@@ -61,7 +61,7 @@ public final class OrderExecutor {
         recoveryWorkers = runtime.getWorkerPool("recovery", 8);
         cleanupWorkers = runtime.getWorkerPool("cleanup", 4);
         BandwidthLimiter limiter = new BandwidthLimiter(runtime.getClock(), loop, verifiedBytesPerSecond);
-        verifier = new ThrottledVerifier(new TransferContext(loop, cleanupWorkers, store, limiter), 0);
+        verifier = new ThrottledVerifier(new ThrottledIo(loop, cleanupWorkers, store, limiter), 0);
     }
 
     void executeOrder(Order order, Consumer<OrderResult> callback) {

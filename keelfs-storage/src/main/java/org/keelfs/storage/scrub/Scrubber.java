@@ -9,7 +9,7 @@ import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.storage.copy.BandwidthLimiter;
 import org.keelfs.storage.copy.FinalizedReplicas;
-import org.keelfs.storage.copy.TransferContext;
+import org.keelfs.storage.copy.ThrottledIo;
 import org.keelfs.storage.replica.InventorySnapshot;
 import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaStore;
@@ -45,7 +45,7 @@ public final class Scrubber {
         random = runtime.createRandom();
         BandwidthLimiter limiter = new BandwidthLimiter(runtime.getClock(), loop, bytesPerSecond);
         verifier = new ThrottledVerifier(
-                new TransferContext(loop, runtime.getWorkerPool("scrub", 1), store, limiter), MIN_STEP_BYTES);
+                new ThrottledIo(loop, runtime.getWorkerPool("scrub", 1), store, limiter), MIN_STEP_BYTES);
     }
 
     public void start() {

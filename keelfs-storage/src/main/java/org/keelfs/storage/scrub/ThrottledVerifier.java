@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.storage.copy.FinalizedReplicas;
-import org.keelfs.storage.copy.TransferContext;
+import org.keelfs.storage.copy.ThrottledIo;
 import org.keelfs.storage.replica.ReplicaReader;
 
 /**
@@ -15,12 +15,12 @@ import org.keelfs.storage.replica.ReplicaReader;
 public final class ThrottledVerifier {
     private static final int STEP_BYTES = 1 << 20;
 
-    private final TransferContext context;
+    private final ThrottledIo context;
     private final int minChargedBytes;
     private boolean closed;
 
     /** A step of fewer than {@code minChargedBytes} is charged that many. */
-    public ThrottledVerifier(TransferContext context, int minChargedBytes) {
+    public ThrottledVerifier(ThrottledIo context, int minChargedBytes) {
         this.context = context;
         this.minChargedBytes = minChargedBytes;
     }

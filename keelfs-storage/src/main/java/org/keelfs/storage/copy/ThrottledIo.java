@@ -6,8 +6,8 @@ import java.util.function.Supplier;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.storage.replica.ReplicaStore;
 
-/** What a node's transfers under one bandwidth limit share. */
-public record TransferContext(EventLoop loop, Executor workers, ReplicaStore store, BandwidthLimiter limiter) {
+/** What the disk reads or writes of a node share that run under one bandwidth limit. */
+public record ThrottledIo(EventLoop loop, Executor workers, ReplicaStore store, BandwidthLimiter limiter) {
     /** Runs {@code task} on a worker, and then passes its result to {@code callback} on the loop. */
     public <T> void runOnWorker(Supplier<T> task, Consumer<T> callback) {
         workers.execute(() -> {
