@@ -8,13 +8,13 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.Stream;
+import org.keelfs.core.runtime.NativeFunctions;
 
 /** Measures processes and controls the page cache, through Linux's interfaces. */
 public final class Machine {
@@ -71,8 +71,6 @@ public final class Machine {
     }
 
     private static MethodHandle findFunction(String name, MemoryLayout... parameters) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
+        return NativeFunctions.findFunction(name, FunctionDescriptor.of(JAVA_INT, parameters));
     }
 }

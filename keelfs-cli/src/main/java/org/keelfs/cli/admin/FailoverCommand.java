@@ -68,7 +68,7 @@ final class FailoverCommand extends AdminSubcommand {
                                 !NodeKind.METADATA_SERVER.getNodeName(index).equals(active.getServer()))
                         .boxed()
                         .toList();
-        List<String> obstacles = new ArrayList<>();
+        List<String> refusalReasons = new ArrayList<>();
         for (int index : candidates) {
             String name = NodeKind.METADATA_SERVER.getNodeName(index);
             try {
@@ -77,12 +77,12 @@ final class FailoverCommand extends AdminSubcommand {
                 if (status.getRole() != ServerStatus.Role.LOADING && (!status.getSafeMode() || active.getSafeMode())) {
                     return name;
                 }
-                obstacles.add(StatusText.formatProgress(status));
+                refusalReasons.add(StatusText.formatProgress(status));
             } catch (AdminException e) {
-                obstacles.add(name + " does not answer (" + e.getMessage() + ")");
+                refusalReasons.add(name + " does not answer (" + e.getMessage() + ")");
             }
         }
         throw new IOException("no standby is ready, so " + active.getServer() + " stays active: "
-                + (obstacles.isEmpty() ? "it is the only server" : String.join("; ", obstacles)));
+                + (refusalReasons.isEmpty() ? "it is the only server" : String.join("; ", refusalReasons)));
     }
 }

@@ -3,10 +3,10 @@ package org.keelfs.core.disk;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.keelfs.core.runtime.NativeFunctions.findFunction;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
@@ -14,15 +14,14 @@ import java.nio.file.Path;
  * Calls Linux's {@code sync_file_range}. Java does not expose a channel's descriptor, so the file is opened again.
  * Failures are ignored: the kernel reports a writeback error to the next sync of every descriptor that was open.
  */
-@SuppressWarnings("restricted")
 final class Writeback {
     private static final int O_RDONLY = 0;
     private static final int SYNC_FILE_RANGE_WRITE = 2;
 
-    private static final MethodHandle OPEN = link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
-    private static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    private static final MethodHandle OPEN = findFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+    private static final MethodHandle CLOSE = findFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     private static final MethodHandle SYNC_FILE_RANGE =
-            link("sync_file_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+            findFunction("sync_file_range", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
     private Writeback() {}
 
@@ -36,10 +35,5 @@ final class Writeback {
         } catch (Throwable e) {
             throw new IllegalStateException("Cannot call sync_file_range for " + file, e);
         }
-    }
-
-    private static MethodHandle link(String name, FunctionDescriptor descriptor) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
     }
 }

@@ -13,6 +13,7 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.runtime.Throttle;
 import org.keelfs.journal.JournalSettings;
 import org.keelfs.journal.proto.CheckpointReply;
 import org.keelfs.journal.proto.StoredCheckpoint;

@@ -41,8 +41,9 @@ public final class AuditTrail implements DurableState {
         totalCount++;
         // Printing the message by reflection would take 100 ms the first time, in the middle of a planned failover.
         LOG.info(
-                "Operator action {}: user: {} action: {} reason: {} coverage: {}",
+                "Operator action {}: time_millis: {} user: {} action: {} reason: {} coverage: {}",
                 totalCount,
+                entry.getTimeMillis(),
                 quoteText(entry.getUser()),
                 quoteText(entry.getAction()),
                 quoteText(entry.getReason()),

@@ -73,10 +73,10 @@ final class BlockExplainer {
             return summary + "Every node is accounted for, so the block is lost unless a lost node returns.";
         }
         return summary + "The proven deficit is " + block.getProvenDeficit(counts) + " and the witnessed deficit is "
-                + block.getWitnessedDeficit() + ". " + explainObstacle();
+                + block.getWitnessedDeficit() + ". " + explainWaitReason();
     }
 
-    private String explainObstacle() {
+    private String explainWaitReason() {
         if (IntStream.concat(
                         block.getCountedNodes().intStream(),
                         block.getLeavingNodes().intStream())

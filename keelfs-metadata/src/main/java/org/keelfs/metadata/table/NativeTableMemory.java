@@ -2,10 +2,10 @@ package org.keelfs.metadata.table;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.keelfs.core.runtime.NativeFunctions.findFunction;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.List;
@@ -60,11 +60,6 @@ public final class NativeTableMemory implements TableMemory {
             call(MADVISE, segment.address(), segment.byteSize(), MADV_DONTNEED);
         }
         segments.clear();
-    }
-
-    private static MethodHandle findFunction(String name, FunctionDescriptor descriptor) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
     }
 
     private static Object call(MethodHandle function, Object... arguments) {
