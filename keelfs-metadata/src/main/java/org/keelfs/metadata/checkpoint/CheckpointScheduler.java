@@ -32,9 +32,7 @@ public final class CheckpointScheduler implements AutoCloseable {
     public interface Source {
         boolean isActive();
 
-        default boolean hasStandby() {
-            return false;
-        }
+        boolean hasStandby();
 
         long getAppliedTransactionId();
 

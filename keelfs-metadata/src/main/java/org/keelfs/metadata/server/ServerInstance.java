@@ -119,6 +119,11 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     }
 
     @Override
+    public boolean hasStandby() {
+        return journal.hasStandby();
+    }
+
+    @Override
     public long getAppliedTransactionId() {
         return journal.getAppliedTransactionId();
     }

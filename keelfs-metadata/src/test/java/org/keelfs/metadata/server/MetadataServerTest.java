@@ -16,6 +16,7 @@ import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.Mkdirs;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.checkpoint.CheckpointScheduler;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
@@ -149,6 +150,18 @@ class MetadataServerTest {
         assertThat(cluster.servers[0].getInstance().getCheckpointScheduler().getNewestTransactionId())
                 .isGreaterThan(200);
         restartOnlyFirstServer(() -> {});
+    }
+
+    @Test
+    void activeLeavesCheckpointsToASlowStandbyUntilItsTimeout() {
+        cluster.serverMachines.get(1).setWorkerDelay(Duration.ofHours(1), Duration.ofHours(1));
+        CheckpointScheduler scheduler = cluster.servers[0].getInstance().getCheckpointScheduler();
+
+        createDirectoriesOverCheckpoints(4);
+        assertThat(scheduler.getNewestTransactionId()).isZero();
+
+        simulation.runFor(Duration.ofMinutes(3));
+        assertThat(scheduler.getNewestTransactionId()).isGreaterThan(400);
     }
 
     @Test
