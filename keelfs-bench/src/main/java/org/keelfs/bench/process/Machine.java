@@ -14,7 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.Stream;
-import org.keelfs.core.runtime.NativeFunctions;
+import org.keelfs.core.libc.NativeFunctions;
 
 /** Measures processes and controls the page cache, through Linux's interfaces. */
 public final class Machine {

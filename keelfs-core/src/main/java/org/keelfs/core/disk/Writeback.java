@@ -3,7 +3,7 @@ package org.keelfs.core.disk;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import static org.keelfs.core.runtime.NativeFunctions.findFunction;
+import static org.keelfs.core.libc.NativeFunctions.findFunction;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;

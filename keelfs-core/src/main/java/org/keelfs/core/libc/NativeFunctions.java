@@ -1,4 +1,4 @@
-package org.keelfs.core.runtime;
+package org.keelfs.core.libc;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;

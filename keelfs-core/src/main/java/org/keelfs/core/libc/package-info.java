@@ -1,0 +1,5 @@
+/** Calls into the C library. */
+@NullMarked
+package org.keelfs.core.libc;
+
+import org.jspecify.annotations.NullMarked;
