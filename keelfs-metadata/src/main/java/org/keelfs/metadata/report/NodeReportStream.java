@@ -40,7 +40,7 @@ final class NodeReportStream {
 
     private final ReportContext context;
     private final String nodeName;
-    private final Executor executor;
+    private final SerialExecutor executor;
     private final Map<String, VolumeReport> volumesById = new LinkedHashMap<>();
     private final Deque<NodeReportMessage> waitingMessages = new ArrayDeque<>();
 
@@ -63,7 +63,7 @@ final class NodeReportStream {
         executor = new SerialExecutor(pool);
     }
 
-    Executor getExecutor() {
+    SerialExecutor getExecutor() {
         return executor;
     }
 

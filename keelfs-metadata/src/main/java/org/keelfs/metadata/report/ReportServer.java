@@ -181,7 +181,13 @@ public final class ReportServer implements AutoCloseable {
             NodeReportStream target = stream;
             if (target != null) {
                 warmUpIfLarge(message);
-                target.getExecutor().execute(() -> target.receiveMessage(connection, message));
+                Runnable task = () -> target.receiveMessage(connection, message);
+                if (!closed && message.getChanges().getChangesCount() == 1) {
+                    // A write receipt, for which a client may be waiting.
+                    target.getExecutor().executeDirectly(task);
+                } else {
+                    target.getExecutor().execute(task);
+                }
                 return;
             }
             ReportHello hello = message.getHello();

@@ -23,12 +23,26 @@ final class SerialExecutor implements Executor {
         }
     }
 
+    /** Runs a short {@code task} on the calling thread if no other is queued or running, which saves waking a thread. */
+    void executeDirectly(Runnable task) {
+        if (taskCount.compareAndSet(0, 1)) {
+            task.run();
+            finishTasks(1);
+        } else {
+            execute(task);
+        }
+    }
+
     /** Tasks that arrive meanwhile wait for another turn, so that a busy executor cannot keep a pool thread. */
     private void runQueuedTasks() {
         int runCount = taskCount.get();
         for (int index = 0; index < runCount; index++) {
             tasks.remove().run();
         }
+        finishTasks(runCount);
+    }
+
+    private void finishTasks(int runCount) {
         if (taskCount.addAndGet(-runCount) > 0) {
             pool.execute(this::runQueuedTasks);
         }
