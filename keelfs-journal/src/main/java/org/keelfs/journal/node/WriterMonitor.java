@@ -15,11 +15,7 @@ final class WriterMonitor {
     /** After a start, servers need this long to reconnect, and the first to do so must not be preferred for it. */
     private static final int STARTUP_TICK_COUNT = 3;
 
-    /** For comparison only: refuses candidates for an election timeout after the last sign of a writer. */
-    private static final boolean GRANTS_LEASES = Boolean.getBoolean("keelfs.reads.lease");
-
     private final List<Session> sessions;
-    private long leaseEndTickCount = Ticks.PER_ELECTION_TIMEOUT;
     private @Nullable Session writer;
     private OptionalInt successorIndex = OptionalInt.empty();
     private long tickCount;
@@ -30,7 +26,7 @@ final class WriterMonitor {
     }
 
     boolean acceptsCandidate(Session session) {
-        return writer == null ? !GRANTS_LEASES || tickCount >= leaseEndTickCount : writer.equals(session);
+        return writer == null || writer.equals(session);
     }
 
     void setWriter(Session session) {
@@ -55,9 +51,6 @@ final class WriterMonitor {
     boolean tick() {
         tickCount++;
         sessions.forEach(Session::tick);
-        if (writer != null) {
-            leaseEndTickCount = tickCount + Ticks.PER_ELECTION_TIMEOUT - writer.getSilentTickCount();
-        }
         return writer != null && !writer.isLive() && release(writer);
     }
 

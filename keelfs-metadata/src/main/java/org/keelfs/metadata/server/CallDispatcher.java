@@ -34,15 +34,6 @@ final class CallDispatcher implements ClientService {
 
     private static final Duration HELD_CALL_CHECK_INTERVAL = Duration.ofMillis(2);
 
-    /** For comparison only: computes every query on the apply thread. */
-    private static final boolean READS_ON_APPLY_THREAD = Boolean.getBoolean("keelfs.reads.apply-thread");
-
-    /** For comparison only, because it breaks I2: answers queries without a round while a lease lasts. */
-    private static final boolean USES_LEASE = Boolean.getBoolean("keelfs.reads.lease");
-
-    /** Half of the default election timeout, for which the journal nodes promise no other epoch. */
-    private static final long LEASE_NANOS = Duration.ofMillis(250).toNanos();
-
     /** What the server can do with a call now. */
     sealed interface Route {
         record Serve(CommitGate handler) implements Route {}
@@ -50,9 +41,6 @@ final class CallDispatcher implements ClientService {
         /** Holds a first attempt or a retry until it is as old as the given time, and then refuses it. */
         record Hold(String reason, Duration firstAttemptTimeout, Duration retryTimeout) implements Route {}
     }
-
-    /** A confirmed round. A query that saw a later record takes the usual path, whose round renews the lease. */
-    private record Lease(CommitGate gate, long startNanos, long committedId) {}
 
     private record HeldCall(QueuedCall<?> call, long arrivalNanos) {}
 
@@ -69,7 +57,6 @@ final class CallDispatcher implements ClientService {
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final Queue<HeldCall> heldCalls = new ArrayDeque<>();
     private boolean checkScheduled;
-    private volatile @Nullable Lease lease;
 
     /** The gate that served the last batch, unless calls have been held since. It can be out of date. */
     private volatile @Nullable CommitGate servingGate;
@@ -84,14 +71,8 @@ final class CallDispatcher implements ClientService {
     @Override
     public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
         CommitGate gate = servingGate;
-        QueryResult<R> result = gate == null || READS_ON_APPLY_THREAD ? null : gate.tryQuery(context, request);
+        QueryResult<R> result = gate == null ? null : gate.tryQuery(context, request);
         QueuedCall<R> call = new QueuedCall<>(context, request, reply, gate, result);
-        Lease currentLease = lease;
-        if (currentLease != null
-                && clock.nowNanos() - currentLease.startNanos() < LEASE_NANOS
-                && call.tryRelease(currentLease.gate(), currentLease.committedId())) {
-            return;
-        }
         if (result == null) {
             arrivals.add(call);
             scheduleDrain();
@@ -134,11 +115,7 @@ final class CallDispatcher implements ClientService {
     private void confirmComputedCalls(CommitGate handler) {
         ComputedCalls calls = handler.isConfirming() ? null : computedCalls.getAndSet(null);
         if (calls != null) {
-            long startNanos = clock.nowNanos();
             handler.confirmResults(committedId -> {
-                if (USES_LEASE) {
-                    lease = new Lease(handler, startNanos, committedId);
-                }
                 replyThread.execute(() -> releaseComputedCalls(calls, handler, committedId));
                 scheduleDrain();
             });
