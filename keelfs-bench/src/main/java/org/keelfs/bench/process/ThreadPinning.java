@@ -17,7 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
-import org.keelfs.core.runtime.NativeFunctions;
+import org.keelfs.core.libc.NativeFunctions;
 
 /**
  * Gives each busy thread of this JVM's children a fixed processor, so that all processors get about the same load. Some
