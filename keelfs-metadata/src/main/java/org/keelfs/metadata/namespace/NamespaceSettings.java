@@ -48,7 +48,7 @@ public final class NamespaceSettings {
             "lease.soft-limit",
             "60s",
             "How long after a writer's last renewal another client may take its file over. Hadoop clients renew"
-                    + " every 30 s.");
+                    + " at least every 30 s.");
 
     public static final ConfigKey<Duration> LEASE_HARD_LIMIT = ConfigKey.ofPositiveDuration(
             "lease.hard-limit", "20m", "How long after a writer's last renewal the server closes its files.");
