@@ -18,16 +18,31 @@ import org.keelfs.metadata.table.TableMemory;
  * <p>A call that is not in the cache either never ran or was evicted. To tell which, an eviction raises a mark for its
  * client: the highest call id evicted. A client's call ids increase, so a call above the mark never ran. The marks are
  * a second ring of the same capacity. Belongs to the apply thread.
+ *
+ * <p>Call ids have 31 bits and wrap. So the cache compares <em>sequence numbers</em>, which do not: the one that a call id
+ * denotes is the first at or above {@link #MAX_CALL_AGE} before the client's newest change.
  */
 public final class RetryCache {
     public static final int MAX_CAPACITY = 1 << 27;
 
+    /** By how many call ids a retry may precede its client's newest change. An older one passes for a new call. */
+    static final int MAX_CALL_AGE = 1 << 28;
+
+    private static final int CALL_ID_BITS = 31;
+    private static final int EDIT_TYPE_BITS = 8;
+    private static final int NEWEST_CHANGE_SHIFT = 16;
+    private static final int NO_MARK = -1;
+
     private static final int OUTCOME_ID = PAYLOAD;
     private static final int OUTCOME_VALUE = PAYLOAD + 8;
+    /** The edit type, and above it how often the call id had wrapped. */
     private static final int OUTCOME_EDIT_TYPE = PAYLOAD + 16;
+
     private static final int OUTCOME_DETAIL = PAYLOAD + 20;
     private static final int OUTCOME_BYTES = 24;
     private static final int HIGHEST_EVICTED_CALL_ID = PAYLOAD;
+    /** The high bits of the sequence number of the newest change, or 0 if it is close to the mark or not known. */
+    private static final int NEWEST_CHANGE = PAYLOAD + 4;
 
     /** The capacity, in row 0 of the outcomes after the ring's own field. */
     private static final int CAPACITY = 8;
@@ -61,13 +76,16 @@ public final class RetryCache {
             int capacity = outcomes.getInt(0, CAPACITY);
             int evictedRow = outcomeRing.getEvictionCandidate(capacity);
             if (evictedRow != 0) {
-                raiseMark(evictedRow, capacity);
+                raiseMark(evictedRow);
             }
             row = outcomeRing.addRow(capacity, clientIdHigh, clientIdLow, callId);
         }
         outcomes.putLong(row, OUTCOME_ID, outcome.id());
         outcomes.putLong(row, OUTCOME_VALUE, outcome.value());
-        outcomes.putInt(row, OUTCOME_EDIT_TYPE, outcome.editType());
+        outcomes.putInt(
+                row,
+                OUTCOME_EDIT_TYPE,
+                recordNewestChange(clientIdHigh, clientIdLow, callId) << EDIT_TYPE_BITS | outcome.editType());
         outcomes.putInt(row, OUTCOME_DETAIL, outcome.detail());
     }
 
@@ -81,11 +99,11 @@ public final class RetryCache {
 
     public @Nullable CallOutcome findOutcome(long clientIdHigh, long clientIdLow, int callId) {
         int row = outcomeRing.findRow(clientIdHigh, clientIdLow, callId);
-        if (row == 0) {
+        if (row == 0 || isFromEarlierWrap(row, markRing.findRow(clientIdHigh, clientIdLow, 0))) {
             return null;
         }
         return new CallOutcome(
-                outcomes.getInt(row, OUTCOME_EDIT_TYPE),
+                outcomes.getInt(row, OUTCOME_EDIT_TYPE) & ((1 << EDIT_TYPE_BITS) - 1),
                 outcomes.getLong(row, OUTCOME_ID),
                 outcomes.getLong(row, OUTCOME_VALUE),
                 outcomes.getInt(row, OUTCOME_DETAIL));
@@ -94,23 +112,63 @@ public final class RetryCache {
     /** Returns whether a call that has no outcome in the cache may have taken effect all the same. */
     public boolean mayBeEvicted(long clientIdHigh, long clientIdLow, int callId) {
         int row = markRing.findRow(clientIdHigh, clientIdLow, 0);
-        return row != 0 && !isLater(callId, marks.getInt(row, HIGHEST_EVICTED_CALL_ID));
+        return getSequenceNumber(row, callId) <= getMark(row);
     }
 
-    private void raiseMark(int evictedRow, int capacity) {
+    private void raiseMark(int evictedRow) {
         long clientIdHigh = outcomes.getLong(evictedRow, CLIENT_ID_HIGH);
         long clientIdLow = outcomes.getLong(evictedRow, CLIENT_ID_LOW);
         int callId = outcomes.getInt(evictedRow, CALL_ID);
         int row = markRing.findRow(clientIdHigh, clientIdLow, 0);
-        if (row == 0) {
-            marks.putInt(markRing.addRow(capacity, clientIdHigh, clientIdLow, 0), HIGHEST_EVICTED_CALL_ID, callId);
-        } else if (isLater(callId, marks.getInt(row, HIGHEST_EVICTED_CALL_ID))) {
-            marks.putInt(row, HIGHEST_EVICTED_CALL_ID, callId);
+        if (!isFromEarlierWrap(evictedRow, row) && getSequenceNumber(row, callId) > getMark(row)) {
+            marks.putInt(row == 0 ? addMarkRow(clientIdHigh, clientIdLow) : row, HIGHEST_EVICTED_CALL_ID, callId);
         }
     }
 
-    /** Compares in 31-bit serial number arithmetic, because call ids wrap to 0 after {@code Integer.MAX_VALUE}. */
-    private static boolean isLater(int callId, int otherCallId) {
-        return (callId - otherCallId) << 1 > 0;
+    /** Notes a client's change, and returns how often its call id has wrapped. */
+    private int recordNewestChange(long clientIdHigh, long clientIdLow, int callId) {
+        int row = markRing.findRow(clientIdHigh, clientIdLow, 0);
+        long sequenceNumber = getSequenceNumber(row, callId);
+        // Most clients never get this far, and need no row before their first eviction.
+        if (sequenceNumber > MAX_CALL_AGE && sequenceNumber > getNewestChange(row)) {
+            long mark = getMark(row);
+            row = row == 0 ? addMarkRow(clientIdHigh, clientIdLow) : row;
+            marks.putInt(row, NEWEST_CHANGE, (int) (sequenceNumber >>> NEWEST_CHANGE_SHIFT));
+            if (mark < getNewestChange(row) - MAX_CALL_AGE) {
+                marks.putInt(row, HIGHEST_EVICTED_CALL_ID, NO_MARK);
+            }
+        }
+        return (int) (sequenceNumber >>> CALL_ID_BITS);
+    }
+
+    private int addMarkRow(long clientIdHigh, long clientIdLow) {
+        int row = markRing.addRow(outcomes.getInt(0, CAPACITY), clientIdHigh, clientIdLow, 0);
+        marks.putInt(row, HIGHEST_EVICTED_CALL_ID, NO_MARK);
+        marks.putInt(row, NEWEST_CHANGE, 0);
+        return row;
+    }
+
+    private boolean isFromEarlierWrap(int outcomeRow, int markRow) {
+        return outcomes.getInt(outcomeRow, OUTCOME_EDIT_TYPE) >>> EDIT_TYPE_BITS
+                < getSequenceNumber(markRow, outcomes.getInt(outcomeRow, CALL_ID)) >>> CALL_ID_BITS;
+    }
+
+    /** Returns the sequence number of the client's highest evicted call, or {@link #NO_MARK}. */
+    private long getMark(int markRow) {
+        int callId = markRow == 0 ? NO_MARK : marks.getInt(markRow, HIGHEST_EVICTED_CALL_ID);
+        return callId == NO_MARK ? NO_MARK : getSequenceNumber(markRow, callId);
+    }
+
+    private long getSequenceNumber(int markRow, int callId) {
+        long oldest = Math.max(0, getNewestChange(markRow) - MAX_CALL_AGE);
+        return oldest + ((callId - oldest) & Integer.MAX_VALUE);
+    }
+
+    private long getNewestChange(int markRow) {
+        if (markRow == 0) {
+            return 0;
+        }
+        long newestChange = Integer.toUnsignedLong(marks.getInt(markRow, NEWEST_CHANGE)) << NEWEST_CHANGE_SHIFT;
+        return newestChange != 0 ? newestChange : marks.getInt(markRow, HIGHEST_EVICTED_CALL_ID);
     }
 }

@@ -2,7 +2,12 @@ package org.keelfs.metadata.retry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.metadata.table.HeapTableMemory;
 
 class RetryCacheTest {
@@ -34,5 +39,57 @@ class RetryCacheTest {
         cache.putOutcome(1, 1, 1, OUTCOME);
         assertThat(cache.mayBeEvicted(1, 1, 0)).isTrue();
         assertThat(cache.mayBeEvicted(1, 1, Integer.MAX_VALUE)).isTrue();
+    }
+
+    @Test
+    void acceptsAChangeLongAfterTheLastEvictedOne() {
+        cache.setCapacity(1);
+        cache.putOutcome(1, 1, 5, OUTCOME);
+        cache.putOutcome(2, 2, 0, OUTCOME);
+
+        assertThat(cache.mayBeEvicted(1, 1, 5)).isTrue();
+        assertThat(cache.mayBeEvicted(1, 1, (1 << 30) + 6)).isFalse();
+    }
+
+    @Test
+    void doesNotAnswerANewCallWithTheOutcomeOfTheSameIdBeforeAWrap() {
+        cache.setCapacity(10);
+        for (int callId : new int[] {5, 1 << 30, Integer.MAX_VALUE}) {
+            cache.putOutcome(1, 1, callId, OUTCOME);
+        }
+
+        assertThat(cache.findOutcome(1, 1, 5)).isNull();
+        assertThat(cache.findOutcome(1, 1, Integer.MAX_VALUE)).isEqualTo(OUTCOME);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 50})
+    void runsEachCallOnceOverManyWraps(int capacity) {
+        cache.setCapacity(capacity);
+        SplittableRandom random = new SplittableRandom(capacity);
+        List<Long> sequenceNumbers = new ArrayList<>(List.of(0L));
+        cache.putOutcome(1, 1, 0, new CallOutcome(1, 0, 0, 0));
+        for (int index = 0; index < 5_000; index++) {
+            // Steps are multiples of 2^24, so call ids repeat.
+            long newest = sequenceNumbers.getLast() + (random.nextLong(1, random.nextBoolean() ? 4 : 110) << 24);
+            assertThat(cache.findOutcome(1, 1, toCallId(newest))).isNull();
+            assertThat(cache.mayBeEvicted(1, 1, toCallId(newest))).isFalse();
+            cache.putOutcome(1, 1, toCallId(newest), new CallOutcome(1, newest, 0, 0));
+            sequenceNumbers.add(newest);
+
+            for (long retried : sequenceNumbers.reversed()) {
+                if (retried < newest - RetryCache.MAX_CALL_AGE) {
+                    break;
+                }
+                CallOutcome outcome = cache.findOutcome(1, 1, toCallId(retried));
+                assertThat(outcome == null ? cache.mayBeEvicted(1, 1, toCallId(retried)) : outcome.id() == retried)
+                        .as("the retry of call %d after call %d does not run", retried, newest)
+                        .isTrue();
+            }
+        }
+    }
+
+    private static int toCallId(long sequenceNumber) {
+        return (int) (sequenceNumber & Integer.MAX_VALUE);
     }
 }

@@ -82,6 +82,10 @@ final class BlockFacts {
         flushedLength = length;
     }
 
+    boolean hasEnded(String clientName) {
+        return finalLengthsByWriter.containsKey(clientName);
+    }
+
     /** Records that a client's pipeline has acknowledged {@code length} bytes, which can be after its writer ended. */
     void acknowledgeBytes(String clientName, long length, boolean synced) {
         Long finalLength = finalLengthsByWriter.get(clientName);

@@ -132,6 +132,10 @@ final class BlockWriter {
     }
 
     private CompletableFuture<Done> acknowledgeBytes(long length, boolean synced) {
+        if (acknowledged.length() == 0 && facts.hasEnded(session.clientName())) {
+            // Hadoop's first flush of a block returns only after a call to the server, which now refuses it.
+            return Futures.refuse("the lease has ended");
+        }
         acknowledged = new BlockVersion(acknowledged.blockId(), acknowledged.generation(), length);
         facts.acknowledgeBytes(session.clientName(), length, synced);
         return DONE;

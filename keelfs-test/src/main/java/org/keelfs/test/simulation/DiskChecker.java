@@ -263,16 +263,20 @@ final class DiskChecker {
         }
         Roster roster = reference.state.roster();
         List<SimulatedNode> holders = new ArrayList<>(findCurrentHolders(facts));
+        // A server that sees a replica lost cannot know that unreported ones make it excess.
+        boolean hasLostHolder = holders.stream()
+                .map(holder -> roster.findNode(holder.getName()))
+                .anyMatch(node -> node != null && roster.streamVolumes(node).anyMatch(RosterVolume::isLost));
         holders.removeIf(holder -> {
             RosterNode node = roster.findNode(holder.getName());
             return node == null
                     || getHolding(new Key(holder, facts.blockId)).deletedStamp
                             == reference.state.blocks().getStamp(facts.blockId)
-                    || node.serviceState() != ServiceState.IN_SERVICE
-                    || roster.streamVolumes(node).anyMatch(RosterVolume::isLost);
+                    || node.serviceState() != ServiceState.IN_SERVICE;
         });
         int replication = reference.state.blocks().getReplication(facts.blockId);
-        facts.neededRepair = holders.size() < replication
+        facts.neededRepair = hasLostHolder
+                || holders.size() < replication
                 || holders.stream().map(cluster::getRack).distinct().count()
                         < Math.min(replication, SimulatedCluster.RACK_COUNT);
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.keelfs.test.simulation.Futures.DONE;
 import static org.keelfs.test.simulation.Violations.check;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
+import org.keelfs.metadata.api.ClientRequest.GetListing;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.FileStatus;
@@ -57,6 +59,19 @@ final class FileReader {
         }
     }
 
+    /** Lists the root directory. Each of {@code paths} must show a committed state from during the call. */
+    CompletableFuture<Done> listFiles(List<String> paths) {
+        long startSequence = reference.getRecordCount();
+        return client.call(new GetListing("/", ByteString.EMPTY, true)).thenApply(listing -> {
+            Map<String, FileStatus> statusesByPath = new HashMap<>();
+            listing.orElseThrow()
+                    .entries()
+                    .forEach(entry -> statusesByPath.put("/" + entry.name().toStringUtf8(), entry));
+            paths.forEach(path -> checkStatus(path, statusesByPath.get(path), startSequence));
+            return Done.INSTANCE;
+        });
+    }
+
     CompletableFuture<Done> readFile(String path) {
         long startSequence = reference.getRecordCount();
         Map<Long, Long> durableLengths = new HashMap<>();
@@ -67,14 +82,9 @@ final class FileReader {
             durableLengths.put(block.blockId(), block.length() == 0 ? 0 : facts.savedLength);
             contentIndexes.put(block.blockId(), facts.contentVersions.size() - 1);
         }
-        return client.call(new GetFileInfo(path, true, true)).thenCompose(status -> {
-            List<FileView> views = reference.getViewsSince(path, startSequence);
-            check(
-                    views.stream().anyMatch(view -> matchesView(status.orElse(null), view)),
-                    "I1, P4: %s was %s, but the log had %s",
-                    path,
-                    status,
-                    views);
+        // With and without tokens, the call runs on different threads of the server.
+        return client.call(new GetFileInfo(path, true, startSequence % 2 == 0)).thenCompose(status -> {
+            checkStatus(path, status.orElse(null), startSequence);
             LocatedBlocks locations = status.map(FileStatus::locations).orElse(null);
             if (locations == null || locations.lastBlock() == null) {
                 return DONE;
@@ -110,6 +120,16 @@ final class FileReader {
                                                 contentIndexes);
                             });
         });
+    }
+
+    private void checkStatus(String path, @Nullable FileStatus status, long startSequence) {
+        List<FileView> views = reference.getViewsSince(path, startSequence);
+        check(
+                views.stream().anyMatch(view -> matchesView(status, view)),
+                "I1, P4: %s was %s, but the log had %s",
+                path,
+                String.valueOf(status),
+                views);
     }
 
     private static boolean matchesView(@Nullable FileStatus status, FileView view) {

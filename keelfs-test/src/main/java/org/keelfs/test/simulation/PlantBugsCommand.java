@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import ch.qos.logback.classic.Level;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -52,6 +53,18 @@ final class PlantBugsCommand implements Callable<Integer> {
         return allCaught ? 0 : 1;
     }
 
+    /** Returns {@code failure}, after checking that its seed passes with the correct code. */
+    private static String requireCausedByBug(String failure) {
+        long seed = Long.parseLong(failure.substring(SimulationCommand.FAILURE_PREFIX.length(), failure.indexOf(')')));
+        SimulationCommand.getRootLogger().setLevel(Level.OFF);
+        try {
+            new Scenario(seed).run();
+        } catch (AssertionError e) {
+            throw new IllegalStateException("seed " + seed + " also fails without a planted bug", e);
+        }
+        return failure;
+    }
+
     private Optional<String> simulateWithBug(PlantedBug bug) throws IOException, InterruptedException {
         Path directory = Files.createTempDirectory("keelfs-planted-bug");
         try {
@@ -78,6 +91,7 @@ final class PlantBugsCommand implements Callable<Integer> {
             return lines.stream()
                     .filter(line -> line.startsWith(SimulationCommand.FAILURE_PREFIX))
                     .findFirst()
+                    .map(PlantBugsCommand::requireCausedByBug)
                     .map(line -> lines.getLast() + "; " + line);
         } finally {
             PathUtils.deleteDirectory(directory);

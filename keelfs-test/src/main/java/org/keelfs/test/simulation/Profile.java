@@ -72,7 +72,7 @@ enum Profile {
                     SLOW_DISK),
             List.of("order CONFIRM", "order DELETE", "order COPY")),
     FAILOVER(
-            List.of(Operation.READ, Operation.RENAME, Operation.OVERWRITE),
+            List.of(Operation.LIST, Operation.RENAME, Operation.OVERWRITE),
             List.of(
                     CRASH_ACTIVE_SERVER,
                     PAUSE_ACTIVE_SERVER,

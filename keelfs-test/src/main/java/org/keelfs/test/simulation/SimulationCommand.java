@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
         description =
                 "Runs the whole system under random faults in a deterministic simulator. Exits with 1 if a seed fails.")
 public final class SimulationCommand implements Callable<Integer> {
-    static final String FAILURE_PREFIX = "FAILED";
+    static final String FAILURE_PREFIX = "FAILED (--replay ";
 
     @Option(names = "--first-seed", defaultValue = "0", description = "The first seed.")
     private long firstSeed;
@@ -50,13 +50,17 @@ public final class SimulationCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Logger rootLogger = (Logger) LoggerFactory.getLogger(org.slf4j.Logger.ROOT_LOGGER_NAME);
+        Logger rootLogger = getRootLogger();
         if (replayedSeed != null) {
             replaySeed(replayedSeed, rootLogger);
             return 0;
         }
         rootLogger.setLevel(Level.OFF);
         return runSeeds();
+    }
+
+    static Logger getRootLogger() {
+        return (Logger) LoggerFactory.getLogger(org.slf4j.Logger.ROOT_LOGGER_NAME);
     }
 
     private int runSeeds() {
@@ -78,7 +82,7 @@ public final class SimulationCommand implements Callable<Integer> {
                             totals.merge("seeds passed", 1L, Long::sum);
                         } catch (AssertionError | RuntimeException e) {
                             failureCount.incrementAndGet();
-                            System.out.println(FAILURE_PREFIX + " (--replay " + seed + "): "
+                            System.out.println(FAILURE_PREFIX + seed + "): "
                                     + String.valueOf(e.getMessage()).replaceAll("\\s+", " "));
                         }
                     }

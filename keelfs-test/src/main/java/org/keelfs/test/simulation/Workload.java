@@ -27,6 +27,7 @@ final class Workload {
         RECOVER_LEASE(1),
         TRUNCATE(2),
         SET_REPLICATION(2),
+        LIST(2),
         READ(6);
 
         private final int weight;
@@ -141,6 +142,7 @@ final class Workload {
                 yield client.call(new SetReplication(path, random.nextInt(1, 5)))
                         .whenComplete((_, _) -> replicationChangeCount--);
             }
+            case LIST -> new FileReader(client, reference, disks).listFiles(PATHS);
             case READ -> new FileReader(client, reference, disks).readFile(path);
         };
     }

@@ -15,6 +15,7 @@ public final class JazzerEntry {
             "report", ReportTarget::new,
             "edit-record", EditRecordTarget::new,
             "checkpoint", CheckpointTarget::new,
+            "checkpoint-layer", CheckpointLayerTarget::new,
             "journal-segment", JournalSegmentTarget::new));
 
     private static FuzzTarget target;
