@@ -234,25 +234,35 @@ final class FaultInjector {
                 Fault.POWER_LOSS));
         if (damage == Fault.OLD_STORAGE_DISK) {
             storageDamage.copyDisk(members.getFirst());
-            simulation.runFor(Duration.ofMillis(random.nextInt(300)));
+            long savedBytes = storageDamage.countSavedBytes(members.getFirst());
+            simulation.tryRunUntil(
+                    () -> storageDamage.countSavedBytes(members.getFirst()) > savedBytes, Duration.ofMillis(300));
         }
         applyFault(damage, members.getFirst());
-        for (SimulatedNode member : members.subList(1, members.size())) {
-            switch (random.nextInt(6)) {
-                case 0 -> applyFault(Fault.CRASH, member);
-                case 1 -> applyFault(Fault.POWER_LOSS, member);
-                case 2 -> applyFault(Fault.PAUSE, member);
-                case 3 -> applyFault(Fault.ISOLATION, member);
-                default -> {
-                    // Long enough for the lease to end and for the member to be declared lost.
-                    cluster.serverMachines.forEach(server -> network.block(member, server));
-                    simulation.schedule(
-                            Duration.ofMillis(random.nextInt(2000, 8000)),
-                            () -> cluster.serverMachines.forEach(server -> network.unblock(member, server)));
-                }
+        List<Fault> shortFaults =
+                List.of(Fault.CRASH, Fault.POWER_LOSS, Fault.POWER_LOSS, Fault.PAUSE, Fault.ISOLATION);
+        int shortFaultCount = random.nextInt(members.size());
+        for (int index = 1; index < members.size(); index++) {
+            if (index <= shortFaultCount) {
+                applyFault(choose(shortFaults), members.get(index));
+            } else {
+                cutOffPastLeaseRecovery(members.get(index));
             }
         }
         return true;
+    }
+
+    /** Often the node is also declared lost, which the server does not do by itself while many nodes are absent. */
+    private void cutOffPastLeaseRecovery(SimulatedNode node) {
+        cluster.serverMachines.forEach(server -> network.block(node, server));
+        if (random.nextBoolean()) {
+            network.block(cluster.clientMachine, node);
+            simulation.schedule(Duration.ofMillis(random.nextInt(700, 2000)), () -> operator.declareNodeLost(node));
+        }
+        simulation.schedule(Duration.ofMillis(random.nextInt(2000, 8000)), () -> {
+            cluster.serverMachines.forEach(server -> network.unblock(node, server));
+            network.unblock(cluster.clientMachine, node);
+        });
     }
 
     /** An empty, old or damaged journal disk is safe under any other faults, on a minority of the nodes. */

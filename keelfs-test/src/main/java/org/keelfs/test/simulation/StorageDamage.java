@@ -50,6 +50,15 @@ final class StorageDamage {
         return oldDisks.putIfAbsent(node, node.getDisk().createSnapshot()) != null && mayDamageNode(node);
     }
 
+    /** Returns the saved length of all open blocks in whose pipelines the node is. */
+    long countSavedBytes(SimulatedNode node) {
+        return reference.getLiveBlocks().stream()
+                .filter(facts -> reference.state.blocks().isOpen(facts.blockId)
+                        && reference.getMembers(facts.blockId).contains(node.getName()))
+                .mapToLong(facts -> facts.savedLength)
+                .sum();
+    }
+
     void copyDisk(SimulatedNode node) {
         oldDisks.put(node, node.getDisk().createSnapshot());
     }
