@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 import org.apache.hadoop.fs.Path;
+import org.keelfs.bench.stream.DriverGroup.Throughput;
 
 /** Runs one operation on all clients at once, each in a closed loop on its own thread. */
 final class PhaseRunner implements Closeable {
@@ -22,20 +23,25 @@ final class PhaseRunner implements Closeable {
         void run(DataClient client) throws IOException;
     }
 
-    /** @param latencies the time of every operation, in nanoseconds */
-    record Measurement(double seconds, double storageCpuSeconds, Histogram latencies) {}
+    /**
+     * @param throughput that of all drivers together
+     * @param latencies the time of each of this driver's operations, in nanoseconds
+     */
+    record Measurement(Throughput throughput, double storageCpuSeconds, Histogram latencies) {}
 
     private final DataCluster cluster;
+    private final DriverGroup drivers;
     private final List<DataClient> clients = new ArrayList<>();
     private final ExecutorService threads = Executors.newCachedThreadPool();
 
-    PhaseRunner(DataCluster cluster, int clientCount, long seed) throws IOException {
+    PhaseRunner(DataCluster cluster, DriverGroup drivers, int clientCount, long seed) throws IOException {
         this.cluster = cluster;
+        this.drivers = drivers;
         SplittableRandom random = new SplittableRandom(seed);
         for (int index = 0; index < clientCount; index++) {
             clients.add(new DataClient(
                     cluster.clientConfiguration(),
-                    new Path("/stream/seed-" + seed + "/client-" + index),
+                    new Path(drivers.getDriverDirectory(), "client-" + index),
                     random.split()));
         }
     }
@@ -66,8 +72,9 @@ final class PhaseRunner implements Closeable {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("Interrupted while clients were running");
         }
-        double seconds = (System.nanoTime() - startNanos) / 1e9;
-        return new Measurement(seconds, cluster.getStorageCpuSeconds() - startCpuSeconds, latencies);
+        Throughput throughput = new Throughput(latencies.getTotalCount(), System.nanoTime() - startNanos);
+        double cpuSeconds = cluster.getStorageCpuSeconds() - startCpuSeconds;
+        return new Measurement(drivers.combineResults(throughput), cpuSeconds, latencies);
     }
 
     @Override

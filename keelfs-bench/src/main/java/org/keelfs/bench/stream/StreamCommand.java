@@ -41,6 +41,19 @@ public final class StreamCommand implements Callable<Integer> {
                     + " under /stream/seed-N there. CPU and memory are then not reported.")
     private @Nullable Path clientConfDirectory;
 
+    @Option(
+            names = "--drivers",
+            paramLabel = "N",
+            description = "The number of machines that run this command together, with --client-conf and the same seed."
+                    + " Each reports the throughput of all. Default: ${DEFAULT-VALUE}.")
+    private int driverCount = 1;
+
+    @Option(
+            names = "--driver-index",
+            paramLabel = "N",
+            description = "This machine's index among the --drivers, from 0.")
+    private int driverIndex;
+
     @Option(names = "--nodes", paramLabel = "N", description = "The storage node count. Default: ${DEFAULT-VALUE}.")
     private int nodeCount = 3;
 
@@ -76,12 +89,23 @@ public final class StreamCommand implements Callable<Integer> {
                     "expected --nodes >= 3 and positive --clients, --file-mib and --duration, got " + nodeCount + ", "
                             + clientCount + ", " + fileMebibytes + " and " + phaseSeconds);
         }
+        if (driverIndex < 0 || driverIndex >= driverCount || (driverCount > 1 && clientConfDirectory == null)) {
+            throw new ConfigurationException(
+                    "expected 0 <= --driver-index < --drivers, and --client-conf for more than one" + " driver, got "
+                            + driverIndex + " and " + driverCount);
+        }
         Results results = new Results(command.name(), options);
 
-        results.put("clients", clientCount);
+        results.put("clients", clientCount * driverCount);
         options.runInDirectory(results, runDirectory -> {
             try (DataCluster cluster = startCluster(runDirectory.resolve("cluster"));
-                    PhaseRunner runner = new PhaseRunner(cluster, clientCount, options.getSeed())) {
+                    DriverGroup drivers = new DriverGroup(
+                            cluster.clientConfiguration(),
+                            new org.apache.hadoop.fs.Path("/stream/seed-" + options.getSeed()),
+                            driverCount,
+                            driverIndex);
+                    PhaseRunner runner = new PhaseRunner(
+                            cluster, drivers, clientCount, options.getSeed() * driverCount + driverIndex)) {
                 runPhases(runner, results);
                 if (clientConfDirectory == null) {
                     results.put("nodes", nodeCount);
@@ -134,8 +158,8 @@ public final class StreamCommand implements Callable<Integer> {
     }
 
     private void putStream(Results results, String name, long fileBytes, Measurement measurement) {
-        double gigabytes = measurement.latencies().getTotalCount() * fileBytes / 1e9;
-        results.put(name + "MegabytesPerSecond", gigabytes * 1000 / measurement.seconds());
+        double gigabytes = measurement.throughput().operationCount() * fileBytes / 1e9;
+        results.put(name + "MegabytesPerSecond", measurement.throughput().getOperationsPerSecond() * fileBytes / 1e6);
         if (clientConfDirectory == null) {
             results.put(name + "CpuSecondsPerGigabyte", measurement.storageCpuSeconds() / gigabytes);
         }
@@ -143,8 +167,8 @@ public final class StreamCommand implements Callable<Integer> {
     }
 
     private void putOperations(Results results, String name, Measurement measurement) {
-        long operationCount = measurement.latencies().getTotalCount();
-        results.put(name + "PerSecond", operationCount / measurement.seconds());
+        long operationCount = measurement.throughput().operationCount();
+        results.put(name + "PerSecond", measurement.throughput().getOperationsPerSecond());
         results.put(name + "P99Millis", measurement.latencies().getValueAtPercentile(99) / 1e6);
         if (clientConfDirectory == null) {
             results.put(name + "CpuMicros", measurement.storageCpuSeconds() * 1e6 / operationCount);
