@@ -6,12 +6,15 @@ import java.util.List;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.storage.replica.InventoryListener;
+import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaChange;
+import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.VolumeStatus;
 
 /** Feeds the inventory's events to one report stream per metadata server. Every method is called on the context's loop. */
 public final class ReportService {
     private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration OPEN_REPLICA_DELAY = Duration.ofMillis(200);
 
     private final ReportContext context;
     private final Duration digestInterval;
@@ -24,6 +27,7 @@ public final class ReportService {
 
     private int nextDigestVolumeIndex;
     private boolean sendScheduled;
+    private boolean delayedSendScheduled;
     private boolean closed;
 
     public ReportService(ReportContext context, List<NodeAddress> servers, Duration digestInterval) {
@@ -86,13 +90,27 @@ public final class ReportService {
         }
         changeLog.append(
                 ReportMessages.toMessage(change, ReportMessages.formatVolumeId(volumes.get(change.volumeIndex()))));
-        if (!sendScheduled) {
+        Replica current = change.current();
+        if (change.previous() == null && current != null && current.state() == ReplicaState.OPEN) {
+            // No call waits for a new open replica, so it shares a message with a later receipt if one comes soon.
+            if (!delayedSendScheduled) {
+                delayedSendScheduled = true;
+                context.loop().schedule(OPEN_REPLICA_DELAY, () -> {
+                    delayedSendScheduled = false;
+                    sendChanges();
+                });
+            }
+        } else if (!sendScheduled) {
             sendScheduled = true;
             context.loop().execute(() -> {
                 sendScheduled = false;
-                dialers.forEach(dialer -> dialer.runOnStream(_ -> {}));
+                sendChanges();
             });
         }
+    }
+
+    private void sendChanges() {
+        dialers.forEach(dialer -> dialer.runOnStream(_ -> {}));
     }
 
     private void updateVolume(VolumeStatus status) {
