@@ -151,11 +151,13 @@ final class DataSocket implements Closeable {
     /** Discards input until the peer closes. Closing earlier would reset the connection and could lose a reply. */
     void drainInput(ByteBuffer scratch) {
         try {
-            while (true) {
-                readChannel(scratch.clear(), 1);
-            }
+            do {
+                readStartMillis = watchdog.getNowMillis();
+            } while (channel.read(scratch.clear()) >= 0 && !timedOut);
         } catch (IOException e) {
             LOG.trace("Drained {}: {}", channel, e.toString());
+        } finally {
+            readStartMillis = NOT_BLOCKED;
         }
     }
 

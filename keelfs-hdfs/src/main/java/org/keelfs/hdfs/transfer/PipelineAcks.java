@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,7 +35,8 @@ final class PipelineAcks {
     private final DataSocket upstream;
     private final @Nullable DataSocket downstream;
     private final int downstreamCount;
-    private final TransferSettings settings;
+    private final Duration ackTimeout;
+    private final Duration idleTimeout;
     private final ReplicaWriter writer;
     private final List<Status> successReplies;
     private final Queue<PendingPacket> unacknowledgedPackets = new ArrayDeque<>();
@@ -44,6 +46,7 @@ final class PipelineAcks {
     private int storedCount;
 
     private boolean ended;
+    private boolean complete;
 
     PipelineAcks(
             long blockId,
@@ -56,7 +59,9 @@ final class PipelineAcks {
         this.upstream = upstream;
         this.downstream = downstream;
         this.downstreamCount = downstreamCount;
-        this.settings = settings;
+        this.ackTimeout = settings.getDownstreamTimeout(downstreamCount);
+        // An idle writer is the first member's to time out; it then closes the connections.
+        this.idleTimeout = settings.idleTimeout().plus(settings.idleTimeout());
         this.writer = writer;
         this.successReplies = Collections.nCopies(downstreamCount + 1, Status.SUCCESS);
         restartDownstreamTimeout();
@@ -91,15 +96,26 @@ final class PipelineAcks {
 
     /** Reads the next member's acks until the last one or a failure. Runs on a thread of its own. */
     void relayAcks(DataSocket source) {
-        try {
-            boolean expectingMore = true;
-            while (expectingMore) {
-                expectingMore = acceptAck(source.readMessage(PipelineAckProto.parser()), !source.hasBufferedInput());
-            }
-        } catch (IOException e) {
-            reportFailure(List.of(Status.SUCCESS, Status.ERROR), "the next member failed: " + e);
+        boolean expectingMore = true;
+        while (expectingMore) {
+            expectingMore = relayAck(source);
         }
         source.abort();
+    }
+
+    /** Waits for the next member's next ack, and returns false if it was the last one or a failure. */
+    boolean relayAck(DataSocket source) {
+        try {
+            return acceptAck(source.readMessage(PipelineAckProto.parser()), !source.hasBufferedInput());
+        } catch (IOException e) {
+            reportFailure(List.of(Status.SUCCESS, Status.ERROR), "the next member failed: " + e);
+            return false;
+        }
+    }
+
+    /** Returns whether the block's last packet has been acknowledged upstream. */
+    synchronized boolean isComplete() {
+        return complete;
     }
 
     void reportLocalFailure(IOException error) {
@@ -139,6 +155,7 @@ final class PipelineAcks {
             acks.writeBytes(DataSocket.encodeMessage(createAck(packet.sequenceNumber(), successReplies))
                     .array());
             ended = packet.last();
+            complete = ended;
         }
         storedCount -= readyCount;
         upstream.writeFully(ByteBuffer.wrap(acks.toByteArray()));
@@ -159,11 +176,7 @@ final class PipelineAcks {
 
     private void restartDownstreamTimeout() {
         if (downstream != null) {
-            // An idle writer is the first member's to time out; it then closes the connections.
-            downstream.setTimeout(
-                    forwardedPackets.isEmpty()
-                            ? settings.idleTimeout().multipliedBy(2)
-                            : settings.getDownstreamTimeout(downstreamCount));
+            downstream.setTimeout(forwardedPackets.isEmpty() ? idleTimeout : ackTimeout);
         }
     }
 

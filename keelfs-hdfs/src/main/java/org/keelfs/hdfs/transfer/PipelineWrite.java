@@ -14,19 +14,12 @@ import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.ReplicaWriter;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * WRITE_BLOCK: one member of a client's pipeline. Requests and packets are forwarded before they are stored, so all
  * members write and sync at the same time.
  */
 final class PipelineWrite implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(PipelineWrite.class);
-
-    /** Packets that arrive back to back share one ack write, and one sync if they need it. */
-    private static final int MAX_BATCH_PACKET_COUNT = 16;
-
     private final TransferContext context;
     private final DataSocket upstream;
     private final OpWriteBlockProto request;
@@ -61,7 +54,7 @@ final class PipelineWrite implements AutoCloseable {
             awaitDownstreamSetup();
             upstream.writeMessage(WireFormat.SUCCESS);
             if (request.getStage() != BlockConstructionStage.PIPELINE_CLOSE_RECOVERY) {
-                streamPackets(writer, format);
+                new PacketLoop(context, request, upstream, downstream, writer, format).run();
             }
         }
     }
@@ -159,81 +152,5 @@ final class PipelineWrite implements AutoCloseable {
             response.setFirstBadLink(WireFormat.getAddress(request.getTargets(0).getId()));
         }
         return RefusedRequestException.sendRefusal(upstream, response);
-    }
-
-    private void streamPackets(ReplicaWriter writer, ChecksumFormat format) {
-        DataSocket next = downstream;
-        PipelineAcks acks = new PipelineAcks(
-                block.getBlockId(), upstream, next, request.getTargetsCount(), context.settings(), writer);
-        if (next != null) {
-            context.threads().execute(() -> acks.relayAcks(next));
-        }
-        try (PacketReceiver receiver = new PacketReceiver(upstream, format, context)) {
-            try {
-                storePackets(receiver, acks, writer, format);
-            } catch (IOException e) {
-                acks.reportLocalFailure(e);
-            }
-            upstream.cancelReset();
-            writer.close();
-            receiver.drainInput();
-        }
-    }
-
-    private void storePackets(PacketReceiver receiver, PipelineAcks acks, ReplicaWriter writer, ChecksumFormat format)
-            throws IOException {
-        boolean syncRequired = false;
-        for (int batchCount = 1; ; batchCount++) {
-            Packet packet = receiver.receivePacket();
-            if (!acks.addPacket(packet) || !forwardPacket(packet)) {
-                return;
-            }
-            if (downstream != null) {
-                // A client that is blocked on a member with a hung disk would fail its flush before it replaced it.
-                upstream.scheduleReset(context.settings().getDownstreamTimeout(request.getTargetsCount() + 1));
-            }
-            if (!packet.isHeartbeat()) {
-                writer.write(packet.header().getOffsetInBlock(), packet.data(), packet.checksums(), format);
-                syncRequired |=
-                        packet.header().getSyncBlock() || context.settings().syncOnFlush();
-            }
-            if (packet.header().getLastPacketInBlock()) {
-                finalizeReplica(writer, packet);
-                acks.markStored();
-                return;
-            }
-            if (batchCount == MAX_BATCH_PACKET_COUNT || !receiver.hasNextPacketStarted()) {
-                if (syncRequired) {
-                    writer.sync();
-                }
-                acks.markStored();
-                syncRequired = false;
-                batchCount = 0;
-            }
-            upstream.cancelReset();
-        }
-    }
-
-    /** Returns false if the next member failed. Its ack thread reports that, or the error that it sent first. */
-    private boolean forwardPacket(Packet packet) {
-        try {
-            if (downstream != null) {
-                downstream.writeFully(packet.frame());
-            }
-            return true;
-        } catch (IOException e) {
-            LOG.debug("Cannot forward a packet of block {}: {}", block.getBlockId(), e.toString());
-            return false;
-        }
-    }
-
-    private void finalizeReplica(ReplicaWriter writer, Packet lastPacket) throws IOException {
-        long blockLength =
-                lastPacket.header().getOffsetInBlock() + lastPacket.header().getDataLen();
-        if (writer.getLength() != blockLength) {
-            throw new ProtocolException("The last packet of block " + block.getBlockId() + " ends at " + blockLength
-                    + ", but the replica has " + writer.getLength() + " bytes");
-        }
-        writer.finalizeReplica();
     }
 }

@@ -53,6 +53,6 @@ public record TransferSettings(
 
     /** Members further upstream wait longer, so the member just before a silent one is the one that reports it. */
     Duration getDownstreamTimeout(int downstreamCount) {
-        return pipelineTimeout.multipliedBy(downstreamCount + 1L);
+        return Duration.ofMillis(pipelineTimeout.toMillis() * (downstreamCount + 1L));
     }
 }

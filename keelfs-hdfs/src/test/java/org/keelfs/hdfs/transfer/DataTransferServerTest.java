@@ -189,7 +189,8 @@ final class DataTransferServerTest {
         pipeline.sendPacket(contents, 0, 700);
         listeners.get(failedIndex).close();
 
-        assertThat(pipeline.readAck().getReplyList().indexOf(ERROR)).isEqualTo(failedIndex);
+        assertThat(pipeline.sendPacket(contents, 512, 800).getReplyList().indexOf(ERROR))
+                .isEqualTo(failedIndex);
     }
 
     @Test

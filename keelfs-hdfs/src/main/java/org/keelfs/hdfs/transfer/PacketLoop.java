@@ -1,0 +1,150 @@
+package org.keelfs.hdfs.transfer;
+
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.time.Duration;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.ReplicaWriter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Forwards, stores and acknowledges the packets of one pipeline member.
+ *
+ * <p>A sender of short, single packets waits for each ack, as for a small file or a flush, so this thread reads the next
+ * member's ack itself. A second thread takes that over once the sender streams.
+ */
+final class PacketLoop {
+    private static final Logger LOG = LoggerFactory.getLogger(PacketLoop.class);
+
+    /** Packets that arrive back to back share one ack write, and one sync if they need it. */
+    private static final int MAX_BATCH_PACKET_COUNT = 16;
+
+    private static final int MIN_STREAMING_PACKET_BYTES = 48 << 10;
+
+    private final TransferContext context;
+    private final long blockId;
+    private final boolean firstMember;
+    private final DataSocket upstream;
+    private final @Nullable DataSocket downstream;
+    private final ReplicaWriter writer;
+    private final ChecksumFormat format;
+    private final PipelineAcks acks;
+    private final Duration diskTimeout;
+    private boolean ackThreadStarted;
+    private boolean syncRequired;
+    private int batchPacketCount;
+
+    PacketLoop(
+            TransferContext context,
+            OpWriteBlockProto request,
+            DataSocket upstream,
+            @Nullable DataSocket downstream,
+            ReplicaWriter writer,
+            ChecksumFormat format) {
+        this.context = context;
+        this.blockId = request.getHeader().getBaseHeader().getBlock().getBlockId();
+        this.firstMember = !request.hasSource();
+        this.upstream = upstream;
+        this.downstream = downstream;
+        this.writer = writer;
+        this.format = format;
+        this.acks =
+                new PipelineAcks(blockId, upstream, downstream, request.getTargetsCount(), context.settings(), writer);
+        this.diskTimeout = context.settings().getDownstreamTimeout(request.getTargetsCount() + 1);
+    }
+
+    /** Returns when the connections can be closed. */
+    void run() {
+        try (PacketReceiver receiver = new PacketReceiver(upstream, format, context)) {
+            try {
+                boolean expectingMore = true;
+                while (expectingMore) {
+                    expectingMore = handlePacket(receiver.receivePacket(), receiver.hasNextPacketStarted());
+                }
+            } catch (IOException e) {
+                acks.reportLocalFailure(e);
+            }
+            writer.close();
+            // A client can send a heartbeat after its last packet; a member forwards nothing after it.
+            if (firstMember || !acks.isComplete()) {
+                receiver.drainInput();
+            }
+        }
+    }
+
+    /** Returns false after the last packet or a failure of a later member. */
+    private boolean handlePacket(Packet packet, boolean nextPacketStarted) throws IOException {
+        if (!acks.addPacket(packet)) {
+            return false;
+        }
+        DataSocket next = downstream;
+        if (next == null) {
+            storePacket(packet, nextPacketStarted);
+            return !packet.header().getLastPacketInBlock();
+        }
+        if (!forwardPacket(next, packet)) {
+            startAckThread(next);
+            return false;
+        }
+        if (nextPacketStarted || packet.header().getDataLen() >= MIN_STREAMING_PACKET_BYTES) {
+            startAckThread(next);
+        }
+        // A client that is blocked on a member with a hung disk would fail its flush before it replaced that member.
+        upstream.scheduleReset(diskTimeout);
+        try {
+            storePacket(packet, nextPacketStarted);
+        } finally {
+            upstream.cancelReset();
+        }
+        return ackThreadStarted ? !packet.header().getLastPacketInBlock() : acks.relayAck(next);
+    }
+
+    private void storePacket(Packet packet, boolean nextPacketStarted) throws IOException {
+        if (!packet.isHeartbeat()) {
+            writer.write(packet.header().getOffsetInBlock(), packet.data(), packet.checksums(), format);
+            syncRequired |= packet.header().getSyncBlock() || context.settings().syncOnFlush();
+        }
+        if (packet.header().getLastPacketInBlock()) {
+            finalizeReplica(packet);
+            acks.markStored();
+        } else if (++batchPacketCount == MAX_BATCH_PACKET_COUNT || !nextPacketStarted) {
+            if (syncRequired) {
+                writer.sync();
+            }
+            acks.markStored();
+            syncRequired = false;
+            batchPacketCount = 0;
+        }
+    }
+
+    private void startAckThread(DataSocket next) {
+        if (!ackThreadStarted) {
+            ackThreadStarted = true;
+            context.threads().execute(() -> acks.relayAcks(next));
+        }
+    }
+
+    /** Returns false if the next member failed. The ack thread reports that, or the error that it sent first. */
+    private boolean forwardPacket(DataSocket next, Packet packet) {
+        try {
+            next.writeFully(packet.frame());
+            return true;
+        } catch (IOException e) {
+            LOG.debug("Cannot forward a packet of block {}: {}", blockId, e.toString());
+            return false;
+        }
+    }
+
+    private void finalizeReplica(Packet lastPacket) throws IOException {
+        long blockLength =
+                lastPacket.header().getOffsetInBlock() + lastPacket.header().getDataLen();
+        if (writer.getLength() != blockLength) {
+            throw new ProtocolException("The last packet of block " + blockId + " ends at " + blockLength
+                    + ", but the replica has " + writer.getLength() + " bytes");
+        }
+        writer.finalizeReplica();
+    }
+}
