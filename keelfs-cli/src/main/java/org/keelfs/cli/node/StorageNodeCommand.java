@@ -40,6 +40,7 @@ public final class StorageNodeCommand extends NodeCommand {
                 runtime.getEventLoop("control"));
         BlockTokens tokens = new BlockTokens(ClusterSecret.load(configuration), runtime.getClock(), configuration);
         services.listen(entry.address(), new ReplicaAccess(store, tokens, node.getReadGate()));
+        HeapTrimmer.start(runtime.getEventLoop("control"));
         return new StorageMonitor(node, store);
     }
 }
