@@ -1,9 +1,8 @@
 package org.keelfs.metadata.replication;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -35,14 +34,15 @@ final class CopyScheduler {
     /** After a failure, a source is used for this long only if the other holders are busy. It may be about to fall silent. */
     private static final long SOURCE_PENALTY_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /** The most consecutive small copies of one source that go to one target, where they share a connection. */
-    private static final int MAX_BATCH_COPY_COUNT = 64;
+    /** For this long, the small copies of one source go to the same few targets, and so reuse their connections. */
+    private static final long PAIRING_PERIOD_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final int PAIRED_TARGET_COUNT = 4;
 
     private static final class Copy {
         final ReplicaVersion version;
         final int sourceNode;
         final int targetNode;
-        int batchPosition;
         boolean cancelled;
 
         Copy(ReplicaVersion version, int sourceNode, int targetNode) {
@@ -60,10 +60,6 @@ final class CopyScheduler {
     private final RandomGenerator random;
     private final BlockAssessment assessment;
     private final Long2ObjectLinkedOpenHashMap<List<Copy>> copiesByBlockId = new Long2ObjectLinkedOpenHashMap<>();
-
-    /** The last copy of each source, while it is running. */
-    private final Int2ObjectMap<Copy> lastCopyBySource = new Int2ObjectOpenHashMap<>();
-
     private final Int2LongMap failureNanosBySource = new Int2LongOpenHashMap();
     private final CopyWindows outgoing;
     private final CopyWindows incoming;
@@ -116,13 +112,7 @@ final class CopyScheduler {
         ReplicaVersion version = cluster.getVersion(block.getBlockId());
         IntList holders = new IntArrayList(block.getCountedNodes());
         holders.addAll(expectedNodes);
-        IntList excludedNodes = findIrreplaceableNodes(version);
-        Copy previous = lastCopyBySource.get(sourceNode);
-        boolean extendsBatch = previous != null && canExtendBatch(previous, version, holders, excludedNodes);
-        int targetNode = extendsBatch
-                ? previous.targetNode
-                : placement.chooseRepairTarget(
-                        version.getLength(), holders, excludedNodes, incoming::getUsedSlots, CopyWindows.SLOT_COUNT);
+        int targetNode = chooseTarget(sourceNode, version.getLength(), holders, findIrreplaceableNodes(version));
         if (targetNode == BlockPlacement.NO_NODE
                 || (needsNewRack && placement.countInSameRack(holders, targetNode) > 0)) {
             return Attempt.IMPOSSIBLE;
@@ -131,8 +121,6 @@ final class CopyScheduler {
             return Attempt.BUSY;
         }
         Copy copy = new Copy(version, sourceNode, targetNode);
-        copy.batchPosition = extendsBatch ? previous.batchPosition + 1 : 0;
-        lastCopyBySource.put(sourceNode, copy);
         copiesByBlockId
                 .computeIfAbsent(version.getBlockId(), _ -> new ArrayList<>(1))
                 .add(copy);
@@ -170,14 +158,21 @@ final class CopyScheduler {
         }
     }
 
-    private boolean canExtendBatch(Copy previous, ReplicaVersion version, IntList holders, IntList excludedNodes) {
-        return !previous.cancelled
-                && previous.batchPosition + 1 < MAX_BATCH_COPY_COUNT
-                && incoming.isSmall(version.getLength())
-                && !incoming.isFull(previous.targetNode)
-                && !excludedNodes.contains(previous.targetNode)
-                && placement.countInSameRack(holders, previous.targetNode) == 0
-                && placement.isWritable(previous.targetNode, version.getLength());
+    /** Every source is paired by the same shifts of its index, which spreads the copies evenly over the targets. */
+    private int chooseTarget(int sourceNode, long length, IntList holders, IntList excludedNodes) {
+        long period = cluster.nowNanos() / PAIRING_PERIOD_NANOS;
+        for (int index = 0; incoming.isSmall(length) && index < PAIRED_TARGET_COUNT; index++) {
+            long shift = HashCommon.murmurHash3(period * PAIRED_TARGET_COUNT + index);
+            int nodeIndex = Math.floorMod(sourceNode + shift, cluster.roster().getNodeCount());
+            if (!incoming.isFull(nodeIndex)
+                    && !excludedNodes.contains(nodeIndex)
+                    && placement.countInSameRack(holders, nodeIndex) == 0
+                    && placement.isWritable(nodeIndex, length)) {
+                return nodeIndex;
+            }
+        }
+        return placement.chooseRepairTarget(
+                length, holders, excludedNodes, incoming::getUsedSlots, CopyWindows.SLOT_COUNT);
     }
 
     /** Returns the responsive holder with the lowest rank. Ties are broken at random. */
@@ -251,7 +246,6 @@ final class CopyScheduler {
         }
         outgoing.removeCopy(copy.sourceNode, copy.version.getLength());
         incoming.removeCopy(copy.targetNode, copy.version.getLength());
-        lastCopyBySource.remove(copy.sourceNode, copy);
         copyCount--;
         completionListener.accept(blockId);
     }

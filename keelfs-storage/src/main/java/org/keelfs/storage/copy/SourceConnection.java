@@ -22,8 +22,9 @@ final class SourceConnection implements ConnectionHandler<CopyPiece> {
     private final Consumer<SourceConnection> closeListener;
     private final Long2ObjectMap<IncomingCopy> copiesById = new Long2ObjectLinkedOpenHashMap<>();
     private long lastCopyId;
+    private long lastCopyIdAtKeepAlive;
 
-    /** {@code closeListener} runs at least once, when the connection has failed or its last copy has ended. */
+    /** {@code closeListener} runs at least once, when the connection has failed or has had no copy for a keep-alive interval. */
     SourceConnection(Network network, EventLoop loop, NodeAddress source, Consumer<SourceConnection> closeListener) {
         this.closeListener = closeListener;
         connection = network.connect(source, CopyProtocol.PROTOCOL, loop, this);
@@ -38,9 +39,6 @@ final class SourceConnection implements ConnectionHandler<CopyPiece> {
 
     void removeCopy(long copyId) {
         copiesById.remove(copyId);
-        if (copiesById.isEmpty()) {
-            close();
-        }
     }
 
     void sendRequest(long copyId, CopyRequest.Builder request) {
@@ -53,6 +51,11 @@ final class SourceConnection implements ConnectionHandler<CopyPiece> {
         IncomingCopy copy = copiesById.get(piece.getCopyId());
         if (copy != null) {
             copy.receivePiece(piece);
+        } else if (piece.getCopyId() == 0) {
+            if (copiesById.isEmpty() && lastCopyId == lastCopyIdAtKeepAlive) {
+                close();
+            }
+            lastCopyIdAtKeepAlive = lastCopyId;
         }
     }
 
