@@ -84,13 +84,14 @@ public final class KeelfsDeployment implements Deployment {
                     Configuration.of(Map.of()).get(NodeSettings.WARM_UP_ROUNDS).toString());
         }
         allSettings.putAll(options.getSettings());
+        // The large range comes first, because the cluster's could split the only gap that fits it.
+        ports = PortRange.reserve(dataset.nodeCount() * FleetSpec.PORTS_PER_NODE);
         cluster = LocalCluster.create(
                 runDirectory.resolve("cluster"),
                 ClusterSpec.DEFAULT.withStorageNodes(0, 1).withSettings(allSettings));
         checkpointIntervalRecords = cluster.getConfiguration().get(CheckpointSettings.INTERVAL_RECORDS);
         warmsUp = cluster.getConfiguration().get(NodeSettings.WARM_UP_ROUNDS) > 0;
         KeelfsDataset.install(datasetDirectory, cluster);
-        ports = PortRange.reserve(dataset.nodeCount() * FleetSpec.PORTS_PER_NODE);
         FleetSpec spec = new FleetSpec(
                 dataset,
                 datasetDirectory.toString(),

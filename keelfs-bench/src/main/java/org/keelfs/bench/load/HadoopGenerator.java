@@ -1,5 +1,6 @@
 package org.keelfs.bench.load;
 
+import org.apache.hadoop.hdfs.HdfsConfiguration;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,8 @@ public final class HadoopGenerator implements LoadGenerator {
     @Override
     public void initialize(LoadSpec spec, int firstClient, int endClient) throws IOException {
         AnswerChecker checker = new AnswerChecker(spec);
-        Configuration configuration = new Configuration();
+        // If HDFS's defaults were registered later, every client's copy would parse them again at its first failover.
+        Configuration configuration = new HdfsConfiguration();
         spec.clientSettings().forEach(configuration::set);
         SeededHash seeds = new SeededHash(spec.fleet().dataset().seed(), spec.name());
         for (int clientIndex = firstClient; clientIndex < endClient; clientIndex++) {

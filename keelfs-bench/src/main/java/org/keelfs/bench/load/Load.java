@@ -13,13 +13,16 @@ import org.keelfs.cli.support.Polling;
 
 /** The driver's handle on the clients of one load. */
 public final class Load implements AutoCloseable {
-    /** A Hadoop client has up to three sockets and three selectors, and a JVM usually at most 20,000 open files. */
-    private static final int MAX_HADOOP_CLIENTS_PER_JVM = 1_000;
+    /**
+     * A Hadoop client replaces two threads when it fails over, and a JVM starts and ends threads one at a time. Real
+     * clients have a JVM each.
+     */
+    private static final int MAX_HADOOP_CLIENTS_PER_JVM = 100;
 
     private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(30);
 
     private final LoadSpec spec;
-    private double firstGeneratorWriteOutageSeconds;
+    private double hadoopWriteOutageSeconds;
     private final List<ChildGroup<LoadGenerator>> groups = new ArrayList<>();
 
     private Load(LoadSpec spec, Path logDirectory) throws IOException {
@@ -71,13 +74,17 @@ public final class Load implements AutoCloseable {
     /** Returns what ended since the previous call. */
     public LoadSummary takeSummary() {
         List<LoadSummary> summaries = callGenerators((generator, _) -> generator.takeSummary());
-        firstGeneratorWriteOutageSeconds = summaries.getFirst().getWriteOutageSeconds();
+        hadoopWriteOutageSeconds = summaries.stream()
+                .limit(Math.ceilDiv(spec.hadoopClientCount(), MAX_HADOOP_CLIENTS_PER_JVM))
+                .mapToDouble(LoadSummary::getWriteOutageSeconds)
+                .max()
+                .orElse(0);
         return summaries.stream().reduce(LoadSummary::add).orElseThrow();
     }
 
-    /** Returns the write outage, in the last summary, of the first JVM of unmodified Hadoop clients alone. */
+    /** Returns the write outage, in the last summary, of the unmodified Hadoop clients alone. */
     public double getHadoopWriteOutageSeconds() {
-        return firstGeneratorWriteOutageSeconds;
+        return hadoopWriteOutageSeconds;
     }
 
     /**

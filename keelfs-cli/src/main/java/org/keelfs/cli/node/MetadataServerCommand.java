@@ -43,9 +43,6 @@ import picocli.CommandLine.Command;
 public final class MetadataServerCommand extends NodeCommand {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataServerCommand.class);
 
-    /** Enough for the connections of 10,000 clients and 3,000 storage nodes. The kernel needs 8 bytes for each. */
-    private static final int RESERVED_DESCRIPTOR_COUNT = 32_768;
-
     private static final Duration ACTIVE_SEARCH_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration ACTION_TIMEOUT = Duration.ofMinutes(10);
 
@@ -81,6 +78,7 @@ public final class MetadataServerCommand extends NodeCommand {
                 configuration,
                 protocolFactory.apply(server.getClientService()));
         frontEnd.complete(rpcServer);
+        rpcServer.closeListenerFirstOnExit();
         runtime.getWorkerPool("class-initializer", 1).execute(AotCache::initializeClasses);
         runtime.getWorkerPool("warm-up", 1)
                 .execute(() -> warmUp(server, new ClientPathWarmUp(runtime, rpcEventLoops, protocolFactory)));
@@ -92,7 +90,6 @@ public final class MetadataServerCommand extends NodeCommand {
      * failure costs only speed, so the server continues.
      */
     private static void warmUp(MetadataServer server, ClientPathWarmUp warmUp) {
-        DescriptorTable.reserve(RESERVED_DESCRIPTOR_COUNT);
         int roundCount = server.getContext().configuration().get(NodeSettings.WARM_UP_ROUNDS);
         if (roundCount == 0) {
             return;

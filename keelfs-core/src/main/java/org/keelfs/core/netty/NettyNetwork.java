@@ -1,5 +1,6 @@
 package org.keelfs.core.netty;
 
+import org.keelfs.core.net.Port;
 import com.google.protobuf.MessageLite;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -73,6 +74,10 @@ final class NettyNetwork implements Network {
                             + protocol.name() + ": " + binding.cause(),
                     binding.cause());
         }
+        if (protocol.port() == Port.HEARTBEAT || protocol.port() == Port.REPORT) {
+            // A storage node that reconnects while the listener closes can lose its SYN, and then waits for a second.
+            DescriptorTable.closeFirstOnExit(binding.channel());
+        }
         return () -> {
             binding.channel().close().awaitUninterruptibly();
             channels.close();
@@ -96,7 +101,7 @@ final class NettyNetwork implements Network {
         });
         Runnable dial = () -> {
             InetSocketAddress socketAddress = address.resolve(protocol.port());
-            eventLoop.execute(() -> openChannel(socketAddress, nettyLoop, connection));
+            eventLoop.execute(() -> openChannel(socketAddress, protocol.port(), nettyLoop, connection));
         };
         // A name lookup can block, so it must not run on an event loop.
         if (NetUtil.isValidIpV4Address(address.host())) {
@@ -108,7 +113,7 @@ final class NettyNetwork implements Network {
     }
 
     private static void openChannel(
-            InetSocketAddress socketAddress, NettyEventLoop eventLoop, NettyConnection<?, ?> connection) {
+            InetSocketAddress socketAddress, Port port, NettyEventLoop eventLoop, NettyConnection<?, ?> connection) {
         if (socketAddress.isUnresolved()) {
             connection.fail("cannot resolve the host name '" + socketAddress.getHostString() + "'");
             return;
@@ -118,6 +123,9 @@ final class NettyNetwork implements Network {
             channel.connect(socketAddress).addListener(attempt -> {
                 if (!attempt.isSuccess()) {
                     connection.fail(String.valueOf(attempt.cause().getMessage()));
+                } else if (port == Port.MAIN) {
+                    // This is the edit log, and the end of the writer's connections starts the election.
+                    DescriptorTable.closeFirstOnExit(channel);
                 }
             });
         });

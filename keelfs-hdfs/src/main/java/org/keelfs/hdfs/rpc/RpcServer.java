@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.rpc;
 
+import org.keelfs.core.netty.DescriptorTable;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -67,6 +68,14 @@ public final class RpcServer implements AutoCloseable {
 
     public InetSocketAddress getAddress() {
         return (InetSocketAddress) listener.localAddress();
+    }
+
+    /**
+     * Makes the port refuse connections before any client can notice the death of this process. A client that reconnects
+     * while the listener closes can lose its SYN, and then waits for a second.
+     */
+    public void closeListenerFirstOnExit() {
+        DescriptorTable.closeFirstOnExit(listener);
     }
 
     public RpcStatistics getStatistics() {
