@@ -1,12 +1,12 @@
 package org.keelfs.bench.load;
 
-import org.apache.hadoop.hdfs.HdfsConfiguration;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.keelfs.bench.dataset.SeededHash;
 
 /**

@@ -1,6 +1,5 @@
 package org.keelfs.core.netty;
 
-import org.keelfs.core.net.Port;
 import com.google.protobuf.MessageLite;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -23,6 +22,7 @@ import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.net.Listener;
 import org.keelfs.core.net.Network;
 import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.net.Port;
 import org.keelfs.core.net.Protocol;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.netty.proto.HandshakeChallenge;

@@ -1,6 +1,5 @@
 package org.keelfs.hdfs.rpc;
 
-import org.keelfs.core.netty.DescriptorTable;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.core.netty.DescriptorTable;
 import org.keelfs.core.netty.NettyTransport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
