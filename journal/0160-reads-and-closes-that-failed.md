@@ -36,7 +36,7 @@ heartbeats now carry the uptime, and the server lists the oldest process first. 
 
 Hadoop's client uses one timeout for a blocked socket write and for a whole flush or close. If its sender is blocked in a
 write, it notices the hung member only when the close times out as well, so no value of that timeout helps. The earlier test
-wrote 20 KB, which never blocks.
+wrote 20 KB, which never blocks. With 5 MB it failed with "No ack received after 47s".
 
 - **The process or machine hangs.** Nothing on the server can act. The generated configuration now asks for a send buffer that
   holds the client's whole window of 5.2 MB, so that it waits for acks, which time out 30 s earlier. This needs

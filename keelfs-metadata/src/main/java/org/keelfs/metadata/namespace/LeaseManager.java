@@ -49,6 +49,9 @@ final class LeaseManager {
     /** The blocks with a running recovery attempt, which a new one must not replace, or a slow one would never end. */
     private final LongSet recoveringBlockIds = new LongLinkedOpenHashSet();
 
+    /** The blocks that have had an attempt, until they are closed or deleted, which can happen between two attempts. */
+    private final LongSet attemptedBlockIds = new LongLinkedOpenHashSet();
+
     LeaseManager(CallSupport support, Clock clock) {
         this.tree = support.state().getTree();
         this.blocks = support.state().getFileBlocks();
@@ -123,8 +126,9 @@ final class LeaseManager {
     /** Recovers expired leases, and restarts recoveries that failed or that an earlier active server began. */
     void checkLeases() {
         renewals.removeFormerHolders();
-        for (long blockId : recoveringBlockIds.toLongArray()) {
+        for (long blockId : attemptedBlockIds.toLongArray()) {
             if (blocks.findWrittenFile(blockId) == 0) {
+                attemptedBlockIds.remove(blockId);
                 recoveringBlockIds.remove(blockId);
                 cluster.cancelRecovery(blockId);
             }
@@ -159,6 +163,7 @@ final class LeaseManager {
                     blocks.getLength(blockId),
                     blocks.getMembers(blockId),
                     lease.getMinReplicaCount());
+            attemptedBlockIds.add(blockId);
             cluster.recoverBlock(request, outcome -> finishRecovery(request, outcome));
         }
         return blockId == 0;

@@ -36,7 +36,7 @@ public final class BlockRecovery implements AutoCloseable {
      * that may hold the only complete replica until that member answers or is declared lost.
      */
     public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
-        cancelRecovery(request.blockId());
+        cancelAttempt(request.blockId());
         RecoveryAttempt attempt = new RecoveryAttempt(
                 applyLoop,
                 orderSender,
@@ -66,8 +66,14 @@ public final class BlockRecovery implements AutoCloseable {
         return blockCount;
     }
 
-    /** Abandons the block's attempt, if there is one. */
+    /** Abandons the block's attempt, if there is one, and forgets its earlier ones. */
     public void cancelRecovery(long blockId) {
+        failedBlockIds.remove(blockId);
+        trustedBlockIds.remove(blockId);
+        cancelAttempt(blockId);
+    }
+
+    private void cancelAttempt(long blockId) {
         RecoveryAttempt attempt = attemptsByBlockId.remove(blockId);
         if (attempt != null) {
             attempt.cancel();

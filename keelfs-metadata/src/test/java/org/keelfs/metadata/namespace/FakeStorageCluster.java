@@ -28,6 +28,7 @@ final class FakeStorageCluster implements StorageCluster {
     final Deque<Consumer<int[]>> prefixCopies = new ArrayDeque<>();
     final List<Integer> verifiedNodes = new ArrayList<>();
     final long[] processStartNanos = new long[NODE_COUNT];
+    final List<Long> cancelledBlockIds = new ArrayList<>();
     boolean safeMode;
     boolean unaccountedVolume;
     int reconnectingNodeCount;
@@ -97,6 +98,7 @@ final class FakeStorageCluster implements StorageCluster {
 
     @Override
     public void cancelRecovery(long blockId) {
+        cancelledBlockIds.add(blockId);
         recoveries.removeIf(recovery -> recovery.request().blockId() == blockId);
     }
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.Complete;
+import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.IsFileClosed;
 import org.keelfs.metadata.api.ClientRequest.RecoverLease;
 import org.keelfs.metadata.api.ClientRequest.RenewLease;
@@ -72,6 +73,17 @@ class LeaseRecoveryTest extends NamespaceFixture {
         cluster.defaultNodes = new int[] {0, 1};
         assertThat(call(new Append("/f", "other", false)).lastBlock().block().length())
                 .isEqualTo(300);
+    }
+
+    @Test
+    void cancelsRecoveryOfFileDeletedBetweenAttempts() {
+        BlockVersion block = startFile("/f");
+        call(new RecoverLease("/f", "other"));
+        cluster.recoveries.remove().callback().accept(new RecoveryOutcome.Failed("testing"));
+        call(new Delete("/f", false));
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.cancelledBlockIds).containsExactly(block.blockId());
     }
 
     /** HDFS-11576. */
