@@ -175,8 +175,7 @@ public final class ClusterStatus {
 
     private StorageNodeStatus describeNode(RosterNode node) {
         boolean live = liveness.isResponsive(node.index());
-        boolean awaited = !accounting.isNodeAccounted(node.index())
-                || roster.streamVolumes(node).anyMatch(RosterVolume::isAbsent);
+        boolean awaited = !accounting.isNodeAccounted(node.index()) || roster.hasVolume(node, RosterVolume::isAbsent);
         StorageNodeStatus.Builder status = StorageNodeStatus.newBuilder()
                 .setName(node.name())
                 .setRack(node.rack())

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.keelfs.metadata.admin.proto.BlockReport;
@@ -144,12 +145,13 @@ public final class RepairReports {
     private Stream<RosterVolume> streamAwaitedVolumes() {
         return cluster.roster().getNodes().stream().flatMap(node -> {
             boolean isResponsive = cluster.liveness().isResponsive(node.index());
-            return cluster.roster()
-                    .streamVolumes(node)
-                    .filter(volume -> !volume.isLost()
-                            && (!isResponsive
-                                    || volume.isAbsent()
-                                    || !cluster.accounting().isVolumeAccounted(volume.index())));
+            Predicate<RosterVolume> isAwaited = volume -> !volume.isLost()
+                    && (!isResponsive
+                            || volume.isAbsent()
+                            || !cluster.accounting().isVolumeAccounted(volume.index()));
+            return cluster.roster().hasVolume(node, isAwaited)
+                    ? cluster.roster().streamVolumes(node).filter(isAwaited)
+                    : Stream.empty();
         });
     }
 }

@@ -106,6 +106,17 @@ public final class Roster implements DurableState {
         return node.volumeIndexes().intStream().mapToObj(this::getVolume);
     }
 
+    /** Returns whether a volume of the node meets {@code condition}. A stream is too slow for a pass over all nodes. */
+    public boolean hasVolume(RosterNode node, Predicate<RosterVolume> condition) {
+        IntList volumeIndexes = node.volumeIndexes();
+        for (int position = 0; position < volumeIndexes.size(); position++) {
+            if (condition.test(volumes[volumeIndexes.getInt(position)])) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public @Nullable RosterVolume findVolume(RosterNode node, String volumeId) {
         return streamVolumes(node)
                 .filter(volume -> volume.id().equals(volumeId))
@@ -115,19 +126,12 @@ public final class Roster implements DurableState {
 
     /** Returns whether every volume of the node is declared lost. */
     public boolean isLost(int nodeIndex) {
-        IntList volumeIndexes = nodes[nodeIndex].volumeIndexes();
-        for (int position = 0; position < volumeIndexes.size(); position++) {
-            if (!volumes[volumeIndexes.getInt(position)].isLost()) {
-                return false;
-            }
-        }
-        return true;
+        return !hasVolume(nodes[nodeIndex], volume -> !volume.isLost());
     }
 
     /** Returns whether every volume of the node is absent or lost, and at least one is not lost. */
     public boolean isAbsent(int nodeIndex) {
-        return !isLost(nodeIndex)
-                && streamVolumes(nodes[nodeIndex]).noneMatch(volume -> volume.presence() == Presence.PRESENT);
+        return !isLost(nodeIndex) && !hasVolume(nodes[nodeIndex], volume -> volume.presence() == Presence.PRESENT);
     }
 
     /** Returns the edit that changes these nodes' state. {@code maintenanceEndMillis} is a wall time, or 0. */

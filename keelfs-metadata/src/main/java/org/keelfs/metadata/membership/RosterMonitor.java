@@ -41,6 +41,9 @@ public final class RosterMonitor implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RosterMonitor.class);
     private static final int CHECKS_PER_SILENCE_TIMEOUT = 10;
     private static final int MAX_LOGGED_NODE_COUNT = 10;
+    /** The nodes that one task checks, so that client calls do not wait for a pass over all of them. */
+    private static final int NODES_PER_TASK = 128;
+
     private static final Duration REGISTRATION_DELAY = Duration.ofMillis(20);
 
     private final NodeRuntime runtime;
@@ -192,10 +195,24 @@ public final class RosterMonitor implements AutoCloseable {
         clockNanos += massAbsence ? 0 : nowNanos - lastCheckNanos;
         lastCheckNanos = nowNanos;
         endMaintenanceWindows();
-        if (updatePresence(nowNanos)) {
-            enforceTimeouts();
-        } else {
+        checkNodesFrom(0, new IntArrayList());
+    }
+
+    /** Continues a check. {@code affectedNodes} collects the nodes that have an absent volume. */
+    private void checkNodesFrom(int firstIndex, IntList affectedNodes) {
+        if (closed) {
+            return;
+        }
+        int endIndex = Math.min(roster.getNodeCount(), firstIndex + NODES_PER_TASK);
+        updatePresence(firstIndex, endIndex, affectedNodes);
+        if (endIndex - firstIndex == NODES_PER_TASK) {
+            applyLoop.execute(() -> checkNodesFrom(endIndex, affectedNodes));
+            return;
+        }
+        if (affectedNodes.isEmpty()) {
             massAbsence = false;
+        } else {
+            enforceTimeouts(affectedNodes.intStream().mapToObj(roster::getNode).toList());
         }
         publishPosition();
     }
@@ -211,16 +228,18 @@ public final class RosterMonitor implements AutoCloseable {
         }
     }
 
-    /** Journals the absences that begin and end, and returns whether any volume is absent. */
-    private boolean updatePresence(long nowNanos) {
+    /** Journals the absences that begin and end in a range of nodes. */
+    private void updatePresence(int firstIndex, int endIndex, IntList affectedNodes) {
+        long nowNanos = liveness.getListeningNanos();
         long silenceNanos = liveness.getSilenceTimeout().toNanos();
         IntList absent = new IntArrayList();
         IntList returned = new IntArrayList();
-        boolean anyAbsent = false;
         while (lastStreamingNanos.size() < roster.getVolumeCount()) {
             lastStreamingNanos.add(nowNanos);
         }
-        for (RosterNode node : roster.getNodes()) {
+        for (int nodeIndex = firstIndex; nodeIndex < endIndex; nodeIndex++) {
+            RosterNode node = roster.getNode(nodeIndex);
+            boolean anyAbsent = false;
             boolean silent = liveness.isSilent(node.index());
             if (silent && !silentNodes.get(node.index())) {
                 LOGGER.warn("Storage node {} is silent", node.name());
@@ -237,17 +256,20 @@ public final class RosterMonitor implements AutoCloseable {
                 } else if (present
                         && (silent || nowNanos - lastStreamingNanos.getLong(volume.index()) >= silenceNanos)) {
                     absent.add(volume.index());
+                    anyAbsent = true;
                 } else {
                     anyAbsent |= volume.isAbsent();
                 }
             }
+            if (anyAbsent) {
+                affectedNodes.add(nodeIndex);
+            }
         }
         appendVolumeEdit("have returned", returned, RosterEdit.Builder::setReturned);
         appendVolumeEdit("are absent", absent, RosterEdit.Builder::setAbsent);
-        return anyAbsent || !absent.isEmpty();
     }
 
-    private void enforceTimeouts() {
+    private void enforceTimeouts(List<RosterNode> affectedNodes) {
         AbsencePolicy policy = evaluateAbsences();
         if (policy.isMassAbsence() && !massAbsence) {
             LOGGER.error("More than a third of all storage nodes are absent. Only an operator can declare them lost.");
@@ -260,7 +282,7 @@ public final class RosterMonitor implements AutoCloseable {
         appendVolumeEdit(
                 "are declared lost",
                 findVolumes(
-                        roster.getNodes(),
+                        affectedNodes,
                         volume -> volume.isAbsent()
                                 && policy.getTimeUntilLoss(volume).equals(Optional.of(Duration.ZERO))),
                 RosterEdit.Builder::setLost);

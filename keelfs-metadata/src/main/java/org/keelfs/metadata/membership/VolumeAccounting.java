@@ -100,6 +100,6 @@ public final class VolumeAccounting {
     }
 
     private void updateNode(RosterNode node) {
-        unaccountedNodes.set(node.index(), !node.volumeIndexes().intStream().allMatch(this::isVolumeAccounted));
+        unaccountedNodes.set(node.index(), roster.hasVolume(node, volume -> !isVolumeAccounted(volume.index())));
     }
 }

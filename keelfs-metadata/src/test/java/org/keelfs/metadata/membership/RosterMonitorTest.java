@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -73,6 +74,32 @@ class RosterMonitorTest {
 
         runFor(CORRELATED_TIMEOUT.minus(ABSENCE_TIMEOUT));
         assertThat(getLostNodes()).containsExactly(0, 1);
+    }
+
+    @Test
+    void checkThatSpansSeveralTasksSeesTheWholeRack() {
+        BlockCluster largeCluster = new BlockCluster(1, 260, 5, Map.of("membership.absence-timeout", "15s"));
+        Roster roster = largeCluster.active.roster;
+        List<RosterNode> rackNodes = roster.getNodes().stream()
+                .filter(member -> member.rackIndex() == 0)
+                .toList();
+        List<RosterNode> correlatedNodes =
+                List.of(rackNodes.getFirst(), rackNodes.get(rackNodes.size() / 2), rackNodes.getLast());
+        RosterNode loneNode = roster.getNodes().reversed().stream()
+                .filter(member -> member.rackIndex() != 0)
+                .findFirst()
+                .orElseThrow();
+        largeCluster.nodes.stream()
+                .filter(scripted -> Stream.concat(correlatedNodes.stream(), Stream.of(loneNode))
+                        .anyMatch(member -> member.index() == largeCluster.active.getNodeIndex(scripted)))
+                .forEach(scripted -> scripted.machine.crash());
+
+        largeCluster.simulation.runFor(ofSeconds(20));
+
+        assertThat(roster.getNodes())
+                .filteredOn(member -> roster.isLost(member.index()))
+                .containsExactly(loneNode);
+        assertThat(correlatedNodes).allMatch(member -> roster.isAbsent(member.index()));
     }
 
     @Test
