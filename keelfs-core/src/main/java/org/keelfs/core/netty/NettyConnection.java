@@ -13,7 +13,6 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,8 +32,13 @@ final class NettyConnection<I extends MessageLite, O extends MessageLite> extend
     private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
     private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
 
+    /** Given a direct buffer, protobuf would copy each frame to a new array, and double the garbage of a report storm. */
+    private static final int REUSED_FRAME_BYTES = 64 << 10;
+
+    private static final ThreadLocal<byte[]> REUSED_FRAME = ThreadLocal.withInitial(() -> new byte[REUSED_FRAME_BYTES]);
+
     private interface FrameHandler {
-        void handleFrame(ByteBuffer frame) throws InvalidProtocolBufferException;
+        void handleFrame(byte[] frame, int frameBytes) throws InvalidProtocolBufferException;
     }
 
     private final ProcessRuntime runtime;
@@ -45,7 +49,7 @@ final class NettyConnection<I extends MessageLite, O extends MessageLite> extend
     private @Nullable Channel channel;
     private @Nullable ConnectionHandler<I> handler;
     private @Nullable Cancellable handshakeTimer;
-    private FrameHandler frameHandler = _ -> {};
+    private FrameHandler frameHandler = (_, _) -> {};
     private boolean established;
     private boolean closed;
 
@@ -77,7 +81,7 @@ final class NettyConnection<I extends MessageLite, O extends MessageLite> extend
 
     /** Passes the following frames, parsed with {@code parser}, to {@code consumer}. */
     <M> void expectMessage(Parser<M> parser, Consumer<M> consumer) {
-        frameHandler = frame -> consumer.accept(parser.parseFrom(frame));
+        frameHandler = (frame, frameBytes) -> consumer.accept(parser.parseFrom(frame, 0, frameBytes));
     }
 
     /** Ends the handshake: sends what was queued, and passes all further messages to {@code messageHandler}. */
@@ -162,9 +166,10 @@ final class NettyConnection<I extends MessageLite, O extends MessageLite> extend
                 if (input.readableBytes() < Integer.BYTES + messageBytes) {
                     return;
                 }
-                frameHandler.handleFrame(input.skipBytes(Integer.BYTES)
-                        .readSlice((int) messageBytes)
-                        .nioBuffer());
+                int frameBytes = (int) messageBytes;
+                byte[] frame = frameBytes <= REUSED_FRAME_BYTES ? REUSED_FRAME.get() : new byte[frameBytes];
+                input.skipBytes(Integer.BYTES).readBytes(frame, 0, frameBytes);
+                frameHandler.handleFrame(frame, frameBytes);
             }
         } catch (ProtocolViolationException | InvalidProtocolBufferException e) {
             LOG.warn("Closing the {} connection with {}: {}", protocol.name(), peerDescription, e.getMessage());

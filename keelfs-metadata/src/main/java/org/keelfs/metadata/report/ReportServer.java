@@ -41,8 +41,6 @@ import org.keelfs.metadata.membership.VolumeAccounting;
  * nodes' streams in parallel. Its public methods are called on the apply thread.
  */
 public final class ReportServer implements AutoCloseable {
-    private static final int PROCESSORS_PER_NETWORK_THREAD = 4;
-
     private final NodeRuntime runtime;
     private final Roster roster;
     private final Liveness liveness;
@@ -72,9 +70,7 @@ public final class ReportServer implements AutoCloseable {
         this.runtime = runtime;
         this.roster = roster;
         this.liveness = liveness;
-        // The remaining processors are for heartbeats, replay, the network and the compiler.
-        int workerCount = Math.ceilDiv(3 * runtime.getProcessorCount(), 4);
-        workerPool = skipWhenClosed(runtime.getWorkerPool("report", workerCount));
+        workerPool = skipWhenClosed(runtime.getWorkerPool("report", getThreadCount()));
         this.scanner = scanner;
         scanThread = skipWhenClosed(runtime.getWorkerPool("report-scan", 1));
         Executor applyThread = skipWhenClosed(applyLoop);
@@ -105,8 +101,7 @@ public final class ReportServer implements AutoCloseable {
 
     /** Starts receiving. This needs no loaded state: each node can send its first chunks while the checkpoint loads. */
     public void listen(NodeAddress address) throws IOException {
-        List<EventLoop> eventLoops = IntStream.range(
-                        0, Math.ceilDiv(runtime.getProcessorCount(), PROCESSORS_PER_NETWORK_THREAD))
+        List<EventLoop> eventLoops = IntStream.range(0, getThreadCount())
                 .mapToObj(index -> runtime.getEventLoop("report-network-" + index))
                 .toList();
         listener = runtime.getNetwork().listen(address, ReportProtocols.REPORT, eventLoops, Handler::new);
@@ -131,6 +126,11 @@ public final class ReportServer implements AutoCloseable {
         closed = true;
         purgeTimer.cancel();
         listener.close();
+    }
+
+    /** The remaining processors are for heartbeats, replay and the compiler. */
+    private int getThreadCount() {
+        return Math.ceilDiv(3 * runtime.getProcessorCount(), 4);
     }
 
     /** A full chunk that arrives during loading means a large file system, and time to prepare for its reports. */
@@ -181,12 +181,10 @@ public final class ReportServer implements AutoCloseable {
             NodeReportStream target = stream;
             if (target != null) {
                 warmUpIfLarge(message);
-                Runnable task = () -> target.receiveMessage(connection, message);
-                if (!closed && message.getChanges().getChangesCount() == 1) {
-                    // A write receipt, for which a client may be waiting.
-                    target.getExecutor().executeDirectly(task);
-                } else {
-                    target.getExecutor().execute(task);
+                // The other nodes' chunks then wait in their sockets, and not on the heap, where each collection
+                // would copy them.
+                if (!closed) {
+                    target.getExecutor().executeDirectly(() -> target.receiveMessage(connection, message));
                 }
                 return;
             }

@@ -23,7 +23,7 @@ final class SerialExecutor implements Executor {
         }
     }
 
-    /** Runs a short {@code task} on the calling thread if no other is queued or running, which saves waking a thread. */
+    /** Runs {@code task} on the calling thread if no other is queued or running, which saves waking a thread. */
     void executeDirectly(Runnable task) {
         if (taskCount.compareAndSet(0, 1)) {
             task.run();

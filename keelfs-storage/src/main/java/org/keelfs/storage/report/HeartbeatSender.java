@@ -90,7 +90,11 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
         connected = true;
         unansweredIntervalCount = 0;
         sendHeartbeat();
-        timer = loop.scheduleRepeating(interval, this::handleInterval);
+        // All nodes reconnect to a restarted server at once, and would otherwise stay in phase.
+        timer = loop.schedule(Duration.ofNanos(1 + runtime.createRandom().nextLong(interval.toNanos())), () -> {
+            timer = loop.scheduleRepeating(interval, this::handleInterval);
+            handleInterval();
+        });
         events.onReachabilityChanged(true);
     }
 
