@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.journal.client.Journal;
 import org.keelfs.journal.client.Readiness;
 import org.keelfs.journal.proto.LogRequest;
+import org.keelfs.sim.SimulatedNetwork;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
 
@@ -257,6 +258,34 @@ class FailoverTest {
         simulation.getNetwork().setMessageObserver((_, _, _) -> {});
         simulation.getNetwork().heal();
         assertThat(cluster.awaitActiveServer().hasQuorum()).isTrue();
+    }
+
+    /** Figure 8 of the Raft paper: an old epoch's record on a majority can still be replaced. */
+    @Test
+    void deposedWriterDoesNotCountNodeThatHasPromisedHigherEpoch() {
+        SimulatedNetwork network = simulation.getNetwork();
+        SimulatedNode oldServer = cluster.serverMachines.get(0);
+        SimulatedNode slowNode = cluster.journalMachines.get(1);
+        network.partition(List.of(cluster.serverMachines.get(1)), List.of(cluster.journalMachines.get(0)));
+        network.partition(List.of(oldServer), List.of(cluster.journalMachines.get(2)));
+        slowNode.setWorkerDelay(Duration.ofMillis(200), Duration.ofMillis(201));
+        CompletableFuture<Long> write = cluster.startWrite(first);
+        simulation.runFor(Duration.ofMillis(120));
+        network.block(slowNode, oldServer);
+        oldServer.pause();
+        network.setSendObserver((source, target, message) -> {
+            if (message instanceof LogRequest request && request.getPrepare().getConfirmation()) {
+                network.isolate(source);
+            }
+        });
+        simulation.runUntil(() -> cluster.getNodeStatus(1).promisedEpoch() == 2);
+
+        network.resetConnections(oldServer, slowNode);
+        network.unblock(slowNode, oldServer);
+        oldServer.resume();
+        cluster.runPastTimeouts();
+
+        assertThat(write).isNotDone();
     }
 
     /** HDFS-3955: three logs of different lengths, and two recoveries that lose power at each disk operation. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.journal.client.JournalStatus.NodeState;
 import org.keelfs.journal.client.JournalStatus.NodeStatus;
 import org.keelfs.journal.client.WitnessWaiver;
+import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
@@ -77,6 +78,35 @@ class WitnessTest {
         simulation.runFor(LONGER_THAN_ANY_TIMEOUT);
 
         assertThat(staleRead).isNotDone();
+    }
+
+    @Test
+    void epochIsNotWonTwiceWhenItsWitnessArrivesAfterThePromise() {
+        simulation.getNetwork().isolate(cluster.journalMachines.get(1));
+        SimulatedDisk.Snapshot oldDisk = firstDisk.createSnapshot();
+        simulation.getNetwork().setSendObserver((source, target, message) -> {
+            if (message instanceof LogRequest request && request.getAppend().getEpoch() == 2) {
+                simulation.getNetwork().block(source, cluster.journalMachines.get(0));
+            }
+        });
+        cluster.serverMachines.get(0).crash();
+        simulation.runUntil(() -> cluster.getNodeStatus(2).lastTransactionId() == 2);
+        simulation.getNodes().forEach(SimulatedNode::losePower);
+        simulation.getNodes().forEach(simulation.getNetwork()::resetConnections);
+        simulation.getNetwork().setSendObserver((_, _, _) -> {});
+        simulation.getNetwork().heal();
+        firstDisk.restore(oldDisk);
+        // The marks are saved at intervals, so they may lack the promise.
+        cluster.serverMachines.get(1).getDisk().findFiles(ROOT).stream()
+                .filter(file -> file.toString().contains("marks"))
+                .forEach(file -> cluster.serverMachines.get(1).getDisk().corrupt(file, 13));
+        startFirstTwoNodes();
+        cluster.startServer(0);
+        simulation.runUntil(() -> cluster.getNodeStatus(0).promisedEpoch() == 2);
+
+        cluster.startServer(1);
+
+        assertThat(cluster.awaitActiveServer().getJournal().getStatus().epoch()).isGreaterThan(2);
     }
 
     @Test

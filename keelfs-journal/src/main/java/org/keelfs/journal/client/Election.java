@@ -143,12 +143,15 @@ final class Election {
         }
     }
 
-    /** With every node reachable, an election that lacks a needed node is repeated early in a higher epoch. */
+    /** An election that cannot be won is repeated early if one in a higher epoch could be. */
     private boolean isTimedOut(BitSet possibleVoters) {
-        return tickCount > TIMEOUT_TICK_COUNT
-                || (tickCount > Ticks.PER_ELECTION_TIMEOUT
-                        && links.count(NodeLink::isReachable) == links.getAll().size()
-                        && (!isQuorum(possibleVoters) || witness.isFailing()));
+        if (tickCount <= Ticks.PER_ELECTION_TIMEOUT) {
+            return false;
+        }
+        boolean retryCanHelp =
+                links.count(NodeLink::isReachable) == links.getAll().size()
+                        || links.count(link -> link.getReport().getWitnessedEpoch() >= epoch) > 0;
+        return tickCount > TIMEOUT_TICK_COUNT || (retryCanHelp && (!isQuorum(possibleVoters) || witness.isFailing()));
     }
 
     /**
@@ -166,7 +169,9 @@ final class Election {
 
     private boolean isVerified(NodeReport report) {
         return report.getAdmitted()
-                || (report.hasWitnessed() && !Positions.isBefore(bestPosition, report.getWitnessed()));
+                || (report.hasWitnessed()
+                        && report.getWitnessedEpoch() < epoch
+                        && !Positions.isBefore(bestPosition, report.getWitnessed()));
     }
 
     private boolean isEpochRecorded() {

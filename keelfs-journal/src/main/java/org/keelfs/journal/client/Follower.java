@@ -42,7 +42,9 @@ final class Follower {
         this.firstRound = firstRound;
         this.admissionId = window.getLast().getTransactionId();
         this.trusted = trusted;
-        this.durable = link.getReport().getDurable();
+        // After a higher promise, the node may hold this epoch's batches only because a later writer has adopted them.
+        this.durable =
+                link.getReport().getPromisedEpoch() <= epoch ? link.getReport().getDurable() : Positions.ORIGIN;
         this.committed = link.getCommitted();
         startStream(firstRound);
     }

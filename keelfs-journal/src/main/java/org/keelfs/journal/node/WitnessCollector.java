@@ -19,6 +19,7 @@ final class WitnessCollector {
     private final LogReplica replica;
     private final BitSet awaitedServers = new BitSet();
     private Position witnessedPosition = Positions.ORIGIN;
+    private long witnessedEpoch;
     private boolean waived;
 
     WitnessCollector(LogReplica replica, int serverCount) {
@@ -32,7 +33,8 @@ final class WitnessCollector {
         if (witness.getComplete() && serverIndex >= 0 && awaitedServers.get(serverIndex)) {
             awaitedServers.clear(serverIndex);
             witnessedPosition = Positions.max(witnessedPosition, witness.getPosition());
-            replica.promise(witness.getEpoch());
+            witnessedEpoch = Math.max(witnessedEpoch, witness.getEpoch());
+            replica.promise(witnessedEpoch);
         }
         if (heartbeat.hasWaiver() && !waived) {
             waived = true;
@@ -45,7 +47,7 @@ final class WitnessCollector {
 
     void completeReport(NodeReport.Builder report) {
         if (awaitedServers.isEmpty() || waived) {
-            report.setWitnessed(witnessedPosition);
+            report.setWitnessed(witnessedPosition).setWitnessedEpoch(witnessedEpoch);
         }
     }
 }

@@ -93,8 +93,7 @@ final class CommittedLog {
         } else if (message instanceof LogReply reply && reply.hasReport()) {
             // The first report on a new connection stands in for acknowledgements that were lost with the old one.
             NodeReport report = reply.getReport();
-            if (report.getVoting()
-                    && report.getDurable().getEpoch() == report.getPromisedEpoch()
+            if (report.getDurable().getEpoch() == report.getPromisedEpoch()
                     && writersByEpoch.get(report.getPromisedEpoch()) == target) {
                 addAcknowledgement(source, report.getDurable());
             }

@@ -12,6 +12,8 @@ enum Fault {
     POWER_LOSS_EVERYWHERE,
     PAUSE,
     PAUSE_ACTIVE_SERVER,
+    /** The active is replaced during a pause, and then runs without hearing of it. */
+    PAUSE_PAST_FAILOVER,
     ISOLATION,
     ISOLATION_FROM_JOURNAL,
     ISOLATION_FROM_SERVERS,

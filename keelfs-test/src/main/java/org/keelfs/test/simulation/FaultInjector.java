@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.journal.disk.DamagedFileException;
 import org.keelfs.journal.node.JournalNode;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNetwork;
@@ -65,7 +66,11 @@ final class FaultInjector {
         minDurationExponent = random.nextInt(3) == 0 ? 11 : 5;
         for (SimulatedNode node : cluster.machines) {
             node.setHaltHandler((reason, cause) -> {
-                if (!nodesWithDiskErrors.contains(node) || !isCausedByDiskError(cause)) {
+                if (tamperedJournalMachines.contains(node) && cause instanceof DamagedFileException) {
+                    // One state file was torn and the other is corrupt, so the operator empties the directory.
+                    eraseDisk(node);
+                    journalFences.resetNode(node);
+                } else if (!nodesWithDiskErrors.contains(node) || !isCausedByDiskError(cause)) {
                     throw new AssertionError(node + " halted: " + reason, cause);
                 }
                 if (corruptedServerMachines.remove(node)) {
@@ -110,8 +115,12 @@ final class FaultInjector {
 
     private List<SimulatedNode> getCandidates(Fault fault) {
         return switch (fault) {
-            case CRASH_ACTIVE_SERVER, PAUSE_ACTIVE_SERVER, ISOLATION_FROM_JOURNAL, DELAYED_ORDERS, DELAYED_APPENDS ->
-                List.of(cluster.guessActiveServer());
+            case CRASH_ACTIVE_SERVER,
+                    PAUSE_ACTIVE_SERVER,
+                    PAUSE_PAST_FAILOVER,
+                    ISOLATION_FROM_JOURNAL,
+                    DELAYED_ORDERS,
+                    DELAYED_APPENDS -> List.of(cluster.guessActiveServer());
             case EMPTY_SERVER_DISK, CORRUPT_SERVER_DISK, PLANNED_FAILOVER -> cluster.serverMachines;
             case EMPTY_JOURNAL_DISK,
                     EMPTY_JOURNAL_DISK_WITH_LAGGING_PEER,
@@ -143,6 +152,15 @@ final class FaultInjector {
                 applyUntilEnd(
                         () -> node.losePowerAfterDiskOperations(random.nextInt(12)), () -> restartAfterTrap(node));
             case PAUSE, PAUSE_ACTIVE_SERVER -> applyUntilEnd(node::pause, node::resume);
+            case PAUSE_PAST_FAILOVER -> {
+                node.pause();
+                cluster.journalMachines.forEach(source -> network.block(source, node));
+                simulation.schedule(Duration.ofMillis(random.nextInt(1000, 3000)), () -> {
+                    node.resume();
+                    scheduleEnd(() -> cluster.journalMachines.forEach(source -> network.unblock(source, node)));
+                });
+                yield true;
+            }
             case ISOLATION -> cutLinks(node, simulation.getNodes());
             case ISOLATION_FROM_JOURNAL ->
                 cutLinks(

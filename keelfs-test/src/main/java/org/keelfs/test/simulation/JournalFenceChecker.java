@@ -19,7 +19,7 @@ import org.keelfs.sim.SimulatedNode;
  * afterwards, and that an emptied node does not vote before it is admitted. Each would lose a record or expose a stale read only after several further faults.
  */
 final class JournalFenceChecker {
-    /** What one node has seen since it last lost a disk. */
+    /** What one node has promised and received. */
     private static final class Fence {
         boolean awaitsAdmission;
         long promisedEpoch;
@@ -34,10 +34,12 @@ final class JournalFenceChecker {
         this.log = log;
     }
 
-    /** Forgets what a node has seen, because its disk has just been changed. */
+    /** Forgets a node's promise, because its disk has just been changed. Its log may still hold timely batches. */
     void resetNode(SimulatedNode node) {
-        fences.remove(node);
-        getFence(node).awaitsAdmission =
+        Fence fence = getFence(node);
+        fence.promisedEpoch = 0;
+        fence.lateBatchEnds.clear();
+        fence.awaitsAdmission =
                 node.getDisk().findFiles(SimulatedCluster.DATA_DIRECTORY).isEmpty();
     }
 

@@ -18,6 +18,7 @@ import static org.keelfs.test.simulation.Fault.OLD_JOURNAL_DISK_WITH_LAGGING_PEE
 import static org.keelfs.test.simulation.Fault.OLD_STORAGE_DISK;
 import static org.keelfs.test.simulation.Fault.PAUSE;
 import static org.keelfs.test.simulation.Fault.PAUSE_ACTIVE_SERVER;
+import static org.keelfs.test.simulation.Fault.PAUSE_PAST_FAILOVER;
 import static org.keelfs.test.simulation.Fault.PIPELINE_OUTAGE;
 import static org.keelfs.test.simulation.Fault.PLANNED_FAILOVER;
 import static org.keelfs.test.simulation.Fault.POWER_LOSS;
@@ -76,6 +77,7 @@ enum Profile {
             List.of(
                     CRASH_ACTIVE_SERVER,
                     PAUSE_ACTIVE_SERVER,
+                    PAUSE_PAST_FAILOVER,
                     ISOLATION_FROM_JOURNAL,
                     DELAYED_APPENDS,
                     PLANNED_FAILOVER,
