@@ -42,7 +42,7 @@ public final class ThroughputCommand extends BenchCommand {
     private static final int MAX_STEP_COUNT = 10;
 
     /** The synthetic nodes copy real bytes through one machine, so all of them together get this bandwidth by default. */
-    private static final long TOTAL_REPAIR_BYTES_PER_SECOND = 500_000_000;
+    private static final long TOTAL_REPAIR_BYTES_PER_SECOND = 100_000_000;
 
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -147,6 +147,15 @@ public final class ThroughputCommand extends BenchCommand {
                 journalNode + " to vote",
                 () -> getStandbyStatus(keelfs).getJournalNodesList().stream()
                         .allMatch(node -> node.getState().equals(JournalStatus.NodeState.VOTING.name())));
+        results.put(
+                "duringRepair",
+                measureAfter(
+                        load,
+                        callsPerSecond,
+                        () -> changeNode(keelfs, NodeActionRequest.Action.START_DECOMMISSION),
+                        results));
+        results.put("repairCopyOrderCount", keelfs.getFleet().getOrderCounts().copyCount());
+        changeNode(keelfs, NodeActionRequest.Action.CANCEL_DECOMMISSION);
         Dataset dataset = new Dataset(options.getDatasetSpec());
         var largeDirectory =
                 new org.apache.hadoop.fs.Path(dataset.getDirectories().getPath(dataset.getLargeDirectory()));
@@ -156,14 +165,12 @@ public final class ThroughputCommand extends BenchCommand {
                     "duringLargeDelete",
                     measureAfter(load, callsPerSecond, () -> fileSystem.delete(largeDirectory, true), results));
         }
-        results.put("duringRepair", measureAfter(load, callsPerSecond, () -> drainNode(keelfs), results));
-        results.put("repairCopyOrderCount", keelfs.getFleet().getOrderCounts().copyCount());
     }
 
     /** A decommission is repaired like a loss, but leaves the blocks with one replica readable. */
-    private static void drainNode(KeelfsDeployment keelfs) throws IOException {
+    private static void changeNode(KeelfsDeployment keelfs, NodeActionRequest.Action action) throws IOException {
         NodeActionRequest request = NodeActionRequest.newBuilder()
-                .setAction(NodeActionRequest.Action.START_DECOMMISSION)
+                .setAction(action)
                 .setNodes(NodeSelection.newBuilder().addNodeNames(FleetSpec.getNodeName(0)))
                 .build();
         keelfs.getCluster().getAdminClient().call(RepairOperations.NODE_ACTION, request, "benchmark");

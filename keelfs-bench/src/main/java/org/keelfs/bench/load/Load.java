@@ -33,7 +33,7 @@ public final class Load implements AutoCloseable {
             startGroup(HadoopGenerator.class, 0, hadoopCount, jvmCount, 512 + 3 * hadoopCount / jvmCount, logDirectory);
         }
         if (spec.clientCount() > hadoopCount) {
-            int heapMegabytes = 512 + (hadoopCount > 0 ? 1 : 3) * spec.clientCount();
+            int heapMegabytes = 512 + spec.clientCount();
             startGroup(LightGenerator.class, hadoopCount, spec.clientCount(), 1, heapMegabytes, logDirectory);
         }
     }
@@ -119,7 +119,8 @@ public final class Load implements AutoCloseable {
                 jvmCount,
                 List.of(
                         "-XX:+UseZGC",
-                        "-Xms" + heapMegabytes / 2 + "m",
+                        // The first touch of a page can stall a client for long enough to show in the tail.
+                        "-Xms" + heapMegabytes + "m",
                         "-Xmx" + heapMegabytes + "m",
                         "-XX:+AlwaysPreTouch",
                         "-Xss256k"),

@@ -3,11 +3,13 @@ package org.keelfs.metadata.block;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.keelfs.core.BlockId;
 import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.proto.BlockTableSection;
@@ -34,7 +36,7 @@ public final class BlockTable implements DurableState {
     private static final int REUSE_MASK = (1 << REUSE_BITS) - 1;
 
     /** What only an open block has. */
-    private record Pipeline(long lastIssuedStamp, int[] memberNodeIndexes) {}
+    private record Pipeline(long blockId, long lastIssuedStamp, int[] memberNodeIndexes) {}
 
     private final TableMemory memory;
     private final BlockRows rows;
@@ -153,10 +155,10 @@ public final class BlockTable implements DurableState {
         rows.setReplication(slot, replication);
         rows.setOwner(slot, ownerInodeSlot);
         rows.setNextSlot(slot, 0);
-        pipelinesBySlot.put(slot, new Pipeline(stamp, memberNodeIndexes.clone()));
+        long blockId = rows.getBlockId(slot);
+        pipelinesBySlot.put(slot, new Pipeline(blockId, stamp, memberNodeIndexes.clone()));
         replicaMap.endRowChange(slot);
         blockCount++;
-        long blockId = rows.getBlockId(slot);
         if (previousBlockId != NO_BLOCK) {
             link(previousBlockId, blockId);
         }
@@ -194,7 +196,7 @@ public final class BlockTable implements DurableState {
         int slot = requireOpenSlot(blockId);
         replicaMap.beginRowChange(slot);
         long stamp = stamps.issueStamp();
-        pipelinesBySlot.put(slot, new Pipeline(stamp, getMembers(blockId)));
+        pipelinesBySlot.put(slot, new Pipeline(blockId, stamp, getMembers(blockId)));
         replicaMap.endRowChange(slot);
         return stamp;
     }
@@ -203,7 +205,7 @@ public final class BlockTable implements DurableState {
     public void commitPipeline(long blockId, long stamp, long length, int[] memberNodeIndexes) {
         int slot = requireOpenSlot(blockId);
         replicaMap.beginRowChange(slot);
-        pipelinesBySlot.put(slot, new Pipeline(getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
+        pipelinesBySlot.put(slot, new Pipeline(blockId, getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
         setVersion(slot, BlockRows.OPEN, stamp, length);
         replicaMap.endRowChange(slot);
     }
@@ -225,7 +227,7 @@ public final class BlockTable implements DurableState {
     public void reopen(long blockId, int[] memberNodeIndexes) {
         int slot = requireSlot(blockId);
         replicaMap.beginRowChange(slot);
-        pipelinesBySlot.put(slot, new Pipeline(getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
+        pipelinesBySlot.put(slot, new Pipeline(blockId, getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
         setVersion(slot, BlockRows.OPEN, rows.getStamp(slot), rows.getLength(slot));
         replicaMap.endRowChange(slot);
     }
@@ -272,6 +274,11 @@ public final class BlockTable implements DurableState {
 
     @Override
     public ByteString saveSection() {
+        return captureSection().get();
+    }
+
+    @Override
+    public Supplier<ByteString> captureSection() {
         BlockTableSection.Builder section = BlockTableSection.newBuilder()
                 .setSlotCount(slotCount)
                 .setFirstFreeSlot(firstFreeSlot)
@@ -279,14 +286,17 @@ public final class BlockTable implements DurableState {
                 .setBlockCount(blockCount)
                 .setExpectedBlockCount(expectedBlockCount)
                 .addAllLastStamps(stamps.save());
-        pipelinesBySlot.entrySet().stream()
-                .sorted(Comparator.comparingInt(Map.Entry::getKey))
-                .forEachOrdered(entry -> section.addOpenBlocks(BlockTableSection.OpenBlock.newBuilder()
-                        .setBlockId(rows.getBlockId(entry.getKey()))
-                        .setLastIssuedStamp(entry.getValue().lastIssuedStamp())
-                        .addAllMemberNodeIndexes(
-                                IntArrayList.wrap(entry.getValue().memberNodeIndexes()))));
-        return section.build().toByteString();
+        List<Pipeline> pipelines = new ArrayList<>(pipelinesBySlot.values());
+        return () -> {
+            pipelines.sort(Comparator.comparingInt(pipeline -> BlockId.getSlot(pipeline.blockId())));
+            for (Pipeline pipeline : pipelines) {
+                section.addOpenBlocks(BlockTableSection.OpenBlock.newBuilder()
+                        .setBlockId(pipeline.blockId())
+                        .setLastIssuedStamp(pipeline.lastIssuedStamp())
+                        .addAllMemberNodeIndexes(IntArrayList.wrap(pipeline.memberNodeIndexes())));
+            }
+            return section.build().toByteString();
+        };
     }
 
     @Override
@@ -301,7 +311,8 @@ public final class BlockTable implements DurableState {
         for (BlockTableSection.OpenBlock block : section.getOpenBlocksList()) {
             int[] memberNodeIndexes = new IntArrayList(block.getMemberNodeIndexesList()).toIntArray();
             pipelinesBySlot.put(
-                    BlockId.getSlot(block.getBlockId()), new Pipeline(block.getLastIssuedStamp(), memberNodeIndexes));
+                    BlockId.getSlot(block.getBlockId()),
+                    new Pipeline(block.getBlockId(), block.getLastIssuedStamp(), memberNodeIndexes));
         }
     }
 

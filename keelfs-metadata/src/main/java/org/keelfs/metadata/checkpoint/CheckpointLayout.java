@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.keelfs.journal.checkpoint.Checkpoint;
 import org.keelfs.metadata.checkpoint.CheckpointImage.BaseChunk;
@@ -108,12 +109,19 @@ public final class CheckpointLayout {
         return chunks;
     }
 
-    CheckpointSections saveSections() {
-        CheckpointSections.Builder sections = CheckpointSections.newBuilder();
-        for (DurableState component : components) {
-            sections.addSectionsBuilder().setName(component.getName()).setContents(component.saveSection());
-        }
-        return sections.build();
+    /** Captures the sections now. The result serializes them, once and on any thread. */
+    Supplier<CheckpointSections> captureSections() {
+        List<Supplier<ByteString>> contents =
+                components.stream().map(DurableState::captureSection).toList();
+        return () -> {
+            CheckpointSections.Builder sections = CheckpointSections.newBuilder();
+            for (int index = 0; index < components.size(); index++) {
+                sections.addSectionsBuilder()
+                        .setName(components.get(index).getName())
+                        .setContents(contents.get(index).get());
+            }
+            return sections.build();
+        };
     }
 
     /** Restores the section of {@code component} from all {@code serialized} sections. */

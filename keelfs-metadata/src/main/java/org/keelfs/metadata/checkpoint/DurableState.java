@@ -3,6 +3,7 @@ package org.keelfs.metadata.checkpoint;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import java.util.function.Supplier;
 import org.keelfs.metadata.table.RowTable;
 
 /**
@@ -18,8 +19,17 @@ public interface DurableState {
         return List.of();
     }
 
-    /** Serializes whatever is not in a table. Runs on the apply thread, so it must take a few milliseconds at most. */
+    /** Serializes whatever is not in a table. Runs on the apply thread. */
     ByteString saveSection();
+
+    /**
+     * Captures what {@link #saveSection} would return now, for another thread to serialize once. Runs on the apply thread, so a
+     * component with thousands of entries overrides it and only copies their references.
+     */
+    default Supplier<ByteString> captureSection() {
+        ByteString section = saveSection();
+        return () -> section;
+    }
 
     /**
      * Restores a new instance, after its tables have been overwritten with the checkpoint's. Runs on

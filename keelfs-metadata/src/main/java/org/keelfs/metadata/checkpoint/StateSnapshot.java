@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import org.keelfs.metadata.checkpoint.CheckpointImage.BaseChunk;
 import org.keelfs.metadata.checkpoint.proto.CheckpointSections;
 import org.keelfs.metadata.table.RowTable;
@@ -30,7 +31,7 @@ final class StateSnapshot {
     private final CheckpointLayout layout;
     private final ChunkCache cache;
     private final CheckpointImage previous;
-    private final CheckpointSections sections;
+    private final Supplier<CheckpointSections> sections;
     private final List<TableSnapshot> tableSnapshots;
     private final List<List<BaseChunk>> chunksByTable = new ArrayList<>();
     private final List<String> layerKeys = new ArrayList<>();
@@ -45,7 +46,7 @@ final class StateSnapshot {
         this.layout = layout;
         this.cache = cache;
         this.previous = previous;
-        sections = layout.saveSections();
+        sections = layout.captureSections();
         tableSnapshots = layout.getTables().stream().map(RowTable::openSnapshot).toList();
         chunkContents = new byte[layout.getChunkBytes()];
         layerEntries = ByteBuffer.allocate(layout.getChunkBytes());
@@ -71,7 +72,7 @@ final class StateSnapshot {
             }
         }
         flushLayerEntries();
-        ByteString serialized = sections.toByteString();
+        ByteString serialized = sections.get().toByteString();
         for (int position = 0; position < serialized.size(); position += layout.getChunkBytes()) {
             int endPosition = Math.min(serialized.size(), position + layout.getChunkBytes());
             sectionKeys.add(

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.NodeAddress;
@@ -173,8 +174,19 @@ public final class Roster implements DurableState {
 
     @Override
     public ByteString saveSection() {
+        return captureSection().get();
+    }
+
+    @Override
+    public Supplier<ByteString> captureSection() {
         RosterSection.Builder section =
                 RosterSection.newBuilder().setNamespaceId(namespaceId).setClockMillis(clockMillis);
+        RosterNode[] capturedNodes = nodes;
+        RosterVolume[] capturedVolumes = volumes;
+        return () -> encodeSection(section, capturedNodes, capturedVolumes);
+    }
+
+    private static ByteString encodeSection(RosterSection.Builder section, RosterNode[] nodes, RosterVolume[] volumes) {
         for (RosterNode node : nodes) {
             section.addNodes(RosterSection.Node.newBuilder()
                     .setName(node.name())

@@ -65,8 +65,9 @@ final class ConcurrentQueries {
     }
 
     /**
-     * Returns whether edits of other inodes cannot have disturbed the query. They can make a lookup miss, in the name index
-     * or among the leases and open blocks, and can cut the path of a file id short. A listing is too long to fit between two edits of a busy server.
+     * Returns whether edits of other inodes cannot have disturbed the query. They can make a lookup miss, in the name
+     * index or among the leases and open blocks, and can cut the path of a file id short. A listing is too long to fit
+     * between two edits of a busy server.
      */
     private static boolean readsOnlyOwnRows(ClientRequest<?> request, QueryResult<?> result) {
         return request instanceof GetListing list

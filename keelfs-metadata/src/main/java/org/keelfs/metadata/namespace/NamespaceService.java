@@ -64,8 +64,8 @@ import org.keelfs.metadata.retry.CallOutcome;
 public final class NamespaceService implements AutoCloseable {
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
 
-    /** The pause between reclaim slices, which leaves most of the apply thread to client calls. */
-    private static final Duration RECLAIM_INTERVAL = Duration.ofMillis(1);
+    /** The pause between reclaim slices. It is longer than a call takes, so that no call waits for two of them. */
+    private static final Duration RECLAIM_INTERVAL = Duration.ofMillis(4);
 
     private final NamespaceState state;
     private final StorageCluster cluster;

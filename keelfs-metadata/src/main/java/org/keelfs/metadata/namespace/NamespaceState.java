@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.lease.LeaseTable;
@@ -101,17 +102,22 @@ public final class NamespaceState implements DurableState {
 
     @Override
     public ByteString saveSection() {
+        return captureSection().get();
+    }
+
+    @Override
+    public Supplier<ByteString> captureSection() {
         NamespaceSection.Builder section = NamespaceSection.newBuilder();
         for (Ownership ownership : ownerships.getOwnerships()) {
             section.addOwnerships(
                     StoredOwnership.newBuilder().setOwner(ownership.owner()).setGroup(ownership.group()));
         }
-        leases.getLeases().stream()
-                .sorted(Comparator.comparingInt(Lease::getInode))
-                .forEach(section::addLeases);
-        return section.addAllReservedBlockIds(fileBlocks.getReservedBlocks())
-                .build()
-                .toByteString();
+        section.addAllReservedBlockIds(fileBlocks.getReservedBlocks());
+        List<Lease> capturedLeases = new ArrayList<>(leases.getLeases());
+        return () -> {
+            capturedLeases.sort(Comparator.comparingInt(Lease::getInode));
+            return section.addAllLeases(capturedLeases).build().toByteString();
+        };
     }
 
     @Override
