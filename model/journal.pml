@@ -3,10 +3,12 @@
  *
  * A request and its reply are one step, which a server may take at any time or never. That covers loss, delay and
  * partitions, because a server acts on a recorded reply arbitrarily later. A server can restart at any time. There are
- * no timeouts (invariant I2), so the admission timeout never expires here. A log entry is its epoch, and 0 is no entry.
+ * no timeouts (invariant I2). A log entry is its epoch, and 0 is no entry.
  *
  * Server 0 starts as the writer of epoch 1. A run has one round, which is enough for one stale read or one admission.
- * -DEMPTY_DISK or -DOLD_DISK lets node 0 lose its disk once. Each -DBUG_* removes one rule.
+ * -DEMPTY_DISK or -DOLD_DISK lets node 0 lose its disk once. Only an old disk needs the servers' witnesses, so the other
+ * runs leave them out and commit on any majority. -DLOST_WITNESS lets one server lose its witness. Each -DBUG_* removes
+ * one rule.
  */
 
 #ifndef MAX_EPOCH
@@ -27,6 +29,10 @@
 #define HAS(set, n) (((set) & BIT(n)) != 0)
 #define IS_MAJORITY(set) (((set) & ((set) - 1)) != 0)
 #define LAST_EPOCH(log) (log.length == 0 -> 0 : log.entry[log.length - 1])
+#define POSITION(epoch, length) ((epoch) * (MAX_LENGTH + 1) + (length))
+#define END(log) POSITION(LAST_EPOCH(log), log.length)
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 #define IDLE 0
 #define PREPARING 1
@@ -58,6 +64,8 @@ typedef Server {
     byte round_floor;      /* the committed length when the round began */
     bit round_after_loss;  /* the round began after node 0 returned */
     bit may_admit;
+    byte witness_epoch;
+    byte witness_position;
     byte admission_length  /* the log length when node 0 returned */
 }
 
@@ -66,6 +74,10 @@ Server server[2];
 Node old_disk;
 bit has_old_disk;
 bit disk_lost;
+bit witness_lost;
+byte witness_senders;    /* the servers whose witnesses node 0 has received since it returned */
+byte witnessed_position; /* the highest of them */
+byte witnessed_epoch;
 bit round_used;
 byte election_count;
 byte record_count;
@@ -75,7 +87,7 @@ Log committed;
 byte won_epochs;
 
 hidden byte i;
-hidden byte holders;
+hidden byte commit_length;
 
 #define S server[s]
 #define N node[n]
@@ -92,10 +104,33 @@ hidden byte holders;
 #define IS_ADMITTED(n) (!node[n].restarted)
 #endif
 
-#define IS_VOTER(n) (IS_VOTING(n) && (IS_ADMITTED(n) || HAS(S.connections, n)))
+#ifdef BUG_TRUST_ONE_WITNESS
+#define IS_WITNESSED (witness_senders != 0)
+#else
+#define IS_WITNESSED (witness_senders == 3)
+#endif
+
+#define IS_VOTER(n) (IS_VOTING(n) && (IS_ADMITTED(n) || HAS(S.connections, n) || IS_WITNESSED))
+
+#ifdef BUG_COMMIT_ON_MINORITY
+#define MAJORITY_LENGTH MAX(S.matched[0], MAX(S.matched[1], S.matched[2]))
+#else
+#define MAJORITY_LENGTH MAX(MIN(S.matched[1], S.matched[2]), MIN(S.matched[0], MAX(S.matched[1], S.matched[2])))
+#endif
+
+/* A restarted node need not be a voter to count here, so the model leaves it out. */
+#define UNANIMOUS_LENGTH MIN((disk_lost -> MAX_LENGTH : S.matched[0]), MIN(S.matched[1], S.matched[2]))
+
+#ifdef BUG_REUSE_WITNESSED_EPOCH
+#define EPOCH_IS_NEW true
+#else
+#define EPOCH_IS_NEW (S.epoch > witnessed_epoch)
+#endif
 
 /* Election.isQuorum */
-#define IS_QUORUM (IS_MAJORITY(S.admitted_answers) || S.answers == ALL_NODES)
+#define IS_QUORUM (IS_MAJORITY(S.admitted_answers) || S.answers == ALL_NODES || \
+        (IS_MAJORITY(S.answers) && HAS(S.connections, 0) && IS_WITNESSED && EPOCH_IS_NEW && \
+        END(S.log) >= witnessed_position))
 
 #ifdef BUG_CONFIRM_WITH_RESTARTED_NODE
 #define IS_CONFIRMED IS_MAJORITY(S.answers)
@@ -183,14 +218,18 @@ inline close_round() {
     S.round_open = 0; S.round_acks = 0; S.round_floor = 0; S.round_after_loss = 0
 }
 
-inline start_election(new_epoch) {
-    election_count++;
+inline reset_server(new_phase, new_epoch) {
     truncate_log(S.log, 0);
     close_round();
-    S.phase = PREPARING; S.epoch = new_epoch;
+    S.phase = new_phase; S.epoch = new_epoch;
     clear_answers(); S.connections = 0;
     S.matched[0] = 0; S.matched[1] = 0; S.matched[2] = 0;
     S.may_admit = 0; S.admission_length = 0
+}
+
+inline start_election(new_epoch) {
+    election_count++;
+    reset_server(PREPARING, new_epoch)
 }
 
 inline append_entry() {
@@ -198,22 +237,33 @@ inline append_entry() {
     S.log.length++
 }
 
-/* QuorumWriter.advanceCommit. Asserts that no two servers commit different entries at one index. */
-inline advance_commit() {
-    for (i : 0 .. S.log.length - 1) {
-        holders = (S.matched[0] > i) + (S.matched[1] > i) + (S.matched[2] > i);
-        if
-#ifdef BUG_COMMIT_ON_MINORITY
-        :: holders >= 1 ->
-#else
-        :: holders >= 2 ->
-#endif
-            assert(committed.entry[i] == 0 || committed.entry[i] == S.log.entry[i]);
-            committed.entry[i] = S.log.entry[i];
-            committed.length = (i < committed.length -> committed.length : i + 1)
-        :: else
-        fi
+/* QuorumWriter.advanceCommit, up to commit_length. Asserts that no two servers commit different entries at one index. */
+inline commit() {
+    for (i : 0 .. commit_length - 1) {
+        assert(committed.entry[i] == 0 || committed.entry[i] == S.log.entry[i]);
+        committed.entry[i] = S.log.entry[i]
     }
+    committed.length = MAX(committed.length, commit_length)
+}
+
+#ifdef BUG_SKIP_COMMIT_WITNESS
+#define NEEDS_WITNESS false
+#else
+#define NEEDS_WITNESS (S.phase == WRITING && MAJORITY_LENGTH > UNANIMOUS_LENGTH)
+#endif
+
+inline save_witness() {
+    S.witness_epoch = MAX(S.witness_epoch, S.epoch);
+    S.witness_position = MAX(S.witness_position, POSITION(S.epoch, MAJORITY_LENGTH));
+    commit_length = MAJORITY_LENGTH; commit()
+}
+
+/* WitnessStore.completeFrom, after a restart with an empty disk. Until then the server sends no witness. */
+inline rebuild_witness(first, second) {
+    witness_lost = 1;
+    reset_server(IDLE, 0);
+    S.witness_epoch = MAX(node[first].promised, node[second].promised);
+    S.witness_position = MAX(END(node[first].log), END(node[second].log))
 }
 
 /* The requests of server s to node n. */
@@ -247,7 +297,11 @@ end:
         :: IS_VOTER(n) && LAST_EPOCH(N.log) == S.epoch ->
             S.matched[n] = N.log.length;
 #endif
-            advance_commit()
+#if defined(OLD_DISK) && !defined(BUG_SKIP_COMMIT_WITNESS)
+            commit_length = UNANIMOUS_LENGTH; commit()
+#else
+            commit_length = MAJORITY_LENGTH; commit()
+#endif
         :: else
         fi;
         skip
@@ -273,6 +327,7 @@ end:
     }
     :: d_step { /* admit */
         n == 0 && N.restarted && S.phase == WRITING && ACCEPTS_EPOCH && EPOCH_IS_CONFIRMED && NODE_IS_CAUGHT_UP ->
+        witness_senders = 0; witnessed_position = 0; witnessed_epoch = 0;
         N.recovering = 0; N.restarted = 0; raise_promise(S.epoch)
     }
     od
@@ -291,6 +346,9 @@ end:
     }
     :: d_step {
         S.phase == PREPARING && IS_QUORUM ->
+#if defined(OLD_DISK) && !defined(BUG_SKIP_EPOCH_WITNESS)
+        S.witness_epoch = (S.answers == ALL_NODES -> S.witness_epoch : MAX(S.witness_epoch, S.epoch));
+#endif
 #ifndef BUG_SKIP_CONFIRMATION
         clear_answers();
 #endif
@@ -309,6 +367,29 @@ end:
         S.phase == WRITING && !round_used ->
         round_used = 1; S.round_open = 1; S.round_floor = committed.length; S.round_after_loss = node[0].restarted
     }
+#ifdef OLD_DISK
+    :: d_step { NEEDS_WITNESS -> save_witness() }
+    :: d_step { /* WitnessCollector. The server has by now seen the old connection close. */
+        node[0].restarted && !node[0].recovering && !HAS(witness_senders, s) ->
+#ifndef BUG_WITNESS_BEFORE_DISCONNECT
+        if
+        :: NEEDS_WITNESS -> save_witness()
+        :: else
+        fi;
+        S.matched[0] = 0;
+#endif
+        S.answers = S.answers & (S.connections | ~BIT(0));
+        S.admitted_answers = S.admitted_answers & ~BIT(0);
+        witness_senders = witness_senders | BIT(s);
+        witnessed_position = MAX(witnessed_position, S.witness_position);
+        witnessed_epoch = MAX(witnessed_epoch, S.witness_epoch);
+        node[0].promised = MAX(node[0].promised, S.witness_epoch)
+    }
+#endif
+#ifdef LOST_WITNESS
+    :: d_step { !witness_lost -> rebuild_witness(1, 2) }
+    :: d_step { !witness_lost && !node[0].restarted -> rebuild_witness(0, 1) }
+#endif
     od
 }
 

@@ -125,7 +125,7 @@ final class NodeReportStream {
     void purgeLostVolume(RosterVolume rosterVolume) {
         VolumeReport volume = volumesById.get(rosterVolume.id());
         if (volume != null) {
-            volume.purge();
+            volume.purge(false);
             requestSnapshot(volume);
         }
     }
@@ -183,7 +183,7 @@ final class NodeReportStream {
             case VOLUME_FAILURE -> {
                 VolumeReport volume = findVolume(message.getVolumeFailure().getVolumeId());
                 if (volume != null) {
-                    volume.purge();
+                    volume.purge(true);
                 }
             }
             case HELLO, MESSAGE_NOT_SET ->

@@ -44,6 +44,7 @@ final class VolumeReport {
     private Phase phase = Phase.INCOMPLETE;
     private ReportState reportState = ReportState.UNREPORTED;
     private boolean expectsSweep;
+    private boolean failed;
     private @Nullable Snapshot snapshot;
     private @Nullable Connection<ServerReportMessage> verdictConnection;
 
@@ -132,8 +133,9 @@ final class VolumeReport {
         return consistent;
     }
 
-    /** Removes every replica of the volume from the map. */
-    void purge() {
+    /** Removes every replica of the volume from the map, because it has {@code failed} or else is declared lost. */
+    void purge(boolean failed) {
+        this.failed |= failed;
         setReportState(ReportState.UNREPORTED);
         if (mappedDigest.getReplicaCount() == 0) {
             invalidate();
@@ -177,7 +179,9 @@ final class VolumeReport {
         marks.removeMarkedBlocks(unmarkedBlockIds, BATCH.get());
         for (long blockId : unmarkedBlockIds.toLongArray()) {
             Replica removal = new Replica(volumeIndex, blockId, 0, 0, ReplicaStatus.REPLICA_STATUS_REMOVED);
-            if (phase == Phase.PURGING) {
+            // A lagging server can replay a loss and its return together. The replicas may then be newer than the loss.
+            if (phase == Phase.PURGING
+                    && (failed || context.roster().getVolume(volumeIndex).isLost())) {
                 context.updater().applyLoss(removal, mappedDigest);
             } else {
                 context.updater().applyChange(removal, mappedDigest);
@@ -192,6 +196,7 @@ final class VolumeReport {
 
     private void completeSnapshot() {
         expectsSweep = false;
+        failed = false;
         enterPhase(Phase.COMPLETE, null);
         setReportState(ReportState.STREAMING);
         Connection<ServerReportMessage> connection = verdictConnection;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -38,6 +39,27 @@ class RepairGateTest {
         cluster.assertOrderCounts(1, 0);
         cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
         assertThat(cluster.countRacks(blockId)).isEqualTo(3);
+    }
+
+    @Test
+    void takesNoEvidenceFromAReplayedLossThatHasEnded() throws IOException {
+        SimulatedNode active = cluster.awaitActiveServer();
+        SimulatedNode standby = cluster.nodes.serverMachines.get(1 - cluster.nodes.serverMachines.indexOf(active));
+        cluster.simulation.getNetwork().partition(List.of(standby), cluster.nodes.journalMachines);
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(5);
+        cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.runSeconds(1);
+
+        cluster.getStorageNode(0).pause();
+        standby.setWorkerDelay(Duration.ofMillis(100), Duration.ofMillis(200));
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(3);
+        cluster.failOver();
+        cluster.runSeconds(20);
+
+        cluster.assertOrderCounts(0, 0);
     }
 
     /** HDFS-3921. */
