@@ -17,6 +17,7 @@ as a restored snapshot, is not.
 Every restarted node is unadmitted. One that is known to have lost data counts for nothing until it is admitted. Any other
 counts when all nodes have answered, or after one second. That second is the one place where a timeout bears on safety, and it
 matters only with two faults at once: an undetected old disk, and an unreachable holder of the missing records.
+[0110](0110-witnesses.md) later removed the timeout.
 
 ## The confirmation round
 
