@@ -18,6 +18,11 @@ public final class StorageFleet<H extends StorageHost> implements AutoCloseable 
     /** Keeps a host below the usual limit of open files: a node has about 15 sockets. */
     private static final int MAX_NODES_PER_HOST = 225;
 
+    private static final int MAX_HOST_HEAP_MEGABYTES = 3 << 10;
+
+    /** The hosts of a large fleet divide this limit among them, which leaves memory for the metadata servers. */
+    private static final int MAX_TOTAL_HEAP_MEGABYTES = 24 << 10;
+
     /** An action on the nodes that one host runs. */
     public interface HostAction<H> {
         void run(H host, List<Integer> nodeIndexes) throws IOException;
@@ -30,14 +35,12 @@ public final class StorageFleet<H extends StorageHost> implements AutoCloseable 
     public StorageFleet(Class<H> type, String className, FleetSpec spec, List<String> jvmOptions, Path logDirectory)
             throws IOException {
         this.spec = spec;
-        List<String> allOptions = new ArrayList<>(List.of("-Xms256m", "-Xmx3g", "-XX:+UseZGC", "-Xss256k"));
+        int hostCount = getHostCount(spec.dataset().nodeCount());
+        int heapMegabytes = Math.min(MAX_HOST_HEAP_MEGABYTES, MAX_TOTAL_HEAP_MEGABYTES / hostCount);
+        List<String> allOptions =
+                new ArrayList<>(List.of("-Xms256m", "-Xmx" + heapMegabytes + "m", "-XX:+UseZGC", "-Xss256k"));
         allOptions.addAll(jvmOptions);
-        hosts = new ChildGroup<>(
-                type,
-                className,
-                getHostCount(spec.dataset().nodeCount()),
-                allOptions,
-                logDirectory.resolve("storage-host"));
+        hosts = new ChildGroup<>(type, className, hostCount, allOptions, logDirectory.resolve("storage-host"));
         runOnHosts(_ -> true, (host, nodeIndexes) -> host.initialize(spec, nodeIndexes));
     }
 
