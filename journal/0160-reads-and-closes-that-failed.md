@@ -32,6 +32,14 @@ next open, and it got a length that can lack flushed bytes after one power loss.
 reader that polls. A member that restarted while the block was open has a younger process than every member that did not, so
 heartbeats now carry the uptime, and the server lists the oldest process first. Open blocks lose read locality.
 
+## A fenced member forwarded packets
+
+A black-box run had one wrong read in 159,000. Lease recovery fenced the middle member while the other two were paused, and
+closed the file. The old writer sent more; the fenced member forwarded it and only then refused it; and the last member, whose
+fence was still queued, showed those bytes to a reader that had opened the file earlier. Checking the fence before forwarding
+leaves a race between the check and the write. A member now writes a packet to its file before it forwards it, and syncs after,
+so every visible byte is on every member, and the syncs still overlap. This replaces the order in [0051](0051-blocking-data-path.md).
+
 ## A close that is blocked on a hung first member
 
 Hadoop's client uses one timeout for a blocked socket write and for a whole flush or close. If its sender is blocked in a

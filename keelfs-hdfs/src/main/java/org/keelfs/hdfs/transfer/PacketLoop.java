@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Forwards, stores and acknowledges the packets of one pipeline member.
+ * Stores, forwards and acknowledges the packets of one pipeline member.
  *
  * <p>A sender of short, single packets waits for each ack, as for a small file or a flush, so this thread reads the next
  * member's ack itself. A second thread takes that over once the sender streams.
@@ -75,38 +75,49 @@ final class PacketLoop {
         }
     }
 
-    /** Returns false after the last packet or a failure of a later member. */
+    /**
+     * Returns false after the last packet or a failure of a later member. The packet is written before it is forwarded, so
+     * the last member never shows readers a byte that an earlier one lacks, or has refused because it is fenced. It is
+     * synced afterwards, so all members sync at the same time.
+     */
     private boolean handlePacket(Packet packet, boolean nextPacketStarted) throws IOException {
+        runDiskStep(() -> writePacket(packet));
         if (!acks.addPacket(packet)) {
             return false;
         }
         DataSocket next = downstream;
-        if (next == null) {
-            storePacket(packet, nextPacketStarted);
-            return !packet.header().getLastPacketInBlock();
-        }
-        if (!forwardPacket(next, packet)) {
+        if (next != null && !forwardPacket(next, packet)) {
             startAckThread(next);
             return false;
         }
-        if (nextPacketStarted || packet.header().getDataLen() >= MIN_STREAMING_PACKET_BYTES) {
+        if (next != null && (nextPacketStarted || packet.header().getDataLen() >= MIN_STREAMING_PACKET_BYTES)) {
             startAckThread(next);
         }
-        // A client that is blocked on a member with a hung disk would fail its flush before it replaced that member.
-        upstream.scheduleReset(diskTimeout);
+        runDiskStep(() -> finishPacket(packet, nextPacketStarted));
+        return next == null || ackThreadStarted ? !packet.header().getLastPacketInBlock() : acks.relayAck(next);
+    }
+
+    /** A client that is blocked on a member with a hung disk would fail its flush before it replaced that member. */
+    private void runDiskStep(DiskStep step) throws IOException {
+        if (downstream != null) {
+            upstream.scheduleReset(diskTimeout);
+        }
         try {
-            storePacket(packet, nextPacketStarted);
+            step.run();
         } finally {
             upstream.cancelReset();
         }
-        return ackThreadStarted ? !packet.header().getLastPacketInBlock() : acks.relayAck(next);
     }
 
-    private void storePacket(Packet packet, boolean nextPacketStarted) throws IOException {
+    private void writePacket(Packet packet) throws IOException {
         if (!packet.isHeartbeat()) {
             writer.write(packet.header().getOffsetInBlock(), packet.data(), packet.checksums(), format);
             syncRequired |= packet.header().getSyncBlock() || context.settings().syncOnFlush();
         }
+    }
+
+    /** At the end of a batch or of the block, syncs as far as required and releases the acks. */
+    private void finishPacket(Packet packet, boolean nextPacketStarted) throws IOException {
         if (packet.header().getLastPacketInBlock()) {
             finalizeReplica(packet);
             acks.markStored();
@@ -146,5 +157,9 @@ final class PacketLoop {
                     + ", but the replica has " + writer.getLength() + " bytes");
         }
         writer.finalizeReplica();
+    }
+
+    private interface DiskStep {
+        void run() throws IOException;
     }
 }

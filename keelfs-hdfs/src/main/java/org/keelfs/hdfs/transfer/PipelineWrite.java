@@ -16,8 +16,8 @@ import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.ReplicaWriter;
 
 /**
- * WRITE_BLOCK: one member of a client's pipeline. Requests and packets are forwarded before they are stored, so all
- * members write and sync at the same time.
+ * WRITE_BLOCK: one member of a client's pipeline. The request is forwarded before the replica is opened, so all
+ * members do that at the same time.
  */
 final class PipelineWrite implements AutoCloseable {
     private final TransferContext context;

@@ -84,11 +84,12 @@ final class DataTransferServerTest {
     private final List<AutoCloseable> resources = new ArrayList<>(List.of(runtime));
     private byte[] token = tokens.issueWriteToken(BLOCK_ID, 5, 2);
     private volatile boolean readGateOpen = true;
+    private DataTransferServer sharedServer;
 
     @BeforeEach
     void startNodes(@TempDir Path directory) throws IOException {
         new SplittableRandom(1).nextBytes(contents);
-        DataTransferServer server = closeLater(new DataTransferServer(CONFIGURATION));
+        sharedServer = closeLater(new DataTransferServer(CONFIGURATION));
         for (int index = 0; index < 3; index++) {
             List<Path> volumes = List.of(directory.resolve("node-" + index));
             VolumeFormatter.format(runtime, CONFIGURATION, volumes);
@@ -96,7 +97,7 @@ final class DataTransferServerTest {
             await().pollDelay(Duration.ZERO)
                     .until(() -> store.getVolumes().getFirst().state().isServing());
             stores.add(store);
-            listeners.add(server.listen(
+            listeners.add(sharedServer.listen(
                     new InetSocketAddress(LOOPBACK, 0), new ReplicaAccess(store, tokens, _ -> readGateOpen)));
             addresses.add(listeners.getLast().getAddress());
         }
@@ -231,6 +232,19 @@ final class DataTransferServerTest {
                 pipeline.sendBytes(packet);
             }
         });
+    }
+
+    @Test
+    void fencedMemberForwardsNothingThatLaterMembersCouldShow() throws IOException {
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2);
+        pipeline.sendPacket(contents, 0, 700);
+        stores.get(1).fenceReplica(BLOCK_ID, 2);
+
+        assertThat(pipeline.sendPacket(contents, 512, 800).getReplyList()).containsExactly(SUCCESS, ERROR);
+        pipeline.close();
+        await().pollDelay(Duration.ZERO).until(() -> sharedServer.getWriteCount() == 0);
+
+        assertThat(stores.get(2).getVisibleLength(BLOCK_ID, 1)).hasValue(700);
     }
 
     @Test
