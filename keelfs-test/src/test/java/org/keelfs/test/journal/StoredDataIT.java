@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,16 +29,19 @@ import org.keelfs.core.disk.LocalDisk;
 import org.keelfs.journal.backup.BackupDirectory;
 import org.keelfs.journal.disk.Envelope;
 import org.keelfs.journal.proto.StoredCheckpoint;
+import org.keelfs.journal.proto.Witness;
 import org.keelfs.metadata.checkpoint.proto.CheckpointManifest;
 
 /** Starts a cluster on the directories that each release has written. {@link FixtureWriter} adds a release. */
 @Timeout(300)
 class StoredDataIT {
+    private static final Path FIXTURE_DIRECTORY = Path.of("src", "test", "fixtures");
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
     static List<Path> listFixtures() throws IOException {
-        try (Stream<Path> files = Files.list(Path.of("src", "test", "fixtures"))) {
+        try (Stream<Path> files = Files.list(FIXTURE_DIRECTORY)) {
             return files.sorted().toList();
         }
     }
@@ -49,6 +53,19 @@ class StoredDataIT {
             cluster.startAll();
 
             verifyContents(cluster);
+        }
+    }
+
+    /** A server rebuilds a witness that it cannot decode, so a running cluster would not show the failure. */
+    @Test
+    void decodesWitness() throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(FIXTURE_DIRECTORY.resolve("0.1.0-with-witness.zip"))) {
+            Path file = archive.getPath("metadata-0", "journal-witness");
+
+            Witness witness = Envelope.decode(file, Files.readAllBytes(file), Witness.parser());
+
+            assertThat(witness.getComplete()).isTrue();
+            assertThat(witness.getEpoch()).isPositive();
         }
     }
 
