@@ -94,7 +94,7 @@ final class PacketLoop {
             startAckThread(next);
         }
         runDiskStep(() -> finishPacket(packet, nextPacketStarted));
-        return next == null || ackThreadStarted ? !packet.header().getLastPacketInBlock() : acks.relayAck(next);
+        return (next == null || ackThreadStarted) ? !packet.header().getLastPacketInBlock() : acks.relayAck(next);
     }
 
     /** A client that is blocked on a member with a hung disk would fail its flush before it replaced that member. */
