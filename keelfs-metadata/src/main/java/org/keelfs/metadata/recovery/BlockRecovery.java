@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 import java.util.function.Consumer;
 import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.metadata.block.JudgedReplica;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
 
@@ -35,7 +37,8 @@ public final class BlockRecovery implements AutoCloseable {
      * the attempt is cancelled. The attempt has no timeout of its own: it resends lost orders, and waits for a member
      * that may hold the only complete replica until that member answers or is declared lost.
      */
-    public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
+    public void recoverBlock(
+            RecoveryRequest request, List<JudgedReplica> reportedReplicas, Consumer<RecoveryOutcome> callback) {
         cancelAttempt(request.blockId());
         RecoveryAttempt attempt = new RecoveryAttempt(
                 applyLoop,
@@ -43,6 +46,7 @@ public final class BlockRecovery implements AutoCloseable {
                 memberStates,
                 placement,
                 request,
+                reportedReplicas,
                 trustedBlockIds.contains(request.blockId()),
                 outcome -> {
                     attemptsByBlockId.remove(request.blockId());

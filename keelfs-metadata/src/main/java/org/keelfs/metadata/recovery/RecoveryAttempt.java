@@ -3,6 +3,7 @@ package org.keelfs.metadata.recovery;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.metadata.block.JudgedReplica;
 import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
@@ -43,6 +45,7 @@ final class RecoveryAttempt {
     private final MemberStates memberStates;
     private final BlockPlacement placement;
     private final RecoveryRequest request;
+    private final List<JudgedReplica> reportedReplicas;
     private final boolean trustsSingleMember;
     private final Consumer<RecoveryOutcome> callback;
     private final List<Member> members;
@@ -56,6 +59,7 @@ final class RecoveryAttempt {
             MemberStates memberStates,
             BlockPlacement placement,
             RecoveryRequest request,
+            List<JudgedReplica> reportedReplicas,
             boolean trustsSingleMember,
             Consumer<RecoveryOutcome> callback) {
         this.applyLoop = applyLoop;
@@ -63,9 +67,11 @@ final class RecoveryAttempt {
         this.memberStates = memberStates;
         this.placement = placement;
         this.request = request;
+        this.reportedReplicas = reportedReplicas;
         this.trustsSingleMember = trustsSingleMember;
         this.callback = callback;
-        members = Arrays.stream(request.members()).mapToObj(Member::new).toList();
+        members = new ArrayList<>(
+                Arrays.stream(request.members()).mapToObj(Member::new).toList());
     }
 
     void start() {
@@ -113,6 +119,10 @@ final class RecoveryAttempt {
         if (!hasCompleteReplica && members.stream().anyMatch(this::isAwaited)) {
             return;
         }
+        if (holders.isEmpty() && addFormerHolders()) {
+            sendFenceOrders();
+            return;
+        }
         stopFencing();
         long length = holders.stream().mapToLong(Member::getLength).max().orElse(0);
         // A member that is declared lost can return with the missing bytes, which a commit would make stale (I2).
@@ -132,6 +142,23 @@ final class RecoveryAttempt {
             finish(new RecoveryOutcome.Failed("no pipeline member has a replica of at least " + request.minimumLength()
                     + " bytes with generation stamp " + request.committedStamp() + " or later"));
         }
+    }
+
+    /**
+     * An append can choose members that have lost their replicas unnoticed, for example to a trim. Until it commits a new
+     * stamp it has acknowledged nothing, so the replicas that it left out are complete. Returns whether any was added.
+     */
+    private boolean addFormerHolders() {
+        return request.flushedLength() == request.minimumLength()
+                && members.addAll(reportedReplicas.stream()
+                        .filter(reported -> reported.replica().isFinalized()
+                                && reported.replica().stamp() >= request.committedStamp()
+                                && reported.replica().length() == request.minimumLength())
+                        .mapToInt(JudgedReplica::nodeIndex)
+                        .distinct()
+                        .filter(nodeIndex -> members.stream().noneMatch(member -> member.nodeIndex == nodeIndex))
+                        .mapToObj(Member::new)
+                        .toList());
     }
 
     private boolean hasUsableReplica(Member member) {

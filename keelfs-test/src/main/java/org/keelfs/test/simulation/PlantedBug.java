@@ -94,7 +94,7 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "A checkpoint omits the leases",
                     "metadata.namespace.NamespaceState",
-                    ".forEach(section::addLeases)",
+                    ".addAllLeases(capturedLeases)",
                     ""),
             new PlantedBug(
                     "A stale replica counts",

@@ -258,6 +258,28 @@ class BlockRecoveryTest {
     }
 
     @Test
+    void recoversFromAReplicaThatAnAppendLeftOutWhenItsMembersHaveNone() throws IOException {
+        cluster.finishFile(file, file.members(), 1400);
+        cluster.runSeconds(1);
+        cluster.killAndDeclareLost(cluster.getStorageNode(2), cluster.getStorageNode(3));
+        cluster.runSeconds(1);
+        assertThat(cluster.call(new ClientRequest.Append("/file", "appender", false))
+                        .lastBlock()
+                        .nodes())
+                .hasSize(2);
+        for (SimulatedNode member : file.members().subList(0, 2)) {
+            cluster.getStore(member).deleteReplica(blockId, file.block().generation());
+        }
+        cluster.nodes.startStoppedNodes();
+
+        startRecovery();
+        cluster.runSeconds(20);
+
+        assertClosedWithLength(1400);
+        cluster.assertReplicas(blockId, 3, 1400);
+    }
+
+    @Test
     void ignoresALongerReplicaThatIsCorrupt() throws IOException {
         writeReplicas(2100, 1400, 1400).getFirst().sync();
         cluster.corruptReplica(cluster.getStorageNode(0), blockId);
