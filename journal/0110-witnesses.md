@@ -51,7 +51,7 @@ comparison is the same commit (89ee32c) with the commit rule edited back to a ba
 | One down | Witness | 1.51, 1.44, 2.42 | 8.5, 4.5, 9.0 |
 
 So it costs about 0.15 ms with all nodes up, and 0.3 to 0.6 ms with one down. The third run was much slower in both phases, and we
-did not find out why. Reads wait for no witness. An election with all nodes up does not wait for it either, and a restart without
+did not find out why. A read waits only if it saw an uncommitted record. An election with all nodes up does not wait for it either, and a restart without
 one journal node no longer waits a second.
 
 ## Mistakes on the way
@@ -63,5 +63,5 @@ one journal node no longer waits a second.
   the witness of that epoch's winner, so the epoch was won twice. A witnessed epoch now disqualifies the vote. More than 200,000
   simulator seeds had passed with the bug.
 
-With the witnesses the old-disk models have 13 to 55 million states, and the largest needs about 8 GB. Both simulations now make a
+With the witnesses the old-disk models have 13 to 55 million states, and the largest needs about 9 GB. Both simulations now make a
 journal disk old or corrupt under any other fault; before, they healed the network first.
