@@ -64,8 +64,15 @@ public final class ReportService {
                 .max()
                 .orElse(0));
         timers.add(context.loop().scheduleRepeating(TICK_INTERVAL, this::handleTick));
+        Duration digestPeriod = digestInterval.dividedBy(Math.max(1, volumes.size()));
+        // Nodes that start together must not all compute their digests, which delays their receipts, at the same
+        // moment.
+        Duration digestOffset =
+                Duration.ofNanos(context.runtime().createRandom().nextLong(digestPeriod.toNanos() + 1));
         timers.add(context.loop()
-                .scheduleRepeating(digestInterval.dividedBy(Math.max(1, volumes.size())), this::sendNextDigest));
+                .schedule(
+                        digestOffset,
+                        () -> timers.add(context.loop().scheduleRepeating(digestPeriod, this::sendNextDigest))));
         volumeListener.run();
     }
 
