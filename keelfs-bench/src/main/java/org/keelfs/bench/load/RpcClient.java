@@ -22,8 +22,6 @@ import org.apache.hadoop.ipc.StandbyException;
 import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.IpcConnectionContextProto;
 import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.UserInformationProto;
 import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
-import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcKindProto;
-import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
@@ -114,16 +112,6 @@ final class RpcClient {
         eventLoop.schedule(() -> sendCall(retry), delayMicros, TimeUnit.MICROSECONDS);
     }
 
-    private RpcRequestHeaderProto createHeader(int callId, int retryCount) {
-        return RpcRequestHeaderProto.newBuilder()
-                .setRpcKind(RpcKindProto.RPC_PROTOCOL_BUFFER)
-                .setRpcOp(RpcRequestHeaderProto.OperationProto.RPC_FINAL_PACKET)
-                .setCallId(callId)
-                .setClientId(clientId)
-                .setRetryCount(retryCount)
-                .build();
-    }
-
     private final class Connection extends ByteToMessageDecoder {
         private final Int2ObjectOpenHashMap<Call> callsById = new Int2ObjectOpenHashMap<>(4);
         private final Channel channel;
@@ -197,14 +185,19 @@ final class RpcClient {
                     .writeByte(0)
                     .writeByte(RpcFrames.SIMPLE_AUTHENTICATION));
             channel.write(RpcFrames.encodeFrame(
-                    channel.alloc(), createHeader(RpcFrames.CONNECTION_CONTEXT_CALL_ID, -1), CONNECTION_CONTEXT));
+                    channel.alloc(),
+                    RpcFrames.createRequestHeader(clientId, RpcFrames.CONNECTION_CONTEXT_CALL_ID, -1),
+                    CONNECTION_CONTEXT));
             callsById.values().forEach(call -> channel.write(encodeCall(call)));
             channel.flush();
         }
 
         private ByteBuf encodeCall(Call call) {
             return RpcFrames.encodeFrame(
-                    channel.alloc(), createHeader(call.id(), call.retryCount()), call.method(), call.request());
+                    channel.alloc(),
+                    RpcFrames.createRequestHeader(clientId, call.id(), call.retryCount()),
+                    call.method(),
+                    call.request());
         }
 
         private void handleResponse(CodedInputStream input) throws IOException {

@@ -10,31 +10,32 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.keelfs.cli.support.LoggingConfigurator;
+import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
-import org.keelfs.hdfs.rpc.RpcProtocol;
+import org.keelfs.hdfs.namenode.NameNodeProtocols;
 import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.warmup.WarmUpClient;
-import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.server.ScratchServer;
 import org.keelfs.metadata.table.NativeTableMemory;
 
 /**
  * Runs client calls against a {@link ScratchServer}, through a temporary loopback port on the real network threads. A
  * standby gets no calls, and would otherwise compile their path while the backlog of all clients arrives.
- *
- * @param protocolFactory returns the protocols to serve for a service
  */
-record ClientPathWarmUp(
-        NodeRuntime runtime, EventLoopGroup rpcEventLoops, Function<ClientService, List<RpcProtocol>> protocolFactory) {
+record ClientPathWarmUp(NodeRuntime runtime, EventLoopGroup rpcEventLoops) {
+    private static final Configuration CONFIGURATION =
+            Configuration.of(Map.of(ClusterSettings.CLUSTER_ID.name(), "scratch"));
     private static final int CLIENT_COUNT = 8;
 
-    /** Blocks until {@code roundCount} rounds of {@link WarmUpClient#runRound} have ended or {@code isCancelled} holds, and frees the state. */
-    void runRounds(int roundCount, BooleanSupplier isCancelled) throws IOException {
+    /**
+     * Blocks until {@code roundCount} rounds of {@link WarmUpClient#runRound} have ended or {@code isCancelled} holds,
+     * frees the state, and returns the number of calls.
+     */
+    long runRounds(int roundCount, BooleanSupplier isCancelled) throws IOException {
         EventLoop loop = runtime.getEventLoop(LoggingConfigurator.WARM_UP_THREAD_NAME);
         ScratchServer server = CompletableFuture.supplyAsync(
                         () -> new ScratchServer(runtime, loop, new NativeTableMemory()), loop)
@@ -42,9 +43,10 @@ record ClientPathWarmUp(
         try (RpcServer frontEnd = new RpcServer(
                 rpcEventLoops,
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                Configuration.of(Map.of()),
-                protocolFactory.apply(server.getClientService()))) {
+                CONFIGURATION,
+                List.of(NameNodeProtocols.createFileSystemProtocol(CONFIGURATION, server.getClientService())))) {
             runClients(frontEnd.getAddress(), roundCount, isCancelled);
+            return frontEnd.getStatistics().callCount();
         } finally {
             CompletableFuture.runAsync(server::close, loop).join();
         }

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.function.Function;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.http.MetadataMonitor;
@@ -25,9 +24,7 @@ import org.keelfs.hdfs.namenode.NameNodeProtocols;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.rpc.RpcSettings;
-import org.keelfs.metadata.admin.AdminService;
 import org.keelfs.metadata.admin.ClusterAdminService;
-import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.namespace.UserDirectory;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.ServerContext;
@@ -62,26 +59,24 @@ public final class MetadataServerCommand extends NodeCommand {
                 new BlockTokens(ClusterSecret.load(configuration), runtime.getClock(), configuration));
         MetadataServer server = startServer(context, () -> frontEnd.thenAccept(RpcServer::closeConnections));
         UserDirectory users = new UserDirectory(configuration);
-        AdminService clusterAdmin = new ClusterAdminService(
-                runtime, configuration.get(ClusterSettings.METADATA_SERVERS), ACTIVE_SEARCH_TIMEOUT, ACTION_TIMEOUT);
-        Function<ClientService, List<RpcProtocol>> protocolFactory = service -> NameNodeProtocols.createProtocols(
+        List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
                 configuration,
-                service,
+                server.getClientService(),
                 server.getAdminService(),
-                clusterAdmin,
+                new ClusterAdminService(
+                        runtime,
+                        configuration.get(ClusterSettings.METADATA_SERVERS),
+                        ACTIVE_SEARCH_TIMEOUT,
+                        ACTION_TIMEOUT),
                 user -> users.getUser(user).superuser());
         EventLoopGroup rpcEventLoops = NettyTransport.createGroup(
                 "rpc", RpcSettings.getThreadCount(configuration, runtime.getProcessorCount()));
-        RpcServer rpcServer = new RpcServer(
-                rpcEventLoops,
-                context.getAddress().resolve(Port.MAIN),
-                configuration,
-                protocolFactory.apply(server.getClientService()));
+        RpcServer rpcServer =
+                new RpcServer(rpcEventLoops, context.getAddress().resolve(Port.MAIN), configuration, protocols);
         frontEnd.complete(rpcServer);
         rpcServer.closeListenerFirstOnExit();
         runtime.getWorkerPool("class-initializer", 1).execute(AotCache::initializeClasses);
-        runtime.getWorkerPool("warm-up", 1)
-                .execute(() -> warmUp(server, new ClientPathWarmUp(runtime, rpcEventLoops, protocolFactory)));
+        runtime.getWorkerPool("warm-up", 1).execute(() -> warmUp(server, new ClientPathWarmUp(runtime, rpcEventLoops)));
         return new MetadataMonitor(server.getAdminService(), rpcServer::getStatistics);
     }
 
@@ -97,7 +92,8 @@ public final class MetadataServerCommand extends NodeCommand {
         StartTimeline timeline = server.getTimeline();
         timeline.awaitMilestone(Milestone.LOG_REPLAYED).join();
         try {
-            warmUp.runRounds(roundCount, timeline.awaitMilestone(Milestone.FIRST_WRITE)::isDone);
+            long callCount = warmUp.runRounds(roundCount, timeline.awaitMilestone(Milestone.FIRST_WRITE)::isDone);
+            LOG.info("The warm-up made {} calls on a temporary namespace", callCount);
         } catch (IOException | CompletionException e) {
             LOG.warn("The warm-up failed, so the first calls after a failover will be slow", e);
         }

@@ -35,6 +35,14 @@ public final class NameNodeProtocols {
             AdminService localAdmin,
             AdminService clusterAdmin,
             Predicate<String> superusers) {
+        RpcProtocol clientProtocol = createFileSystemProtocol(configuration, clientService);
+        AdminCalls adminCalls = new AdminCalls(localAdmin, clusterAdmin, superusers);
+        adminCalls.addMethods(clientProtocol);
+        return List.of(clientProtocol, adminCalls.createHighAvailabilityProtocol());
+    }
+
+    /** Returns ClientProtocol without its administrative calls. */
+    public static RpcProtocol createFileSystemProtocol(Configuration configuration, ClientService clientService) {
         RpcProtocol clientProtocol = new RpcProtocol("org.apache.hadoop.hdfs.protocol.ClientProtocol");
         CallRouter router = new CallRouter(clientProtocol, clientService);
         ResultEncoder encoder = new ResultEncoder(configuration.get(ClusterSettings.CLUSTER_ID));
@@ -42,9 +50,7 @@ public final class NameNodeProtocols {
         new WriteCalls(router, encoder).addMethods();
         new NamespaceCalls(router).addMethods();
         addConstantMethods(router, configuration);
-        AdminCalls adminCalls = new AdminCalls(localAdmin, clusterAdmin, superusers);
-        adminCalls.addMethods(clientProtocol);
-        return List.of(clientProtocol, adminCalls.createHighAvailabilityProtocol());
+        return clientProtocol;
     }
 
     private static void addConstantMethods(CallRouter router, Configuration configuration) {

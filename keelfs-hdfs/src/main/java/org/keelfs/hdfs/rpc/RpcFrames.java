@@ -4,6 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcKindProto;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.CodedOutputStream;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 
@@ -30,6 +33,17 @@ public final class RpcFrames {
     public static final int PING_CALL_ID = -4;
 
     private RpcFrames() {}
+
+    /** Returns the first message of a client's frame. */
+    public static RpcRequestHeaderProto createRequestHeader(ByteString clientId, int callId, int retryCount) {
+        return RpcRequestHeaderProto.newBuilder()
+                .setRpcKind(RpcKindProto.RPC_PROTOCOL_BUFFER)
+                .setRpcOp(RpcRequestHeaderProto.OperationProto.RPC_FINAL_PACKET)
+                .setCallId(callId)
+                .setClientId(clientId)
+                .setRetryCount(retryCount)
+                .build();
+    }
 
     /** Returns one frame that holds {@code messages}. The caller owns the buffer. */
     public static ByteBuf encodeFrame(ByteBufAllocator allocator, MessageLite... messages) {

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -23,6 +24,9 @@ import org.slf4j.LoggerFactory;
 /** Accepts Hadoop RPC connections on one address. Thread-safe. It has no threads of its own. */
 public final class RpcServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
+
+    /** The listener shares its thread with connections. With Netty's 16, new clients would queue behind their backlog. */
+    private static final int MAX_ACCEPTS_PER_POLL = 512;
 
     private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
     private final RpcStatistics.Counters counters = new RpcStatistics.Counters();
@@ -50,6 +54,9 @@ public final class RpcServer implements AutoCloseable {
                 .channel(NettyTransport.SERVER_CHANNEL)
                 .option(ChannelOption.SO_BACKLOG, NettyTransport.ACCEPT_BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override

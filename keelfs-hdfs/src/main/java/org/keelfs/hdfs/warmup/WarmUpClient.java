@@ -39,9 +39,6 @@ public final class WarmUpClient implements AutoCloseable {
     private static final int MAX_DEPTH = 8;
     private static final int PREFETCH_BLOCK_COUNT = 10;
 
-    /** More entries than a page of a listing has. */
-    private static final int LARGE_DIRECTORY_SIZE = 1_050;
-
     private final WarmUpConnection connection;
     private final SplittableRandom random;
     private final String clientName;
@@ -62,9 +59,7 @@ public final class WarmUpClient implements AutoCloseable {
     /** Creates the directories that all clients use. A superuser calls it before the first round. */
     public void prepare() throws IOException {
         createDirectory("/shared", 0777);
-        for (int index = 0; index < LARGE_DIRECTORY_SIZE; index++) {
-            createDirectory(drawPath("/large"), 0755);
-        }
+        createDirectory("/large", 0777);
     }
 
     /** Makes each kind of call about once, on a new connection. */
@@ -79,6 +74,10 @@ public final class WarmUpClient implements AutoCloseable {
         renameFile(file, target);
         files.add(target);
         readFiles();
+        if (random.nextInt(4) == 0) {
+            // Over the default number of rounds, this directory outgrows a page of a listing.
+            createDirectory(drawPath("/large"), 0755);
+        }
         if (random.nextBoolean()) {
             directories.add(directory);
         }
@@ -183,7 +182,7 @@ public final class WarmUpClient implements AutoCloseable {
                 MkdirsRequestProto.newBuilder()
                         .setSrc(path)
                         .setMasked(encodePermission(mode))
-                        .setCreateParent(!path.startsWith("/shared/") || files.isEmpty() || random.nextBoolean())
+                        .setCreateParent(files.isEmpty() || random.nextBoolean())
                         .build());
     }
 
@@ -197,13 +196,9 @@ public final class WarmUpClient implements AutoCloseable {
     }
 
     private void renameFile(String source, String target) throws IOException {
-        sendChange(
-                "rename2",
-                Rename2RequestProto.newBuilder()
-                        .setSrc(source)
-                        .setDst(target)
-                        .setOverwriteDest(random.nextBoolean())
-                        .build());
+        Rename2RequestProto.Builder rename =
+                Rename2RequestProto.newBuilder().setSrc(source).setDst(target).setOverwriteDest(random.nextBoolean());
+        sendChange("rename2", (random.nextBoolean() ? rename.setMoveToTrash(false) : rename).build());
     }
 
     private void deleteFile(String path) throws IOException {

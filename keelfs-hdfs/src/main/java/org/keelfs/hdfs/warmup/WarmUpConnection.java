@@ -14,8 +14,6 @@ import org.apache.hadoop.ipc.StandbyException;
 import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.IpcConnectionContextProto;
 import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.UserInformationProto;
 import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
-import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcKindProto;
-import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
@@ -110,7 +108,11 @@ final class WarmUpConnection implements AutoCloseable {
                 .setDeclaringClassProtocolName(PROTOCOL_NAME)
                 .setClientProtocolVersion(1)
                 .build();
-        writeBuffer(RpcFrames.encodeFrame(ByteBufAllocator.DEFAULT, createHeader(callId, retryCount), method, request));
+        writeBuffer(RpcFrames.encodeFrame(
+                ByteBufAllocator.DEFAULT,
+                RpcFrames.createRequestHeader(clientId, callId, retryCount),
+                method,
+                request));
     }
 
     private void connect() throws IOException {
@@ -126,17 +128,9 @@ final class WarmUpConnection implements AutoCloseable {
                 .setUserInfo(UserInformationProto.newBuilder().setEffectiveUser(user))
                 .build();
         writeBuffer(RpcFrames.encodeFrame(
-                ByteBufAllocator.DEFAULT, createHeader(RpcFrames.CONNECTION_CONTEXT_CALL_ID, -1), context));
-    }
-
-    private RpcRequestHeaderProto createHeader(int headerCallId, int retryCount) {
-        return RpcRequestHeaderProto.newBuilder()
-                .setRpcKind(RpcKindProto.RPC_PROTOCOL_BUFFER)
-                .setRpcOp(RpcRequestHeaderProto.OperationProto.RPC_FINAL_PACKET)
-                .setCallId(headerCallId)
-                .setClientId(clientId)
-                .setRetryCount(retryCount)
-                .build();
+                ByteBufAllocator.DEFAULT,
+                RpcFrames.createRequestHeader(clientId, RpcFrames.CONNECTION_CONTEXT_CALL_ID, -1),
+                context));
     }
 
     private void writeBuffer(ByteBuf buffer) throws IOException {

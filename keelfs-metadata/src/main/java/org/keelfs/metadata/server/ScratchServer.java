@@ -71,6 +71,7 @@ public final class ScratchServer implements AutoCloseable {
     private final CommitGate gate;
     private final CallDispatcher dispatcher;
     private long routeCount;
+    private boolean closed;
 
     /** Creates an empty, writable file system. Call it on {@code loop}. */
     public ScratchServer(NodeRuntime runtime, EventLoop loop, TableMemory memory) {
@@ -117,9 +118,10 @@ public final class ScratchServer implements AutoCloseable {
         return dispatcher;
     }
 
-    /** Frees the state. No call may be running. */
+    /** Frees the state. A call that is still queued gets no reply. */
     @Override
     public void close() {
+        closed = true;
         namespace.close();
         state.safeMode().close();
         memory.close();
@@ -159,6 +161,9 @@ public final class ScratchServer implements AutoCloseable {
         long stamp = state.blocks().getStamp(blockId);
         int[] memberNodeIndexes = state.blocks().getMembers(blockId);
         loop.schedule(Duration.ofMillis(stamp % BLOCKS_PER_DELAYED_RECEIPT == 0 ? 1 : 0), () -> {
+            if (closed) {
+                return;
+            }
             for (int nodeIndex : memberNodeIndexes) {
                 int volumeIndex =
                         state.roster().getNode(nodeIndex).volumeIndexes().getInt(0);
