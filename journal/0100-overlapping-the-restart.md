@@ -45,8 +45,22 @@ We expected 2x from 256 and got a loss, and first blamed the JIT compiler; the p
 optimized code. The rows of 256 records lie on about 10,000 pages, more than the TLB holds, which is our unconfirmed
 explanation. What remains is flat: parsing 10%, marking changed lines 9%, the retry cache 10%, the search trees 10%.
 
+## A shorter backlog, and fewer scans
+
+With clients, replay took 3.2 to 4.6 s where the probe needed 2 s, and it was the longest phase again.
+
+- An active server without a standby waited for twice as many records before it wrote a checkpoint. That dated from when it
+  could not tell whether it had one. It now uses the same interval, so the longest backlog at peak load is about 165,000
+  records instead of 265,000. The benchmark's backlog follows the policy, so its figures before and after differ in that.
+  Replays of 239,000 and 385,000 records took 3.3 and 3.6 s, so we expect only a few tenths of a second from this.
+- The apply thread scanned 6,000 held calls every 2 ms while it replayed. It now scans them 20 times per timeout. We could
+  not tell the gain from noise; afterwards replay had 60% of that thread's time, and held calls 5%.
+
 ## Not kept
 
+- **Starting the standby's warm-up of the call path before the replay ends.** In eight restarts under load, the time from the
+  end of safe mode to the longest write was 1.16–1.27 s as it is, and 0.91–1.20 s with the earlier start. Replay was no
+  faster, and in two of five runs slower by more than that.
 - **An off-heap bitmap of changed lines**, to save one of the two misses in `RowTable.prepareWrite`: 3.6–4.2 s of processor
   time against 3.5–4.4 s, in four alternating runs.
 - **A checkpoint interval proportional to the size of the state.** At 10 million blocks it would remove about 1.3 s of
@@ -57,5 +71,5 @@ explanation. What remains is flat: parsing 10%, marking changed lines 9%, the re
 
 The benchmark filled the log at a rate above the server's capacity, and stopped when a status call showed enough records.
 That call waited behind the load, so the backlog was 325,000 to 334,000 records where 200,000 plus the warm-up's were
-meant, and the layers were 1.7 times too large. It now fills in bursts. HDFS had no backlog at all, and now gets 200,000
-records too.
+meant, and the layers were 1.7 times too large. It now fills in bursts. HDFS had no backlog at all, and now gets the
+same.

@@ -64,25 +64,25 @@ public final class RestartCommand extends OutageCommand {
             LoadOptions.sleep(Duration.ofSeconds(2));
             if (deployment instanceof KeelfsDeployment keelfs) {
                 for (int layer = 0; layer < CHECKPOINT_LAYER_COUNT; layer++) {
-                    appendRecords(load, deployment, recordCount / 2);
+                    appendRecords(load, deployment);
                     keelfs.writeCheckpoint();
                 }
             }
-            appendRecords(load, deployment, 0);
+            appendRecords(load, deployment);
             LoadOptions.takeSummary(load, "backlog", results);
         }
     }
 
     /**
-     * Runs the load until at most {@code missingRecordCount} records are missing from the longest backlog. It runs in
-     * bursts, because an overloaded server would otherwise still have an unbounded number of operations due at the end.
+     * Runs the load until a checkpoint is due. It runs in bursts, because an overloaded server answers a status call only
+     * after many more records.
      */
-    private void appendRecords(Load load, Deployment deployment, long missingRecordCount) throws IOException {
+    private void appendRecords(Load load, Deployment deployment) throws IOException {
         Polling.waitUntil(Duration.ofMinutes(10), Duration.ofMillis(1), "the edit backlog to fill", () -> {
             load.setRate(Mix.INGEST, 2 * loadOptions.getOperationsPerSecond());
             LoadOptions.sleep(BURST_DURATION);
             load.pause();
-            return deployment.getMissingBacklogRecordCount() <= missingRecordCount;
+            return deployment.getMissingBacklogRecordCount() == 0;
         });
     }
 }

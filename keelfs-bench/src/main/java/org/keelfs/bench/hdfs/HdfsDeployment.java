@@ -43,7 +43,7 @@ import org.keelfs.core.config.ConfigurationException;
 public final class HdfsDeployment implements Deployment {
     private static final Duration TIMEOUT = Duration.ofMinutes(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-    private static final long BACKLOG_RECORD_COUNT = 200_000;
+    private static final long BACKLOG_RECORD_COUNT = 100_000;
     private static final StateChangeRequestInfo REQUEST = new StateChangeRequestInfo(RequestSource.REQUEST_BY_USER);
 
     private final Path runDirectory;
@@ -125,7 +125,7 @@ public final class HdfsDeployment implements Deployment {
         return promotionCount;
     }
 
-    /** HDFS gets as many records as KeelFS, a fifth of what its default checkpoint policy allows. */
+    /** HDFS gets as many records as KeelFS, a tenth of what its default checkpoint policy allows. */
     @Override
     public long getMissingBacklogRecordCount() throws IOException {
         long backlogRecordCount =

@@ -163,12 +163,12 @@ public final class KeelfsDeployment implements Deployment {
         return getActiveStatus(false).getEpoch();
     }
 
-    /** The longest backlog is that of an active server without a standby. Small datasets get a smaller one. */
+    /** The warm-up adds what arrives while a checkpoint is written. Small datasets get a smaller backlog. */
     @Override
     public long getMissingBacklogRecordCount() throws IOException {
         ServerStatus status = getActiveStatus(false);
         long backlogRecordCount = status.getAppliedTransactionId() - status.getCheckpointTransactionId();
-        return Math.max(0, Math.min(2 * checkpointIntervalRecords, dataset.blockCount() / 10) - backlogRecordCount);
+        return Math.max(0, Math.min(checkpointIntervalRecords, dataset.blockCount() / 10) - backlogRecordCount);
     }
 
     /** Writes a checkpoint, and returns when it is stored. */

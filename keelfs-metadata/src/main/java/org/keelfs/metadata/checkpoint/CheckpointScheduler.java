@@ -13,13 +13,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when to write a checkpoint, and keeps the local cache current. A standby writes after the configured number of
- * records. The active writes after twice as many, and only if no standby does. Runs on the apply thread.
+ * records. The active does so only if no standby does. Runs on the apply thread.
  */
 public final class CheckpointScheduler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointScheduler.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
-    /** The polls for which a server that has just started leaves its processors and disk to the clients' backlog. */
+    /** The polls for which a server that has just become active leaves its processors and disk to the clients' backlog. */
     private static final int STARTUP_POLL_COUNT = 3;
 
     /**
@@ -48,6 +48,7 @@ public final class CheckpointScheduler implements AutoCloseable {
     private long newestTransactionId;
     private long cachedTransactionId;
     private long pollCount;
+    private long activePollCount;
 
     /** The last poll at which the standby was not late: no checkpoint was due, or a new one had appeared. */
     private long progressPollCount;
@@ -60,6 +61,7 @@ public final class CheckpointScheduler implements AutoCloseable {
         intervalRecords = configuration.get(CheckpointSettings.INTERVAL_RECORDS);
         timer = applyLoop.scheduleRepeating(POLL_INTERVAL, () -> {
             pollCount++;
+            activePollCount = source.isActive() ? activePollCount + 1 : 0;
             poll();
         });
     }
@@ -108,11 +110,10 @@ public final class CheckpointScheduler implements AutoCloseable {
     }
 
     private boolean isDue(long backlogRecordCount) {
-        if (!source.isActive()) {
+        if (backlogRecordCount < intervalRecords || !source.isActive()) {
             return backlogRecordCount >= intervalRecords;
         }
-        return backlogRecordCount >= 2 * intervalRecords
-                && pollCount > STARTUP_POLL_COUNT
+        return activePollCount > STARTUP_POLL_COUNT
                 && (!source.hasStandby() || pollCount - progressPollCount > STANDBY_POLL_COUNT);
     }
 

@@ -10,7 +10,7 @@ public final class CheckpointSettings {
             100_000,
             1,
             1_000_000_000,
-            "A standby writes a checkpoint after this many edit records, and the active after twice as many.");
+            "A standby, or an active server without one, writes a checkpoint after this many edit records.");
 
     public static final ConfigKey<Long> CACHE_BANDWIDTH = ConfigKey.ofBytes(
             "checkpoint.cache-bandwidth",

@@ -34,6 +34,9 @@ final class CallDispatcher implements ClientService {
 
     private static final Duration HELD_CALL_CHECK_INTERVAL = Duration.ofMillis(2);
 
+    /** Scanning every client's held calls at each check would take much of the apply thread away from a replay. */
+    private static final int SCANS_PER_TIMEOUT = 20;
+
     /** What the server can do with a call now. */
     sealed interface Route {
         record Serve(CommitGate handler) implements Route {}
@@ -57,6 +60,8 @@ final class CallDispatcher implements ClientService {
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final Queue<HeldCall> heldCalls = new ArrayDeque<>();
     private boolean checkScheduled;
+    private Route.@Nullable Hold scannedHold;
+    private long nextScanNanos;
 
     /** The gate that served the last batch, unless calls have been held since. It can be out of date. */
     private volatile @Nullable CommitGate servingGate;
@@ -149,8 +154,10 @@ final class CallDispatcher implements ClientService {
 
     private void checkHeldCalls() {
         checkScheduled = false;
-        if (router.get() instanceof Route.Hold hold) {
-            long nowNanos = clock.nowNanos();
+        long nowNanos = clock.nowNanos();
+        if (router.get() instanceof Route.Hold hold && (!hold.equals(scannedHold) || nowNanos - nextScanNanos >= 0)) {
+            scannedHold = hold;
+            nextScanNanos = nowNanos + hold.firstAttemptTimeout().toNanos() / SCANS_PER_TIMEOUT;
             for (int remainingCount = heldCalls.size(); remainingCount > 0; remainingCount--) {
                 holdOrRefuse(heldCalls.remove(), hold, nowNanos);
             }
