@@ -60,5 +60,6 @@ because they also cover an empty disk. The rule stays, since an operator can wai
   refuses a writer whose lease has ended.
 - It called a copy needless when the server had seen an excess replica lost while another holder was unreported. The design
   counts that as witnessed.
+- It counted a copy of a truncated prefix that finished after the truncation had committed without it, on a node that was cut off.
 - It expected a damaged log range to be repaired after the peers had trimmed it. The range stays until the node's own trim.
 - It did not empty a journal directory whose one state file was torn and whose other was corrupt, as an operator must.

@@ -41,6 +41,9 @@ final class DiskChecker {
         long deletedStamp;
 
         boolean copyOrdered;
+
+        /** A truncation committed without this node, so its copy of the prefix may appear unknown to the server. */
+        boolean leftOutOfTruncation;
     }
 
     private final SimulatedCluster cluster;
@@ -165,6 +168,10 @@ final class DiskChecker {
             // A copy whose result never reached the server does not count: the server saw the block written short.
             BlockFacts facts = reference.getFacts(truncation.getReservedBlockId());
             facts.neededRepair |= findCurrentHolders(facts).size() > truncation.getMembersCount();
+            for (RosterNode node : reference.state.roster().getNodes()) {
+                getHolding(new Key(cluster.simulation.getNode(node.name()), facts.blockId)).leftOutOfTruncation =
+                        !truncation.getMembersList().contains(node.index());
+            }
         }
         if (record.getNamespace().hasClose()) {
             checkMinimumReplicas(record.getNamespace().getClose().getInode());
@@ -269,9 +276,10 @@ final class DiskChecker {
                 .anyMatch(node -> node != null && roster.streamVolumes(node).anyMatch(RosterVolume::isLost));
         holders.removeIf(holder -> {
             RosterNode node = roster.findNode(holder.getName());
+            Holding holding = getHolding(new Key(holder, facts.blockId));
             return node == null
-                    || getHolding(new Key(holder, facts.blockId)).deletedStamp
-                            == reference.state.blocks().getStamp(facts.blockId)
+                    || (holding.leftOutOfTruncation && !holding.copyOrdered)
+                    || holding.deletedStamp == reference.state.blocks().getStamp(facts.blockId)
                     || node.serviceState() != ServiceState.IN_SERVICE;
         });
         int replication = reference.state.blocks().getReplication(facts.blockId);
