@@ -29,4 +29,4 @@ full collections, both in its first 9 s.
 | Less inlining | 1 MB less | Dropped: more CPU |
 | One `malloc` arena; no class archive | No gain | |
 
-With 32 clients on three nodes the peak went from 95–101 MB to 88–91 MB, partly because small writes now need one thread.
+With 32 clients on three nodes the peak went from 93–101 MB to 88–91 MB, partly because small writes now need one thread.
