@@ -9,6 +9,7 @@ documentation of Netty, the foreign memory API and the system calls. [0090](0090
 | --- | --- | --- |
 | Two overwrite cases under default settings ([0170](0170-streams-that-ask-again.md)) | Bytes of two files in one stream | `OverwriteUnderStreamIT` |
 | A server that listed one of three journal nodes was its own majority | Acknowledged changes on one disk | `MembershipTest` |
+| A journal node served a metadata server that it did not list, but would not wait for its witness after a restart | With an old disk and another node down, lost changes | `MembershipTest` |
 | `RollbackDetector` and `declare-lost --blocks` could append after a demotion | The server halted | `SafeModeTest`, for the first only |
 | Hosts separated by spaces or semicolons, `0.0.0.0`, a quoted superuser, and directories with `~`, `$`, quotes or a URI scheme were accepted | A node used another address or directory than the operator meant | Unit tests of the settings |
 | Data files and backups took the default umask | Any local user could read them | Checked by hand |
@@ -19,6 +20,13 @@ Generated variations of `keelfs.conf` and of the rack file (line endings, byte o
 correctly or refused. The misread values above came from typing what an HDFS operator would.
 
 Rate limiting and native linking each existed several times, and now exist once (`Throttle`, `NativeFunctions`).
+
+Four findings were in changes of the same day, and were fixed with them: a listing by file id could list the root during a
+rename; an operator's trust in a single pipeline member outlived its block; the warm-up's port offered the real operator
+calls; and the log line of a replayed operator action had lost its time.
+
+`0.1.0-with-witness.zip` is a second fixture, with the one new stored file, `journal-witness`. The retry cache's wrap
+counts use bits that were zero, and no fixture has a client whose ids have wrapped.
 
 ## Left alone
 
@@ -31,6 +39,7 @@ Rate limiting and native linking each existed several times, and now exist once 
 | A packet or a checksum chunk above its limit gives the client a vague error. | The data transfer protocol has no field for a reason in an acknowledgement. The node logs it. |
 | `RecordFile` and `Envelope` do the same job. | Both are stored formats, so merging them needs a migration. |
 | `HeapTableMemory`, which only tests use, is in the metadata jar. | It is three one-line methods, and the tests of two modules need it. |
+| The prompt of `declare-lost --blocks` does not count the open blocks that it affects. | It names the risk, and the audit trail has the count. The server's status has no such field yet. |
 | `ScratchServer` and `WarmUpClient` look like test code. | A standby runs them in production. |
 
 ## Checked and found correct

@@ -27,6 +27,19 @@ class MembershipTest {
         assertThat(server.isActive()).isFalse();
     }
 
+    /** A restarted node would not wait for this server's witness. */
+    @Test
+    void serverThatNodesDoNotListIsNeverElected() {
+        cluster.serverMachines.forEach(machine -> machine.crash());
+        int unlistedIndex = cluster.serverMachines.size();
+
+        ModelServer server = new ModelServer(
+                cluster.serverMachines.getFirst().start(), cluster.configuration, unlistedIndex, cluster.history);
+        cluster.runPastTimeouts();
+
+        assertThat(server.isActive()).isFalse();
+    }
+
     @Test
     void nodeRefusesToStartWithAnotherNumberOfNodes() {
         cluster.journalMachines.getFirst().crash();

@@ -28,6 +28,7 @@ final class LogService {
 
     private final LogReplica replica;
     private final ReadService reads;
+    private final int serverCount;
     private final WitnessCollector witnesses;
     private final List<Session> sessions = new ArrayList<>();
     private final WriterMonitor writerMonitor = new WriterMonitor(sessions);
@@ -35,6 +36,7 @@ final class LogService {
     LogService(LogReplica replica, ReadService reads, int serverCount) {
         this.replica = replica;
         this.reads = reads;
+        this.serverCount = serverCount;
         this.witnesses = new WitnessCollector(replica, serverCount);
     }
 
@@ -91,6 +93,11 @@ final class LogService {
     }
 
     private void handleHeartbeat(Session session, Heartbeat heartbeat) {
+        // After a restart, this node would not wait for an unlisted server's witness (invariant I11).
+        if (heartbeat.getServerIndex() >= serverCount) {
+            throw new ProtocolViolationException("metadata-" + heartbeat.getServerIndex() + " is not among the "
+                    + serverCount + " entries of this node's cluster.metadata-servers");
+        }
         session.setHeartbeat(heartbeat);
         replica.verifyDisk(heartbeat);
         if (session.isClosed()) {
