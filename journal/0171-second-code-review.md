@@ -42,6 +42,12 @@ counts use bits that were zero, and no fixture has a client whose ids have wrapp
 | The prompt of `declare-lost --blocks` does not count the open blocks that it affects. | It names the risk, and the audit trail has the count. The server's status has no such field yet. |
 | `ScratchServer` and `WarmUpClient` look like test code. | A standby runs them in production. |
 
+## The simulator's relaxed checks
+
+The corrections in [0112](0112-biased-simulation.md) were read a second time. None can hide a lost or wrong byte. Two allow more copies
+than before, for a block with a lost holder or a late prefix copy. `hasJournalNodeRecovered` accepts a damaged log range
+once every peer has trimmed further than the node, without checking that the range is among the trimmed records.
+
 ## Checked and found correct
 
 Buffer ownership and backpressure in the Netty handlers; the ordering and the termination of optimistic reads; the lifetime
