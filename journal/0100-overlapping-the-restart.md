@@ -60,7 +60,9 @@ With clients, replay took 3.2 to 4.6 s where the probe needed 2 s, and it was th
 
 - **Starting the standby's warm-up of the call path before the replay ends.** In eight restarts under load, the time from the
   end of safe mode to the longest write was 1.16–1.27 s as it is, and 0.91–1.20 s with the earlier start. Replay was no
-  faster, and in two of five runs slower by more than that.
+  faster.
+- **12 or 16 report threads instead of 24**, to leave replay and heartbeats more processors. Seven restarts at a load average
+  of 80 showed no difference that we could tell from the noise.
 - **An off-heap bitmap of changed lines**, to save one of the two misses in `RowTable.prepareWrite`: 3.6–4.2 s of processor
   time against 3.5–4.4 s, in four alternating runs.
 - **A checkpoint interval proportional to the size of the state.** At 10 million blocks it would remove about 1.3 s of

@@ -235,7 +235,11 @@ final class PipelineCalls {
     private Lease requireWriterOfBlock(long blockId, String clientName) throws ClientException {
         int file = blocks.findWrittenFile(blockId);
         if (!tree.isWithin(file, DirectoryTree.ROOT)) {
-            throw new ClientException(ErrorKind.IO, "Block " + blockId + " is not the open block of any file");
+            // A writer whose file was deleted gets the same error whether or not its replicas are gone yet.
+            boolean deleted = !tree.isWithin(blocks.findOwner(blockId), DirectoryTree.ROOT);
+            throw new ClientException(
+                    deleted ? ErrorKind.FILE_NOT_FOUND : ErrorKind.IO,
+                    "Block " + blockId + " is not the open block of any file");
         }
         return leaseManager.requireLease(file, clientName);
     }

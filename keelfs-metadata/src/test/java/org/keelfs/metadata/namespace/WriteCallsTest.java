@@ -1,6 +1,7 @@
 package org.keelfs.metadata.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.metadata.api.ErrorKind.FILE_NOT_FOUND;
 import static org.keelfs.metadata.api.ErrorKind.INVALID_ARGUMENT;
 import static org.keelfs.metadata.api.ErrorKind.IO;
 import static org.keelfs.metadata.api.ErrorKind.LEASE_EXPIRED;
@@ -21,6 +22,7 @@ import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.Complete;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.Create;
+import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.GetAdditionalNodes;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.SetReplication;
@@ -141,6 +143,14 @@ class WriteCallsTest extends NamespaceFixture {
         assertRefused(IO, new AbandonBlock("/f", 0, WRITER, block));
         assertRefused(IO, new Complete("/f", 0, WRITER, withLength(block, 699)));
         assertRefused(IO, new Complete("/f", 0, WRITER, null));
+    }
+
+    @Test
+    void pipelineRecoveryOfADeletedFileReportsThatItIsNotFound() {
+        BlockVersion block = startFile("/f");
+        call(new Delete("/f", false));
+
+        assertRefused(FILE_NOT_FOUND, new UpdateBlockForPipeline(WRITER, block));
     }
 
     /** HDFS-5590. */
