@@ -61,8 +61,11 @@ final class NettyNetwork implements Network {
                         NettyEventLoop eventLoop = (NettyEventLoop)
                                 eventLoops.get(Math.floorMod(acceptedCount.getAndIncrement(), eventLoops.size()));
                         registerChannel(channel, eventLoop, _ -> {
+                            // The group closes the channel if the listener has closed since it was accepted.
                             channels.add(channel);
-                            acceptConnection(channel, eventLoop, protocol, acceptor);
+                            if (channel.isOpen()) {
+                                acceptConnection(channel, eventLoop, protocol, acceptor);
+                            }
                         });
                     }
                 })

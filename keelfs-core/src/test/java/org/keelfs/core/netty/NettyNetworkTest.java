@@ -1,5 +1,7 @@
 package org.keelfs.core.netty;
 
+import org.keelfs.core.runtime.EventLoop;
+import java.util.concurrent.Semaphore;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,12 +100,36 @@ class NettyNetworkTest {
         assertThat(takeEvent()).isEqualTo("connected");
     }
 
+    /** A failure on the event loop would halt this JVM. */
+    @Test
+    void dropsAConnectionWhoseListenerClosedBeforeItWasRegistered() throws Exception {
+        EventLoop blockedLoop = runtime.getEventLoop("blocked");
+        Semaphore resumption = new Semaphore(0);
+        blockedLoop.execute(resumption::acquireUninterruptibly);
+        listener.close();
+        listener = listen(List.of(blockedLoop, runtime.getEventLoop("server")));
+        try (Socket socket = new Socket(address.host(), address.port())) {
+            // Connections are accepted in order, so the first now waits for the blocked loop.
+            connect(runtime, 1);
+            assertThat(takeEvent()).isEqualTo("connected");
+            listener.close();
+            blockedLoop.execute(() -> events.add("resumed"));
+            resumption.release();
+            assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+        }
+        assertThat(List.of(takeEvent(), takeEvent())).contains("resumed");
+    }
+
     private Listener listen() throws IOException {
+        return listen(List.of(runtime.getEventLoop("server")));
+    }
+
+    private Listener listen(List<EventLoop> eventLoops) throws IOException {
         return runtime.getNetwork()
                 .listen(
                         address,
                         createProtocol(1),
-                        List.of(runtime.getEventLoop("server")),
+                        eventLoops,
                         connection -> new ConnectionHandler<>() {
                             @Override
                             public void onMessage(StringValue message) {
