@@ -45,3 +45,23 @@ The first failover of a run still is the slowest, and it counts.
 suspends the active's relay. Unlike in a real partition, the kernel still completes new connections, so such a client waits
 for its call timeout instead of its connect timeout; both are 1 s. The relays cost processor time and a second connection
 for each client, so the other faults are measured in runs without them.
+
+The first cut-off at full scale found a bug. A deposed server reloads, and closes its report listener while 900 storage nodes
+reconnect. A connection that had been accepted but not yet registered was closed by the listener's channel group, and
+setting its options then halted the process. `NettyNetworkTest` now covers that order. That run was overloaded before its
+fault (a median latency of 352 ms), so its write outage of 1.76 s says little.
+
+## At full scale
+
+95 million blocks, 40,000 operations a second, on the shared machine. The write outage is the longest write from the fault
+until 2 s after the backlog has drained, so any stall of the shared disk in that time counts.
+
+| Control's p99 | Planned | Killed | Paused |
+| --- | --- | --- | --- |
+| 5 ms | 0.48, 0.12 s | 0.46, 0.44 s | 1.43, 1.36 s |
+| 17 ms | 0.12–0.63 s in 12, median 0.30 s | 0.48–0.65 s in 4 | |
+
+The 0.48 s was a stall of writes alone, 1.4 s after the handover. In the second run, both servers were writing checkpoints during
+several handovers. A planned failover spends under 40 ms without an active server; the rest is 3,000 reconnections and the
+backlog. In some of them the light clients recovered 150 ms after the Hadoop clients, for a reason that was not found:
+`TIME_WAIT` sockets were a wrong guess, since 3,000 connections took 65–72 ms in each of ten rounds.
