@@ -1,7 +1,5 @@
 package org.keelfs.core.netty;
 
-import org.keelfs.core.runtime.EventLoop;
-import java.util.concurrent.Semaphore;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,6 +23,7 @@ import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.Port;
 import org.keelfs.core.net.Protocol;
 import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.runtime.EventLoop;
 
 class NettyNetworkTest {
     private static final int MAX_MESSAGE_BYTES = 4 << 20;
@@ -126,22 +126,18 @@ class NettyNetworkTest {
 
     private Listener listen(List<EventLoop> eventLoops) throws IOException {
         return runtime.getNetwork()
-                .listen(
-                        address,
-                        createProtocol(1),
-                        eventLoops,
-                        connection -> new ConnectionHandler<>() {
-                            @Override
-                            public void onMessage(StringValue message) {
-                                if (message.getValue().equals("invalid")) {
-                                    throw new ProtocolViolationException("invalid message");
-                                }
-                                connection.send(message);
-                            }
+                .listen(address, createProtocol(1), eventLoops, connection -> new ConnectionHandler<>() {
+                    @Override
+                    public void onMessage(StringValue message) {
+                        if (message.getValue().equals("invalid")) {
+                            throw new ProtocolViolationException("invalid message");
+                        }
+                        connection.send(message);
+                    }
 
-                            @Override
-                            public void onClosed(String reason) {}
-                        });
+                    @Override
+                    public void onClosed(String reason) {}
+                });
     }
 
     private Connection<StringValue> connect(ProcessRuntime client, int version) {
