@@ -34,6 +34,7 @@ Each has a regression test.
 | 20,000 | With the other members lost and no spare node, recovery committed one replica. It was corrupt, or became so, and the good ones were stale when they returned (P1, I2). Four seeds failed like this; we traced two. | The exception is gone: recovery always reaches the minimum count. |
 | 60,000 | A lagging standby received a volume's reports, and then replayed the volume's earlier loss and return. It took the purge for a loss of those newer replicas, and copied healthy blocks after its promotion (I8). | A purge is evidence only while the volume is still lost or failed. |
 | Seen once | An append chose a replica whose trim the server had not seen finish, because the survivor was silent. No member then had the block, so the file stayed open and unreadable for good, although the survivor was intact (P1). | If no member has a usable replica and the stamp has not changed, recovery fences the other finalized replicas. |
+| Seen once | A starting server held a node's snapshot until it had the roster, and replayed a later close first. It did not await that member, which had been cut off since, and copied the block after its promotion (I8). | Keep the members of a replayed close, and await each once it has reported. Awaiting all at once counted unreported members twice, and delayed real repairs in four tests. |
 | Seen once | After a reconnection, a deposed writer counted the log of a node that had promised a higher epoch. That seed lost nothing, but it is figure 8 of the Raft paper: the node may have the record only by adoption, and a later election can replace it. | Such a report counts for nothing. |
 
 The first fix has a price. A file stays open if one restarted member is left and the others are gone for good, and its last

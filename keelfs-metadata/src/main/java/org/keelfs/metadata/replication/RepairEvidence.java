@@ -3,6 +3,8 @@ package org.keelfs.metadata.replication;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.foreign.MemorySegment;
@@ -46,6 +48,9 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
     private final Long2ObjectLinkedOpenHashMap<AwaitedReceipts> receiptsByBlockId =
             new Long2ObjectLinkedOpenHashMap<>();
 
+    /** The members of the closes that were replayed during startup, until they are awaited. */
+    private final Long2ObjectMap<int[]> replayedMembersByBlockId = new Long2ObjectOpenHashMap<>();
+
     /** Starts listening. Call it before any other receipt listener of this package is added. */
     public RepairEvidence(ClusterView cluster, TableMemory memory) {
         this.cluster = cluster;
@@ -59,16 +64,12 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
     public void onBlockClosed(long blockId, int[] memberNodeIndexes) {
         if (isWitnessing()) {
             setWitnessedCount(blockId, blocks.getReplication(blockId));
+            replayedMembersByBlockId.remove(blockId);
             setAwaitedNodes(blockId, memberNodeIndexes, cluster.nowNanos());
         } else {
             setWitnessedCount(blockId, 0);
-            // A snapshot that is still to come includes the replica, but an earlier one may not.
-            setAwaitedNodes(
-                    blockId,
-                    Arrays.stream(memberNodeIndexes)
-                            .filter(this::hasReportedVolume)
-                            .toArray(),
-                    cluster.nowNanos());
+            receiptsByBlockId.remove(blockId);
+            replayedMembersByBlockId.put(blockId, memberNodeIndexes);
         }
     }
 
@@ -85,6 +86,7 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
 
     @Override
     public void onBlockDeleted(long blockId) {
+        replayedMembersByBlockId.remove(blockId);
         receiptsByBlockId.remove(blockId);
     }
 
@@ -129,6 +131,7 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
 
     /** Returns the block's awaited nodes, after dropping those that have reported or are lost. */
     int[] getAwaitedNodes(long blockId) {
+        awaitReplayedMembers(blockId);
         AwaitedReceipts receipts = receiptsByBlockId.get(blockId);
         return receipts == null ? NO_NODES : setAwaitedNodes(blockId, receipts.nodeIndexes(), receipts.sinceNanos());
     }
@@ -167,6 +170,28 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
     /** A record that is replayed during startup can be old, and its block repaired on a node that has not reported. */
     private boolean isWitnessing() {
         return cluster.safeMode().getStartupPhase() == SafeModeStatus.StartupPhase.FINISHED;
+    }
+
+    /**
+     * A snapshot can be older than a replayed close even if it is applied later, so a member is awaited once it has reported.
+     * Until then it is unaccounted for, and the proven deficit allows for it.
+     */
+    private void awaitReplayedMembers(long blockId) {
+        int[] members = replayedMembersByBlockId.remove(blockId);
+        if (members == null) {
+            return;
+        }
+        AwaitedReceipts receipts = receiptsByBlockId.get(blockId);
+        IntArrayList awaitedNodes = new IntArrayList(receipts == null ? NO_NODES : receipts.nodeIndexes());
+        IntArrayList unreportedNodes = new IntArrayList();
+        for (int nodeIndex : members) {
+            (hasReportedVolume(nodeIndex) ? awaitedNodes : unreportedNodes).add(nodeIndex);
+        }
+        if (!unreportedNodes.isEmpty()) {
+            replayedMembersByBlockId.put(blockId, unreportedNodes.toIntArray());
+        }
+        setAwaitedNodes(
+                blockId, awaitedNodes.toIntArray(), receipts == null ? cluster.nowNanos() : receipts.sinceNanos());
     }
 
     private boolean hasReportedVolume(int nodeIndex) {

@@ -62,6 +62,27 @@ class RepairGateTest {
         cluster.assertOrderCounts(0, 0);
     }
 
+    @Test
+    void awaitsAMemberWhoseOlderSnapshotIsAppliedAfterTheClose() throws IOException {
+        SimulatedNode active = cluster.awaitActiveServer();
+        SimulatedNode standby = cluster.nodes.serverMachines.get(1 - cluster.nodes.serverMachines.indexOf(active));
+        standby.crash();
+        cluster.nodes.journalMachines.forEach(
+                journal -> cluster.simulation.getNetwork().block(journal, standby));
+        cluster.nodes.startNode(standby);
+        cluster.runSeconds(1);
+        cluster.simulation.getNetwork().block(cluster.getStorageNode(0), standby);
+        cluster.writeFile("/file", 3, 0, 1, 2);
+
+        cluster.nodes.journalMachines.forEach(
+                journal -> cluster.simulation.getNetwork().unblock(journal, standby));
+        cluster.runSeconds(5);
+        cluster.failOver();
+        cluster.runSeconds(20);
+
+        cluster.assertOrderCounts(0, 0);
+    }
+
     /** HDFS-3921. */
     @Test
     void ordersNothingForAnUnreportedRackAcrossPromotionAndManualLeave() throws IOException {
