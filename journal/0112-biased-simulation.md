@@ -64,3 +64,22 @@ because they also cover an empty disk. The rule stays, since an operator can wai
 - It counted a copy of a truncated prefix that finished after the truncation had committed without it, on a node that was cut off.
 - It expected a damaged log range to be repaired after the peers had trimmed it. The range stays until the node's own trim.
 - It did not empty a journal directory whose one state file was torn and whose other was corrupt, as an operator must.
+
+## Final runs
+
+All ran on separate 8-vCPU virtual machines, at 55 to 100 ms a seed on each core.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| 57a3fbd | 120,000 new seeds from 127,000,000,000: 6.3 billion steps, 1.7 million faults | All pass |
+| 57a3fbd | `plant-bugs` | 26 of 26 caught |
+| 57a3fbd (the same model files) | `model/check`, 17 minutes | 6 models hold, and 24 removed rules are each violated |
+| 6740abc, before the last fix | 150,000 other seeds | All pass |
+| 89ee32c | 20,000 seeds of the journal simulation | All pass |
+| Just before 489ea1b | A million inputs of the new `checkpoint-layer` fuzz target | No finding |
+
+Of the planted bugs, 24 were caught within 230 seeds. "Recovery takes an unreachable member for empty" took 2,072, and "recovery
+trusts a single restarted member" 14,053, close to the default limit of 20,000; use `--seeds 100000` if it is missed.
+
+The 150,000 seeds passed with the last bug still in the code, and three of the six bugs were each seen once in about 700,000 seeds.
+So a clean run of this size does not show that none is left.
