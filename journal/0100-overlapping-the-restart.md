@@ -75,3 +75,25 @@ The benchmark filled the log at a rate above the server's capacity, and stopped 
 That call waited behind the load, so the backlog was 325,000 to 334,000 records where 200,000 plus the warm-up's were
 meant, and the layers were 1.7 times too large. It now fills in bursts. HDFS had no backlog at all, and now gets the
 same.
+
+## Result, and the next gap
+
+`restart --blocks 95000000 --warm-up 12 --interval 3`, with nothing else running but a few builds during the first run. Times
+are seconds from the start of the process; the outages count from the kill, about 0.3 s earlier.
+
+| Commit | JVM | Block table | Checkpoint | Replayed | Safe mode ends | Write outage | Read outage | Control's p99 |
+|---|---|---|---|---|---|---|---|---|
+| `6740abc` | 0.9 | 3.1 | 5.1 | 8.1 | 8.1 | 9.58 | 9.57 | 35 ms |
+| `57a3fbd` | 0.9 | 3.4 | 5.3 | 9.2 | 9.2 | 10.74 | 10.38 | 21 ms |
+| `57a3fbd` | 1.1 | 3.5 | 4.8 | 7.9 | 8.2 | 9.76 | 9.01 | 47 ms |
+
+The code before these changes had taken 11.1 s on a separate, idle machine, and 19.1 s on this one while it was busy. We have no
+alternating comparison of the two. The control's p99 is 8 to 10 ms in the failover runs, so the machine is slower after the
+30 GB that this benchmark writes first; we do not know why.
+
+In the third run we sampled the threads' `schedstat`. From 4.8 to 6.3 s, while the reports ran, the apply thread ran for a fifth
+of the time and waited for a processor for another fifth. **It was asleep for the rest**, and then replayed everything in 1.4 s.
+So our explanation above, that replay competes with reports for memory, is at best part of it. It probably waits for the journal
+nodes: the first read is sent only after the checkpoint has loaded, to nodes with a cold page cache and no free processor, and one
+read is in flight at a time. Fetching the log while the checkpoint loads is the next thing to try. It would help reads most, since
+the reports ended at 6.2 s and the grace period follows them. The report threads waited for a processor for 19 s and ran for 37.

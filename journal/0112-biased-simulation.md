@@ -65,6 +65,10 @@ because they also cover an empty disk. The rule stays, since an operator can wai
 - It expected a damaged log range to be repaired after the peers had trimmed it. The range stays until the node's own trim.
 - It did not empty a journal directory whose one state file was torn and whose other was corrupt, as an operator must.
 
+A reader who had not written these changes went through those of `DiskChecker`. It is stricter about duplicate files. It is less
+strict in two narrow cases: it allows a copy of any over-replicated block with a lost holder, even if no other holder is
+unreported, and of a truncated prefix on a node that the truncation left out. The other corrections had no second reader.
+
 ## Final runs
 
 All ran on separate 8-vCPU virtual machines, at 55 to 100 ms a seed on each core.
