@@ -69,7 +69,7 @@ were new machines, one of each kind. No process exited by itself.
 synchronized the machines for over two hours. Round trips after the run showed `storage-2` 282 ms behind the clients, and the other
 storage nodes 97 to 235 ms. The report prints nine findings. All are on `storage-2`, 253 to 267 ms before the client call that justifies them:
 a raised replication, a delete or an overwrite. With each storage log shifted by its node's measured offset, the unchanged checker reports nothing.
-The run was not repeated with synchronized clocks. The figures below are from the corrected logs.
+The run was not repeated with synchronized clocks, and this diagnosis has had no second reader. The figures below are from the corrected logs.
 
 | Promise | Evidence |
 | --- | --- |
@@ -84,8 +84,8 @@ The run was not repeated with synchronized clocks. The figures below are from th
 | P5: leaving safe mode is logged | `admin audit` lists all 17 leaves |
 | Planned actions fail no call | None of 209,694 calls with no unplanned fault near failed, including those in the rolling restart |
 
-P5's margin is small because these blocks have at most 64 KiB, so their bytes add only about a second to the deadline. One node took about
-750 copies a second. A run that is a third longer would miss the deadline.
+P5's margin is small because these blocks have at most 64 KiB, so their bytes add under a second to the deadline. One node took about
+750 copies a second. At that rate a run that is a third longer would miss the deadline.
 
 Not tested here: decommissioning, maintenance, backups, rollback, full disks, clock jumps, torn sectors, several volumes on a node, and
 replication below 3.
