@@ -27,3 +27,20 @@ that remain, up to 38 ms, are mostly the time to reach the safepoint: a thread t
 Two changes were not measured alone. Each node now picks a random phase for its heartbeats after it connects; both sides of
 the last comparison had that. And frames are parsed from a reused array: protobuf copies a direct buffer to a new array
 first, so half of the storm's garbage was that copy.
+
+## Result: still missed
+
+With clients on the same machine, the p99 is far higher than in the probe: 64 to 82 ms in three `restart` runs, and in two
+`report-storm` runs 256 and 496 ms after the restart, and 120 and 108 ms after the pause. No node came near the 10 s after which it
+counts as silent. The second storm was traced, with the heartbeat thread's `schedstat` and the safepoint log.
+
+- **After the restart** no collection ran during the first heartbeats. In those 0.9 s the thread ran for 320 ms and waited for a
+  processor for 100 ms. It may have spent part of the rest blocked on class initialization; we did not confirm that. Later it waited
+  for a processor longer than it ran. Handshakes on another thread are the next thing to try.
+- **After the pause** collections took up to 156 ms. Those snapshots replace known ones, and we suspect the chunks that a
+  sweep keeps on the heap.
+
+**It has become worse at 10 million blocks:** 87 to 195 ms in three restarts at `57a3fbd`, against 15 to 22 ms at `0cc04a0`, and
+29 to 44 ms at 30 million blocks at `59c5915`. The changes of this entry came after `59c5915`, as did accepting connections in
+batches of 512, a heap that is touched at the start, and three JVMs for the Hadoop clients. We have not bisected it, so the gains
+that the probe showed without clients may be losses with them.
