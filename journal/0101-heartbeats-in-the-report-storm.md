@@ -40,7 +40,7 @@ counts as silent. The second storm was traced, with the heartbeat thread's `sche
 - **After the pause** collections took up to 156 ms. Those snapshots replace known ones, and we suspect the chunks that a
   sweep keeps on the heap.
 
-**It has become worse at 10 million blocks:** 87 to 195 ms in three restarts at `57a3fbd`, against 15 to 22 ms at `0cc04a0`, and
+**It has become worse at 10 million blocks:** 87 to 195 ms in three restarts at `57a3fbd`, against 15 to 22 ms before this work, and
 29 to 44 ms at 30 million blocks at `59c5915`. The changes of this entry came after `59c5915`, as did accepting connections in
-batches of 512, a heap that is touched at the start, and three JVMs for the Hadoop clients. We have not bisected it, so the gains
+batches of 512 and a heap that is touched at the start. We have not bisected it, so the gains
 that the probe showed without clients may be losses with them.

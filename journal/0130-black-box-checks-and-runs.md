@@ -69,7 +69,8 @@ were new machines, one of each kind. No process exited by itself.
 synchronized the machines for over two hours. Round trips after the run showed `storage-2` 282 ms behind the clients, and the other
 storage nodes 97 to 235 ms. The report prints nine findings. All are on `storage-2`, 253 to 267 ms before the client call that justifies them:
 a raised replication, a delete or an overwrite. With each storage log shifted by its node's measured offset, the unchanged checker reports nothing.
-The run was not repeated with synchronized clocks, and this diagnosis has had no second reader. The figures below are from the corrected logs.
+The run was not repeated with synchronized clocks. A second reader traced one of the ten findings and agreed: all three holders
+logged the delete order before the client's overwrite began, and storage-2 logged the replica 21 ms before its file was created. The figures below are from the corrected logs.
 
 | Promise | Evidence |
 | --- | --- |
