@@ -78,7 +78,14 @@ public final class BlackBoxCommand {
                             paramLabel = "DURATION",
                             required = true,
                             description = "All faults must be undone by then.")
-                    Duration duration)
+                    Duration duration,
+            @Option(
+                            names = "--replication",
+                            paramLabel = "N",
+                            split = ",",
+                            defaultValue = "3",
+                            description = "Of new files, for each writer in turn. Some files later get one more.")
+                    List<Short> replications)
             throws IOException, InterruptedException {
         Configuration configuration = new Configuration();
         for (String name : List.of("core-site.xml", "hdfs-site.xml")) {
@@ -90,7 +97,7 @@ public final class BlackBoxCommand {
         }
         Path historyFile = new RunDirectory(Files.createDirectories(directory)).getHistoryFile();
         try (Workload workload = new Workload(configuration, "/blackbox-" + load.seed, historyFile, load.seed)) {
-            workload.startClients(load.maxThinkTime);
+            workload.startClients(load.maxThinkTime, replications);
             Thread.sleep(duration);
             workload.finishRun();
         }

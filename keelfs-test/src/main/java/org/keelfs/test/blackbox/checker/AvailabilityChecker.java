@@ -10,7 +10,7 @@ import org.keelfs.test.blackbox.history.Request.Role;
 
 /**
  * Checks that a client that retries gets an error only because of an unplanned fault. A rolling restart, a planned
- * failover and manual safe mode must fail no call.
+ * failover, manual safe mode, maintenance and decommissioning must fail no call.
  */
 final class AvailabilityChecker {
     private static final int MAX_ERROR_LENGTH = 110;

@@ -67,6 +67,11 @@ record CurrentBlock(Block block, long fromMicros, long untilMicros, List<Operati
         return targets;
     }
 
+    /** Returns P1's minimum replica count for the lowest replication that the file has ever had. */
+    int getMinReplicaCount() {
+        return replicationChanges.stream().allMatch(change -> change.request().argument() >= 3) ? 2 : 1;
+    }
+
     @Override
     public String toString() {
         return block + " of " + replicationChanges.getFirst().request().subject() + " (current from " + fromMicros

@@ -25,6 +25,7 @@ public final class Findings {
         COPIES_ARE_JUSTIFIED,
         DELETES_ARE_JUSTIFIED,
         REPAIR_IS_ON_TIME,
+        DECOMMISSIONED_NODES_ARE_REDUNDANT,
         CALLS_FAIL_ONLY_IN_FAULTS
     }
 

@@ -11,9 +11,6 @@ import org.keelfs.test.blackbox.history.Operation;
 
 /** Runs every checker on a recorded run. */
 public final class HistoryChecker {
-    /** For the workload's replication of 3 or 4. */
-    private static final int MIN_REPLICA_COUNT = 2;
-
     private HistoryChecker() {}
 
     /** Checks the clients' {@code history} and the storage nodes' {@code events}, which are in log order. */
@@ -49,7 +46,11 @@ public final class HistoryChecker {
                 history.stream().mapToLong(Operation::endMicros).max().orElse(0);
         int storageNodeCount =
                 (int) events.stream().map(StorageEvent::node).distinct().count();
-        new RepairChecker(parameters, blocks, timeline, faults).checkRepairs(storageNodeCount, runEndMicros, findings);
+        RepairChecker repairChecker = new RepairChecker(parameters, blocks, timeline, faults);
+        repairChecker.checkRepairs(storageNodeCount, runEndMicros, findings);
+        faults.stream()
+                .filter(fault -> fault.kind() == Fault.Kind.DECOMMISSIONED)
+                .forEach(decommissioned -> repairChecker.checkDecommissioning(decommissioned, findings));
         return findings;
     }
 
@@ -63,7 +64,7 @@ public final class HistoryChecker {
                 .map(ReplicaTimeline.Replica::node)
                 .distinct()
                 .toList();
-        if (holders.size() < MIN_REPLICA_COUNT) {
+        if (holders.size() < current.getMinReplicaCount()) {
             findings.addViolation(Promise.CLOSED_BLOCKS_HAVE_MINIMUM_REPLICAS, current + " was closed on " + holders);
         }
     }

@@ -25,7 +25,7 @@ final class OrderChecker {
     /** The time that TCP needs to deliver what was sent during a partition, once that has healed. */
     private static final long RETRANSMISSION_MICROS = 5_000_000;
 
-    /** An interval in which a metadata server may rightly have considered {@code node} lost. */
+    /** An interval in which a metadata server may rightly have left the replicas of {@code node} uncounted. */
     private record PossibleLoss(String node, long fromMicros, long untilMicros) {}
 
     private final ClusterParameters parameters;
@@ -53,9 +53,15 @@ final class OrderChecker {
                 .sorted(Comparator.comparingLong(Fault::startMicros))
                 .toList();
         for (Fault fault : sortedFaults) {
-            fault.nodes().stream()
-                    .filter(Fault::isStorageNode)
-                    .forEach(node -> addPossibleLoss(node, fault, sortedFaults));
+            fault.nodes().stream().filter(Fault::isStorageNode).forEach(node -> {
+                switch (fault.kind()) {
+                    case DRAINING -> possibleLosses.add(new PossibleLoss(node, fault.startMicros(), fault.endMicros()));
+                    case MAINTENANCE, FULL_DISK, DECOMMISSIONED -> {
+                        // The node's replicas count, however long the fault lasts, unless it is draining.
+                    }
+                    default -> addPossibleLoss(node, fault, sortedFaults);
+                }
+            });
         }
     }
 

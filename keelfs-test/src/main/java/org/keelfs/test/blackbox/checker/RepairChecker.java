@@ -15,6 +15,27 @@ import org.keelfs.test.blackbox.history.Fault;
  */
 record RepairChecker(
         ClusterParameters parameters, List<CurrentBlock> blocks, ReplicaTimeline timeline, List<Fault> faults) {
+    /** A slow or full disk is outside P5's assumptions, and the replicas of a node in maintenance are not repaired. */
+    private static final Set<Fault.Kind> KINDS_WITHOUT_DEADLINE =
+            Set.of(Fault.Kind.SLOW_DISK, Fault.Kind.FULL_DISK, Fault.Kind.MAINTENANCE);
+
+    /** Checks that each block of a node that shows as decommissioned has its target on the other nodes. */
+    void checkDecommissioning(Fault decommissioned, Findings findings) {
+        long timeMicros = decommissioned.startMicros();
+        Set<String> nodes = Set.copyOf(decommissioned.nodes());
+        for (CurrentBlock current : blocks) {
+            List<String> holders = listHolders(current, timeMicros, Set.of());
+            if (current.contains(timeMicros) && holders.stream().anyMatch(nodes::contains)) {
+                findings.incrementCount("blocks checked on decommissioned nodes");
+                if (countMissing(current, timeMicros - ClusterParameters.ORDER_DELAY_MICROS, timeMicros, nodes) > 0) {
+                    findings.addViolation(
+                            Promise.DECOMMISSIONED_NODES_ARE_REDUNDANT,
+                            "%s is only on %s at the start of %s".formatted(current, holders, decommissioned));
+                }
+            }
+        }
+    }
+
     void checkRepairs(int storageNodeCount, long runEndMicros, Findings findings) {
         long[] boundaries = LongStream.concat(
                         faults.stream().flatMapToLong(fault -> LongStream.of(fault.startMicros(), fault.endMicros())),
@@ -32,7 +53,8 @@ record RepairChecker(
                     ongoing.stream().flatMap(fault -> fault.nodes().stream()).collect(Collectors.toSet());
             if (downNodes.size() <= 1
                     && ongoing.stream()
-                            .allMatch(fault -> fault.affectsOnlyStorage() && fault.kind() != Fault.Kind.SLOW_DISK)
+                            .allMatch(fault ->
+                                    fault.affectsOnlyStorage() && !KINDS_WITHOUT_DEADLINE.contains(fault.kind()))
                     && endMicros - startMicros > parameters.getAbsenceTimeoutMicros()) {
                 checkPeriod(startMicros, endMicros, downNodes, storageNodeCount, findings);
             }

@@ -25,6 +25,14 @@ public record Fault(Kind kind, List<String> nodes, long startMicros, long endMic
         REPLACE,
         /** Bytes of replica files are changed while the node runs. */
         CORRUPTION,
+        /** The file system that holds the node's data has no free space. */
+        FULL_DISK,
+        /** From before {@code admin maintenance start} until after its end. The node may be stopped meanwhile. */
+        MAINTENANCE,
+        /** From before {@code admin decommission start} until after its cancellation. */
+        DRAINING,
+        /** Within {@link #DRAINING}: from after {@code admin nodes} showed this state. The node may be stopped. */
+        DECOMMISSIONED,
         /** One step of a rolling restart: from before the node stops until the cluster is healthy. */
         ROLLING_RESTART,
         PLANNED_FAILOVER,
@@ -37,8 +45,10 @@ public record Fault(Kind kind, List<String> nodes, long startMicros, long endMic
 
     /** Returns whether the fault or the recovery from it overlaps the interval. Planned actions must disturb nothing. */
     public boolean mayDisturb(long fromMicros, long untilMicros) {
-        boolean isPlanned =
-                kind == Kind.ROLLING_RESTART || kind == Kind.PLANNED_FAILOVER || kind == Kind.MANUAL_SAFE_MODE;
+        boolean isPlanned = switch (kind) {
+            case MAINTENANCE, DRAINING, DECOMMISSIONED, ROLLING_RESTART, PLANNED_FAILOVER, MANUAL_SAFE_MODE -> true;
+            case KILL, PAUSE, POWER_LOSS, PARTITION, SLOW_DISK, REPLACE, CORRUPTION, FULL_DISK -> false;
+        };
         return !isPlanned && overlaps(fromMicros - RECOVERY_MICROS, untilMicros);
     }
 

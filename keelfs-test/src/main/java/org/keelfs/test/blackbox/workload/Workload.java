@@ -71,8 +71,13 @@ public final class Workload implements Closeable {
         files = new DataFiles(rootPath + "/data");
     }
 
-    /** Starts the clients. Each pauses for up to {@code maxThinkTime} between calls. */
+    /** Starts the clients, whose new files have replication 3. */
     public void startClients(Duration maxThinkTime) throws IOException, InterruptedException {
+        startClients(maxThinkTime, List.of((short) 3));
+    }
+
+    /** Starts the clients. Each pauses for up to {@code maxThinkTime}, and the writers take {@code replications} in turn. */
+    public void startClients(Duration maxThinkTime, List<Short> replications) throws IOException, InterruptedException {
         for (int index = 0; index < NAMESPACE_CLIENT_COUNT; index++) {
             startActor(new NamespaceActor(connectClient("namespace"), directories, random.split()), maxThinkTime);
         }
@@ -86,7 +91,12 @@ public final class Workload implements Closeable {
         for (int index = 0; index < WRITER_COUNT; index++) {
             // The later writers are slower, so their pipelines are often idle when a fault starts.
             startActor(
-                    new WriterActor(connectClient("writer"), connectClient("recovery"), files, random.split()),
+                    new WriterActor(
+                            connectClient("writer"),
+                            connectClient("recovery"),
+                            files,
+                            replications.get(index % replications.size()),
+                            random.split()),
                     maxThinkTime.multipliedBy(1 + index));
         }
         for (int index = 0; index < READER_COUNT; index++) {

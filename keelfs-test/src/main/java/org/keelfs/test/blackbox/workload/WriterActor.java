@@ -21,7 +21,6 @@ import org.keelfs.test.blackbox.history.Request.Kind;
  * After any other failure the file's state is ambiguous, so it moves to a new path.
  */
 final class WriterActor implements Actor {
-    private static final int REPLICATION = 3;
     private static final int MEAN_CHANGES_PER_FILE = 6;
     private static final int MAX_APPEND_OFFSET = 4 * Content.BLOCK_BYTES;
     private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
@@ -31,16 +30,25 @@ final class WriterActor implements Actor {
     private final RecordingClient client;
     private final RecordingClient recoveryClient;
     private final DataFiles files;
+    private final short replication;
     private final RandomGenerator random;
     private String path;
     private boolean exists;
     private int length;
     private @Nullable FSDataOutputStream stream;
 
-    WriterActor(RecordingClient client, RecordingClient recoveryClient, DataFiles files, RandomGenerator random) {
+    /** Creates files with {@code replication}, and later sets that value or the next higher one. */
+    WriterActor(
+            RecordingClient client,
+            RecordingClient recoveryClient,
+            DataFiles files,
+            short replication,
+            RandomGenerator random) {
+
         this.client = client;
         this.recoveryClient = recoveryClient;
         this.files = files;
+        this.replication = replication;
         this.random = random;
         path = files.allocatePath();
     }
@@ -102,12 +110,12 @@ final class WriterActor implements Actor {
             }
             sendChange(Kind.TRUNCATE, 0, length, this::truncateFile);
         } else if (percentile < 78) {
-            short replication = (short) (REPLICATION + random.nextInt(2));
+            short newReplication = (short) (replication + random.nextInt(2));
             sendChange(
                     Kind.SET_REPLICATION,
-                    replication,
+                    newReplication,
                     0,
-                    fileSystem -> requireFound(fileSystem.setReplication(new Path(path), replication)));
+                    fileSystem -> requireFound(fileSystem.setReplication(new Path(path), newReplication)));
         } else if (percentile < 92) {
             createFile();
         } else {
@@ -121,10 +129,9 @@ final class WriterActor implements Actor {
         length = 0;
         sendChange(
                 Kind.CREATE,
-                REPLICATION,
+                replication,
                 0,
-                fileSystem -> stream =
-                        fileSystem.create(new Path(path), true, 4096, (short) REPLICATION, Content.BLOCK_BYTES));
+                fileSystem -> stream = fileSystem.create(new Path(path), true, 4096, replication, Content.BLOCK_BYTES));
     }
 
     private void truncateFile(DistributedFileSystem fileSystem) throws IOException, InterruptedException {

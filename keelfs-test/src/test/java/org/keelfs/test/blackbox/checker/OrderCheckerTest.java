@@ -3,12 +3,15 @@ package org.keelfs.test.blackbox.checker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.blackbox.checker.Findings.Promise.CLOSED_BLOCKS_HAVE_MINIMUM_REPLICAS;
 import static org.keelfs.test.blackbox.checker.Findings.Promise.COPIES_ARE_JUSTIFIED;
+import static org.keelfs.test.blackbox.checker.Findings.Promise.DECOMMISSIONED_NODES_ARE_REDUNDANT;
 import static org.keelfs.test.blackbox.checker.Findings.Promise.DELETES_ARE_JUSTIFIED;
 import static org.keelfs.test.blackbox.checker.Findings.Promise.REPAIR_IS_ON_TIME;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.keelfs.test.blackbox.history.Fault;
 import org.keelfs.test.blackbox.history.Reply;
 import org.keelfs.test.blackbox.history.Request;
@@ -123,6 +126,31 @@ class OrderCheckerTest {
         run.addLogLine(50, 0, "INVENTORY", "");
         assertThat(run.findViolatedPromises()).containsExactly(DELETES_ARE_JUSTIFIED);
         addReplicaLine(50, 0, GENERATION, "finalized");
+        assertThat(run.findViolatedPromises()).isEmpty();
+    }
+
+    @Test
+    void acceptsCloseOnOneNodeAtReplicationTwo() {
+        run.addCall(189, Request.forFile(Kind.SET_REPLICATION, PATH, 2, 0), Reply.OK);
+        appendToBlock(190, 1);
+        assertThat(run.findViolatedPromises()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MAINTENANCE", "FULL_DISK"})
+    void detectsCopyForNodeWhoseReplicasStillCount(Fault.Kind kind) {
+        run.addFault(10, 100, kind, "storage-0");
+        assertThat(run.findViolatedPromises()).isEmpty();
+        addCopy(50, 3);
+        assertThat(run.findViolatedPromises()).containsExactly(COPIES_ARE_JUSTIFIED);
+    }
+
+    @Test
+    void detectsDecommissionedNodeWhoseReplicaIsNotCopied() {
+        run.addFault(10, 25, Fault.Kind.DRAINING, "storage-0");
+        run.addFault(15, 20, Fault.Kind.DECOMMISSIONED, "storage-0");
+        assertThat(run.findViolatedPromises()).containsExactly(DECOMMISSIONED_NODES_ARE_REDUNDANT);
+        addCopy(11, 3);
         assertThat(run.findViolatedPromises()).isEmpty();
     }
 
