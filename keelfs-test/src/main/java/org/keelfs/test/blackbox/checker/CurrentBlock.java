@@ -67,9 +67,13 @@ record CurrentBlock(Block block, long fromMicros, long untilMicros, List<Operati
         return targets;
     }
 
-    /** Returns P1's minimum replica count for the lowest replication that the file has ever had. */
+    /** Returns P1's minimum replica count for the lowest replication that the file had until the block was closed. */
     int getMinReplicaCount() {
-        return replicationChanges.stream().allMatch(change -> change.request().argument() >= 3) ? 2 : 1;
+        return replicationChanges.stream()
+                        .filter(change -> change.startMicros() <= fromMicros)
+                        .allMatch(change -> change.request().argument() >= 3)
+                ? 2
+                : 1;
     }
 
     @Override
