@@ -7,10 +7,12 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.security.PrivilegedExceptionAction;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileSystem;
@@ -28,6 +30,7 @@ import org.keelfs.bench.dataset.Dataset;
 import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.bench.load.ClientFiles.Change;
 import org.keelfs.bench.load.ClientFiles.Entry;
+import org.keelfs.metadata.api.NodeLocation;
 
 /** Performs checked operations through one unmodified Hadoop client, which has its own connection. */
 final class HadoopClient {
@@ -54,8 +57,11 @@ final class HadoopClient {
     void openFile(int file, RandomGenerator random) throws IOException {
         try (DFSInputStream input = client.open(dataset.getFilePath(file))) {
             checkEqual("file length", dataset.getFileLength(file), input.getFileLength());
-            List<LocatedBlock> blocks = new ArrayList<>(input.getAllBlocks());
-            // A reply ends before its first unreported block, and a client then asks for the rest.
+            List<LocatedBlock> blocks = input.getAllBlocks().stream()
+                    .takeWhile(block -> Arrays.stream(block.getLocations())
+                            .noneMatch(location -> location.getIpcPort() == NodeLocation.PLACEHOLDER_RPC_PORT))
+                    .collect(Collectors.toCollection(ArrayList::new));
+            // A stream that reaches the placeholders of an unreported block asks for its locations.
             while (blocks.size() < dataset.getBlockCount(file)) {
                 long nextOffset = (long) blocks.size() * dataset.getSpec().blockSize();
                 checkEqual(

@@ -188,7 +188,7 @@ final class LightClient {
             locateBlocks(file, 0);
         }
 
-        /** A reply ends before its first unreported block, and a client then asks for the rest. */
+        /** A client asks again from the first block for which a reply has no replica. */
         private void locateBlocks(int file, int firstPosition) {
             long blockSize = dataset.getSpec().blockSize();
             GetBlockLocationsRequestProto request = GetBlockLocationsRequestProto.newBuilder()

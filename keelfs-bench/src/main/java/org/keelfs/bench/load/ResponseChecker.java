@@ -17,13 +17,14 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;
 import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
 import org.apache.hadoop.thirdparty.protobuf.WireFormat;
+import org.keelfs.metadata.api.NodeLocation;
 
 /**
  * Passes the fields of the two large responses to an {@link AnswerChecker} without building message objects, which would
  * take processors from the system under test. It expects fields in the order of their numbers, as both systems send them.
  */
 record ResponseChecker(AnswerChecker checker, CodedInputStream input) {
-    /** Checks a response to {@code getBlockLocations}, and returns the position after its last block. */
+    /** Checks a response to {@code getBlockLocations}, and returns the position after its last block, or that of the first block with placeholder locations. */
     int checkBlockLocations(int file, int firstPosition) throws IOException {
         enterMessage(GetBlockLocationsResponseProto.LOCATIONS_FIELD_NUMBER);
         checkEqual(
@@ -33,7 +34,9 @@ record ResponseChecker(AnswerChecker checker, CodedInputStream input) {
         int position = firstPosition;
         for (; findField(LocatedBlocksProto.BLOCKS_FIELD_NUMBER); position++) {
             int outerLimit = input.pushLimit(input.readRawVarint32());
-            checkBlock(file, position);
+            if (!checkBlock(file, position)) {
+                break;
+            }
             leaveMessage(outerLimit);
         }
         checkEqual("presence of a block", true, position > firstPosition);
@@ -59,7 +62,8 @@ record ResponseChecker(AnswerChecker checker, CodedInputStream input) {
         checker.checkListing(directory, names.size(), input.readUInt32() > 0, names::get, lengths::getLong);
     }
 
-    private void checkBlock(int file, int position) throws IOException {
+    /** Returns false, without having checked the block, if it has placeholder locations. */
+    private boolean checkBlock(int file, int position) throws IOException {
         int blockLimit = enterMessage(LocatedBlockProto.B_FIELD_NUMBER);
         long blockId = readInteger(ExtendedBlockProto.BLOCKID_FIELD_NUMBER);
         long generationStamp = readInteger(ExtendedBlockProto.GENERATIONSTAMP_FIELD_NUMBER);
@@ -69,11 +73,16 @@ record ResponseChecker(AnswerChecker checker, CodedInputStream input) {
         for (; findField(LocatedBlockProto.LOCS_FIELD_NUMBER); locationCount++) {
             int outerLimit = input.pushLimit(input.readRawVarint32());
             int nodeLimit = enterMessage(DatanodeInfoProto.ID_FIELD_NUMBER);
-            checker.checkLocation(file, position, (int) readInteger(DatanodeIDProto.XFERPORT_FIELD_NUMBER));
+            int transferPort = (int) readInteger(DatanodeIDProto.XFERPORT_FIELD_NUMBER);
+            if (readInteger(DatanodeIDProto.IPCPORT_FIELD_NUMBER) == NodeLocation.PLACEHOLDER_RPC_PORT) {
+                return false;
+            }
+            checker.checkLocation(file, position, transferPort);
             leaveMessage(nodeLimit);
             leaveMessage(outerLimit);
         }
         checker.checkBlock(file, position, blockId, generationStamp, length, locationCount);
+        return true;
     }
 
     /** Skips the fields with lower numbers, reads the next tag, and returns whether it is that of {@code fieldNumber}. */

@@ -98,6 +98,10 @@ public final class ClientConfiguration {
         properties.put("dfs.client.failover.sleep.max.millis", "50");
         properties.put("dfs.client.failover.max.attempts", MAX_ATTEMPTS);
         properties.put("dfs.client.retry.max.attempts", MAX_ATTEMPTS);
+        // A stream sleeps for up to one window before it first opens its file again. All rounds take as long as
+        // Hadoop's three.
+        properties.put("dfs.client.retry.window.base", "200");
+        properties.put("dfs.client.max.block.acquire.failures", "12");
         // Safe here, because the server refuses a pipeline with fewer than the minimum number of replicas.
         properties.put("dfs.client.block.write.replace-datanode-on-failure.best-effort", "true");
         properties.put("dfs.client.socket.send.buffer.size", SEND_BUFFER_BYTES);

@@ -54,6 +54,11 @@ public final class BlockTokens implements TokenVerifier {
         return issueToken(blockId, true, maxGenerationStamp, minReplicaCount);
     }
 
+    /** Returns the token of a block that is listed without a known replica. It grants nothing. */
+    public static byte[] createPlaceholderToken() {
+        return new byte[] {0};
+    }
+
     @Override
     public BlockToken verifyToken(byte[] token, long blockId) throws InvalidTokenException {
         if (token.length != BODY_BYTES + SIGNATURE_BYTES || token[0] != FORMAT_VERSION) {

@@ -2,11 +2,13 @@ package org.keelfs.hdfs.transfer;
 
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.Arrays;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BaseHeaderProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpReadBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.ReadOpChecksumInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
+import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.token.InvalidTokenException;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaReader;
@@ -42,8 +44,8 @@ final class BlockRead {
 
     private static ReplicaReader openReader(
             ReplicaAccess replicas, DataSocket socket, OpReadBlockProto request, long requestedEnd) throws IOException {
+        BaseHeaderProto header = request.getHeader().getBaseHeader();
         try {
-            BaseHeaderProto header = request.getHeader().getBaseHeader();
             replicas.verifyToken(header);
             if (request.getOffset() < 0 || request.getLen() < 0 || requestedEnd < 0) {
                 throw new ProtocolException(
@@ -51,11 +53,14 @@ final class BlockRead {
             }
             return replicas.openReader(header.getBlock(), requestedEnd);
         } catch (InvalidTokenException e) {
-            // After ERROR_ACCESS_TOKEN, Hadoop's client fetches a token by path and continues in whatever file is
-            // there.
-            // After any other error it opens the file again, which also renews its tokens, and compares the blocks.
+            // After ERROR_ACCESS_TOKEN, Hadoop's client asks for this block's locations, which is retryable while it is
+            // unreported. After any other error it opens the file again, which compares the blocks and renews its
+            // tokens.
+            boolean placeholder = Arrays.equals(
+                    header.getToken().getIdentifier().toByteArray(), BlockTokens.createPlaceholderToken());
             throw RefusedRequestException.sendRefusal(
-                    socket, WireFormat.encodeError(e).setStatus(Status.ERROR));
+                    socket,
+                    WireFormat.encodeError(e).setStatus(placeholder ? Status.ERROR_ACCESS_TOKEN : Status.ERROR));
         } catch (IOException e) {
             throw RefusedRequestException.sendRefusal(socket, WireFormat.encodeError(e));
         }

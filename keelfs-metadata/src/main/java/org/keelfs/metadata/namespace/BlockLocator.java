@@ -30,6 +30,9 @@ final class BlockLocator {
 
     private static final int MAX_SHORTAGE_COUNT = 100_000;
 
+    private static final BlockTokenSource PLACEHOLDER_TOKENS =
+            _ -> UnsafeByteOperations.unsafeWrap(BlockTokens.createPlaceholderToken());
+
     private final NamespaceState state;
     private final InodeTable inodes;
     private final FileBlocks blocks;
@@ -80,12 +83,32 @@ final class BlockLocator {
         if (knownCount == 0) {
             throw createUnreportedError(locatedBlocks.getFirst().block().blockId());
         }
-        return new LocatedBlocks(
-                located.fileLength(),
-                located.underConstruction(),
-                locatedBlocks.subList(0, knownCount),
-                located.lastBlock(),
-                located.lastBlockComplete());
+        return replaceBlocks(located, locatedBlocks.subList(0, knownCount));
+    }
+
+    /**
+     * Completes the reply that opens a stream. A block whose replicas may only be unreported gets placeholder locations
+     * and a token that they refuse, which makes the stream ask for that block again and receive a retryable error (I8). An
+     * unreported first block makes the open itself retryable.
+     */
+    LocatedBlocks addPlaceholders(LocatedBlocks located) throws ClientException {
+        List<LocatedBlock> locatedBlocks = new ArrayList<>(located.blocks().size());
+        List<NodeLocation> placeholders = List.of();
+        for (LocatedBlock block : located.blocks()) {
+            if (!block.nodes().isEmpty() || !mayBeUnreported(block.block())) {
+                locatedBlocks.add(block);
+                if (placeholders.isEmpty()) {
+                    placeholders = block.nodes().stream()
+                            .map(NodeLocation::toPlaceholder)
+                            .toList();
+                }
+            } else if (placeholders.isEmpty()) {
+                throw createUnreportedError(block.block().blockId());
+            } else {
+                locatedBlocks.add(new LocatedBlock(block.block(), block.offset(), placeholders, PLACEHOLDER_TOKENS));
+            }
+        }
+        return replaceBlocks(located, locatedBlocks);
     }
 
     /** Like {@link #locateForReading}, but grants no access: the locations are a hint for scheduling. */
@@ -221,6 +244,15 @@ final class BlockLocator {
                 .sorted(Comparator.comparing(Member::silent).thenComparingLong(Member::processStartNanos))
                 .map(Member::location)
                 .toList();
+    }
+
+    private static LocatedBlocks replaceBlocks(LocatedBlocks located, List<LocatedBlock> locatedBlocks) {
+        return new LocatedBlocks(
+                located.fileLength(),
+                located.underConstruction(),
+                locatedBlocks,
+                located.lastBlock(),
+                located.lastBlockComplete());
     }
 
     private static ClientException createUnreportedError(long blockId) {

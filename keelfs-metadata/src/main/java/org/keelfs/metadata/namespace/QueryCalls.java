@@ -35,8 +35,8 @@ import org.keelfs.metadata.namespace.tree.Usage;
 
 /** The calls that only read. None of them updates an access time. {@link ConcurrentQueries} runs some on other threads. */
 final class QueryCalls {
-    /** Hadoop's client opens a file by asking for this many times its own block size setting, from offset 0. */
-    private static final int OPEN_PREFETCH_BLOCK_COUNT = 10;
+    /** A stream of Hadoop's client asks for the locations of this many times its own block size setting. */
+    private static final int PREFETCH_BLOCK_COUNT = 10;
 
     private final NamespaceState state;
     private final DirectoryTree tree;
@@ -45,7 +45,6 @@ final class QueryCalls {
     private final Permissions permissions;
     private final BlockLocator locator;
     private final SubtreeChecks subtreeChecks;
-    private final PartialOpens partialOpens;
     private final int pageSize;
 
     QueryCalls(CallSupport support, SubtreeChecks subtreeChecks) {
@@ -56,19 +55,15 @@ final class QueryCalls {
         this.permissions = support.permissions();
         this.locator = support.locator();
         this.subtreeChecks = subtreeChecks;
-        this.partialOpens = new PartialOpens(state.getFileBlocks());
         this.pageSize = support.configuration().get(NamespaceSettings.LISTING_PAGE_SIZE);
     }
 
     LocatedBlocks getBlockLocations(User user, CallContext context, GetBlockLocations request) throws ClientException {
         checkRange(request);
         int file = requireReadableFile(user, resolver.walkPath(user, request.path()));
-        // Without tokens, a stream opens its file again, and then sees that the blocks differ.
-        LocatedBlocks located = request.offset() > 0 && partialOpens.isReplaced(context, request.path(), file)
-                ? locator.locateForScheduling(file, request.offset(), getEndOffset(request), context)
-                : locator.locateForReading(file, request.offset(), getEndOffset(request), context);
-        return isStreamOpening(request)
-                ? openStream(context, request.path(), file, located)
+        LocatedBlocks located = locateRange(file, request, context);
+        return isFromStream(request) && request.offset() == 0
+                ? locator.addPlaceholders(located)
                 : locator.withholdUnreported(located);
     }
 
@@ -77,11 +72,7 @@ final class QueryCalls {
     LocatedBlocks tryGetBlockLocations(User user, CallContext context, GetBlockLocations request, ResolvedPath path)
             throws ClientException {
         checkRange(request);
-        if (request.offset() > 0) {
-            return null;
-        }
-        LocatedBlocks located =
-                locator.locateForReading(requireReadableFile(user, path), 0, getEndOffset(request), context);
+        LocatedBlocks located = locateRange(requireReadableFile(user, path), request, context);
         return BlockLocator.countLeadingLocated(located) == located.blocks().size() ? located : null;
     }
 
@@ -100,8 +91,8 @@ final class QueryCalls {
         }
         if (request.needLocations() && request.needTokens() && !inodes.isDirectory(inode)) {
             permissions.checkAccess(user, inode, READ);
-            LocatedBlocks locations = openStream(
-                    context, request.path(), inode, locator.locateForReading(inode, 0, Long.MAX_VALUE, context));
+            LocatedBlocks locations =
+                    locator.addPlaceholders(locator.locateForReading(inode, 0, Long.MAX_VALUE, context));
             return Optional.of(createStatus(state, inode, ByteString.EMPTY, locations));
         }
         return Optional.of(createEntry(context, inode, ByteString.EMPTY, request.needLocations()));
@@ -210,15 +201,6 @@ final class QueryCalls {
         return inodes.getFileId(lease.getInode());
     }
 
-    private LocatedBlocks openStream(CallContext context, String path, int file, LocatedBlocks allBlocks)
-            throws ClientException {
-        LocatedBlocks reported = locator.withholdUnreported(allBlocks);
-        if (reported.blocks().size() < allBlocks.blocks().size()) {
-            partialOpens.addOpen(context, path, file);
-        }
-        return reported;
-    }
-
     private static void checkRange(GetBlockLocations request) throws ClientException {
         Limits.checkRange(ErrorKind.ILLEGAL_ARGUMENT, "The offset", request.offset(), 0, Long.MAX_VALUE);
         Limits.checkRange(ErrorKind.ILLEGAL_ARGUMENT, "The length", request.length(), 0, Long.MAX_VALUE);
@@ -233,18 +215,22 @@ final class QueryCalls {
     }
 
     /**
-     * A stream fetches further locations by path, and would continue in a file that has replaced the one it opened. So
-     * it gets all of them at once: see journal/0022-streams-across-overwrite.md.
+     * A stream fetches further locations by path, and would continue in a file that has replaced the one it opened. So it
+     * gets all of them when it opens the file, and no tokens for a later range: to read that, it has to open the file
+     * again, which compares the blocks. See journal/0240-placeholders-for-unreported-blocks.md.
      */
-    private static long getEndOffset(GetBlockLocations request) {
-        return isStreamOpening(request)
-                ? Long.MAX_VALUE
-                : request.offset() + Math.min(request.length(), Long.MAX_VALUE - request.offset());
+    private LocatedBlocks locateRange(int file, GetBlockLocations request, CallContext context) {
+        long offset = request.offset();
+        long endOffset = offset + Math.min(request.length(), Long.MAX_VALUE - offset);
+        if (!isFromStream(request)) {
+            return locator.locateForReading(file, offset, endOffset, context);
+        }
+        return offset == 0
+                ? locator.locateForReading(file, 0, Long.MAX_VALUE, context)
+                : locator.locateForScheduling(file, offset, endOffset, context);
     }
 
-    private static boolean isStreamOpening(GetBlockLocations request) {
-        return request.offset() == 0
-                && request.length() > 0
-                && request.length() % (OPEN_PREFETCH_BLOCK_COUNT * Limits.MIN_BLOCK_SIZE) == 0;
+    private static boolean isFromStream(GetBlockLocations request) {
+        return request.length() > 0 && request.length() % (PREFETCH_BLOCK_COUNT * Limits.MIN_BLOCK_SIZE) == 0;
     }
 }

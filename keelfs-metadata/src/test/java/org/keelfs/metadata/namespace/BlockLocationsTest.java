@@ -6,8 +6,8 @@ import static org.keelfs.metadata.api.ErrorKind.RETRIABLE;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.keelfs.core.token.BlockTokens;
 import org.keelfs.metadata.api.BlockVersion;
-import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.ReportBadBlocks;
 import org.keelfs.metadata.api.LocatedBlock;
@@ -40,27 +40,42 @@ class BlockLocationsTest extends NamespaceFixture {
     }
 
     @Test
-    void grantsNoTokenToPartiallyOpenedStreamAfterItsFileChanged() {
+    void givesAStreamThatOpensPlaceholdersForUnreportedBlocks() {
         writeFile("/f", 3 * BLOCK_SIZE);
-        cluster.nodesByBlock.put(getBlocks("/f").get(1).blockId(), new int[0]);
+        List<BlockVersion> blocks = getBlocks("/f");
+        cluster.nodesByBlock.put(blocks.get(1).blockId(), new int[0]);
         cluster.unaccountedVolume = true;
-        assertThat(call(new GetBlockLocations("/f", 0, 10 * BLOCK_SIZE)).blocks())
-                .hasSize(1);
-        GetBlockLocations continuation = new GetBlockLocations("/f", 2 * BLOCK_SIZE, 10 * BLOCK_SIZE);
-        assertThat(call(continuation).blocks().getFirst().issueToken()).isNotEmpty();
+        GetBlockLocations open = new GetBlockLocations("/f", 0, 10 * BLOCK_SIZE);
 
+        List<LocatedBlock> located = call(open).blocks();
+        assertThat(located).extracting(LocatedBlock::block).isEqualTo(blocks);
+        assertThat(located.get(1).nodes())
+                .isEqualTo(located.getFirst().nodes().stream()
+                        .map(NodeLocation::toPlaceholder)
+                        .toList());
+        assertThat(located.get(1).issueToken().toByteArray()).isEqualTo(BlockTokens.createPlaceholderToken());
+        assertThat(located.getLast().issueToken().toByteArray())
+                .isNotEmpty()
+                .isNotEqualTo(BlockTokens.createPlaceholderToken());
+        assertRefused(RETRIABLE, new GetBlockLocations("/f", BLOCK_SIZE, 10 * BLOCK_SIZE));
+
+        cluster.nodesByBlock.put(blocks.getFirst().blockId(), new int[0]);
+        assertRefused(RETRIABLE, open);
+    }
+
+    @Test
+    void grantsAStreamNoTokenForALaterRange() {
         writeFile("/f", 3 * BLOCK_SIZE);
-
-        LocatedBlock block = call(continuation).blocks().getFirst();
+        LocatedBlock block = call(new GetBlockLocations("/f", BLOCK_SIZE, 10 * BLOCK_SIZE))
+                .blocks()
+                .getFirst();
         assertThat(block.nodes()).isNotEmpty();
         assertThat(block.issueToken()).isEmpty();
-        assertThat(service.tryQuery(createContext(), continuation)).isNull();
-        CallContext otherClient = new CallContext(user, 3, 4, 0, 0, "host-2");
-        assertThat(call(otherClient, continuation).blocks().getFirst().issueToken())
+        assertThat(call(new GetBlockLocations("/f", BLOCK_SIZE, BLOCK_SIZE))
+                        .blocks()
+                        .getFirst()
+                        .issueToken())
                 .isNotEmpty();
-        assertThat(call(new GetBlockLocations("/f", 0, 10 * BLOCK_SIZE)).blocks())
-                .hasSize(3)
-                .noneMatch(reopened -> reopened.issueToken().isEmpty());
     }
 
     @Test

@@ -1,6 +1,8 @@
 package org.keelfs.test.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,6 +17,8 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.ipc.RetriableException;
 import org.apache.hadoop.security.token.Token;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,6 +44,8 @@ class OverwriteUnderStreamIT {
         FAILOVER,
         TOKENS_EXPIRE
     }
+
+    private record PartlyReportedFile(long unreportedOffset, long laterReportedOffset) {}
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     static java.nio.file.Path directory;
@@ -93,30 +99,74 @@ class OverwriteUnderStreamIT {
     void streamOpenedWhileABlockIsUnreportedNeverReturnsBytesOfTheNewFile() throws IOException {
         Path path = new Path("/unreported");
         try (FileSystem fileSystem = createFileSystem(1)) {
-            List<LocatedBlock> blocks;
-            Optional<LocatedBlock> unreportedBlock;
-            do {
-                writeFile(fileSystem, path, OLD_BYTE);
-                try (HdfsDataInputStream stream = (HdfsDataInputStream) fileSystem.open(path)) {
-                    blocks = stream.getAllBlocks();
-                }
-                String firstHolder = getHolder(blocks.getFirst());
-                unreportedBlock = blocks.stream()
-                        .filter(block -> !getHolder(block).equals(firstHolder))
-                        .findFirst();
-            } while (unreportedBlock.isEmpty());
-            cluster.kill(getHolder(unreportedBlock.get()));
-            cluster.restart("metadata-0", "metadata-1");
-            cluster.waitUntilWritable();
-            try (FSDataInputStream stream = fileSystem.open(path)) {
-                assertThat(stream.readNBytes((int) unreportedBlock.get().getStartOffset()))
-                        .containsOnly(OLD_BYTE);
+            long unreportedOffset =
+                    writeFileWithUnreportedBlock(fileSystem, path).unreportedOffset();
+            try (FSDataInputStream stream = fileSystem.open(path);
+                    FSDataInputStream positionalStream = fileSystem.open(path)) {
+                assertThat(stream.readNBytes((int) unreportedOffset)).containsOnly(OLD_BYTE);
                 writeFile(fileSystem, path, NEW_BYTE);
+                cluster.restart(cluster.getActiveServerName());
                 assertFinishesOnOldBytesOrFails(stream);
+                assertThatIOException()
+                        .isThrownBy(() -> positionalStream.readFully(unreportedOffset, new byte[BLOCK_BYTES]))
+                        .withMessageContaining("has changed");
             }
         } finally {
             cluster.startAll();
         }
+    }
+
+    @Test
+    void streamReadsReportedBlocksAndRetriesUnreportedOnes() throws IOException {
+        Path path = new Path("/retried");
+        try (FileSystem fileSystem = createFileSystem(1)) {
+            PartlyReportedFile file = writeFileWithUnreportedBlock(fileSystem, path);
+            Configuration configuration = new Configuration(fileSystem.getConf());
+            configuration.setInt("dfs.client.retry.max.attempts", 2);
+            try (FileSystem singleRetryFileSystem = FileSystem.newInstance(configuration);
+                    FSDataInputStream failingStream = singleRetryFileSystem.open(path);
+                    FSDataInputStream stream = fileSystem.open(path);
+                    FSDataInputStream positionalStream = fileSystem.open(path)) {
+                stream.seek(file.laterReportedOffset());
+                assertThat(stream.readNBytes(BLOCK_BYTES)).containsOnly(OLD_BYTE);
+                assertThatExceptionOfType(RemoteException.class)
+                        .isThrownBy(failingStream::readAllBytes)
+                        .extracting(RemoteException::getClassName)
+                        .isEqualTo(RetriableException.class.getName());
+
+                cluster.startAll();
+
+                stream.seek(0);
+                assertThat(stream.readAllBytes()).hasSize(FILE_BYTES).containsOnly(OLD_BYTE);
+                byte[] contents = new byte[FILE_BYTES];
+                positionalStream.readFully(0, contents);
+                assertThat(contents).containsOnly(OLD_BYTE);
+            }
+        } finally {
+            cluster.startAll();
+        }
+    }
+
+    /** Stops the only holder of a block other than the first and the last, and restarts the metadata servers. */
+    private static PartlyReportedFile writeFileWithUnreportedBlock(FileSystem fileSystem, Path path)
+            throws IOException {
+        List<LocatedBlock> blocks;
+        Optional<LocatedBlock> unreportedBlock;
+        do {
+            writeFile(fileSystem, path, OLD_BYTE);
+            try (HdfsDataInputStream stream = (HdfsDataInputStream) fileSystem.open(path)) {
+                blocks = stream.getAllBlocks();
+            }
+            List<String> reportingHolders = List.of(getHolder(blocks.getFirst()), getHolder(blocks.getLast()));
+            unreportedBlock = blocks.stream()
+                    .filter(block -> !reportingHolders.contains(getHolder(block)))
+                    .findFirst();
+        } while (unreportedBlock.isEmpty());
+        cluster.kill(getHolder(unreportedBlock.get()));
+        cluster.restart("metadata-0", "metadata-1");
+        cluster.waitUntilWritable();
+        return new PartlyReportedFile(
+                unreportedBlock.get().getStartOffset(), blocks.getLast().getStartOffset());
     }
 
     private static FileSystem createFileSystem(int replication) throws IOException {
