@@ -96,8 +96,8 @@ final class FileChecker {
                 .findFirst();
         if (match.isEmpty()) {
             List<FileVersion> candidates = versions.subList(oldestIndex, newestIndex + 1);
-            if (isReplacedWithin(oldestIndex, newestIndex) && isMixOfVersions(read.reply(), candidates)) {
-                findings.incrementCount("reads that overlapped a replacement and changed version between blocks");
+            if (isTruncatedWithin(oldestIndex, newestIndex) && isMixOfVersions(read.reply(), candidates)) {
+                findings.incrementCount("reads that overlapped a truncate and changed version between blocks");
             } else {
                 findings.addViolation(
                         read.kind() == Kind.FINAL_READ ? Promise.SAVED_BYTES_SURVIVE : Promise.READS_ARE_CURRENT,
@@ -116,12 +116,11 @@ final class FileChecker {
                 && version.computeChecksums(reply.length()).equals(reply.checksums());
     }
 
-    private boolean isReplacedWithin(int oldestIndex, int newestIndex) {
-        return changes.subList(oldestIndex, newestIndex).stream()
-                .anyMatch(change -> change.kind() == Kind.CREATE || change.kind() == Kind.TRUNCATE);
+    private boolean isTruncatedWithin(int oldestIndex, int newestIndex) {
+        return changes.subList(oldestIndex, newestIndex).stream().anyMatch(change -> change.kind() == Kind.TRUNCATE);
     }
 
-    /** P4 holds per block for a stream that was opened before the file was replaced. */
+    /** A truncate keeps the id of the last block, so P4 holds per block for a stream that was opened before it. */
     private static boolean isMixOfVersions(Reply reply, List<FileVersion> candidates) {
         List<List<Integer>> expected = candidates.stream()
                 .map(version -> version.computeChecksums(reply.length()))

@@ -77,6 +77,26 @@ class FileCheckerTest {
     }
 
     @Test
+    void detectsStreamThatContinuesInOverwritingFile() {
+        int length = 2 * Content.BLOCK_BYTES;
+        run.addCall(7, Request.forFile(Kind.WRITE, PATH, 300, length - 300), Reply.OK);
+        run.addCall(8, Request.forFile(Kind.CLOSE, PATH), Reply.OK);
+        run.addCall(10, Request.forFile(Kind.CREATE, PATH, 3, 0), Reply.OK);
+        run.addCall(11, Request.forFile(Kind.WRITE, PATH, length, length), Reply.OK);
+        run.addCall(12, Request.forFile(Kind.CLOSE, PATH), Reply.OK);
+        byte[] oldAndNewBlock = Content.EMPTY
+                .append(0, Content.BLOCK_BYTES)
+                .append(length + Content.BLOCK_BYTES, Content.BLOCK_BYTES)
+                .toBytes();
+        run.addCall(
+                9,
+                13,
+                Request.forFile(Kind.READ, PATH),
+                Reply.ofFile(length, Content.computeChecksums(oldAndNewBlock)));
+        assertThat(run.findViolatedPromises()).containsExactly(READS_ARE_CURRENT);
+    }
+
+    @Test
     void detectsReadThatIsOlderThanAnEarlierRead() {
         run.addCall(7, Request.forFile(Kind.CLOSE, PATH), Reply.OK);
         run.addCall(8, 20, Request.forFile(Kind.TRUNCATE, PATH, 0, 50), Reply.OK);
