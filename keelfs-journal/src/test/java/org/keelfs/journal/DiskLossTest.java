@@ -69,6 +69,22 @@ class DiskLossTest {
     }
 
     @Test
+    void nodeThatShowsAsCaughtUpStillVotesAfterPowerLoss() {
+        cluster.writeRecords(10);
+        cluster.runPastTimeouts();
+        victim.crash();
+        disk.erase();
+        victim.setWorkerDelay(Duration.ofMillis(200), Duration.ofMillis(200));
+        cluster.startJournalNode(0);
+        simulation.runUntil(() -> cluster.getNodeStatus(0).voting());
+
+        victim.losePower();
+        cluster.startJournalNode(0);
+
+        assertThat(cluster.getNodeStatus(0).voting()).isTrue();
+    }
+
+    @Test
     void laggingNodeVotes() {
         victim.crash();
         long lastId = cluster.writeRecords(100);
@@ -130,13 +146,13 @@ class DiskLossTest {
         }
 
         cluster.startStoppedJournalNodes();
-        assertThat(cluster.getNodeStatus(0).damagedRangeCount()).isEqualTo(1);
+        assertThat(cluster.getNodeStatus(0).damagedRanges()).hasSize(1);
         cluster.runPastTimeouts();
         simulation.getNodes().forEach(SimulatedNode::losePower);
         cluster.startStoppedNodes();
 
         for (int index = 0; index < 3; index++) {
-            assertThat(cluster.getNodeStatus(index).damagedRangeCount()).isZero();
+            assertThat(cluster.getNodeStatus(index).damagedRanges()).isEmpty();
         }
         assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
     }
@@ -174,7 +190,7 @@ class DiskLossTest {
         disk.delete(segments.get(2));
 
         cluster.startJournalNode(0);
-        assertThat(cluster.getNodeStatus(0).damagedRangeCount()).isEqualTo(2);
+        assertThat(cluster.getNodeStatus(0).damagedRanges()).hasSize(2);
 
         cluster.awaitConvergence();
     }

@@ -240,7 +240,7 @@ final class FaultScenario {
         return cluster.journalMachines.get(index).isRunning()
                 && cluster.getNodeStatus(index).admitted()
                 && cluster.getNodeStatus(index).voting()
-                && cluster.getNodeStatus(index).damagedRangeCount() == 0;
+                && cluster.getNodeStatus(index).damagedRanges().isEmpty();
     }
 
     private <T> T choose(List<T> options) {

@@ -155,7 +155,7 @@ final class SimulatedJournal {
         JournalNodeStatus status = getNodeStatus(index);
         return status.voting()
                 && status.admitted()
-                && status.damagedRangeCount() == 0
+                && status.damagedRanges().isEmpty()
                 && status.committedTransactionId() >= history.getAcknowledgedId();
     }
 

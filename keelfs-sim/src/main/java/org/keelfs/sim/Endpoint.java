@@ -1,6 +1,7 @@
 package org.keelfs.sim;
 
 import com.google.protobuf.MessageLite;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Function;
@@ -41,6 +42,7 @@ final class Endpoint<O extends MessageLite, I extends MessageLite> implements Co
     private boolean established;
     private boolean deliveryPending;
     private boolean closeSent;
+    private long stallEndNanos;
 
     /** No segment is sent or accepted any more. */
     private boolean closed;
@@ -108,6 +110,11 @@ final class Endpoint<O extends MessageLite, I extends MessageLite> implements Co
         if (!established) {
             fail("the handshake with " + peerDescription + " timed out");
         }
+    }
+
+    /** Delivers nothing that this end has sent for {@code duration}. */
+    void stall(Duration duration) {
+        stallEndNanos = simulation.nowNanos() + duration.toNanos();
     }
 
     void reset() {
@@ -181,6 +188,10 @@ final class Endpoint<O extends MessageLite, I extends MessageLite> implements Co
         Endpoint<I, O> receiver = Objects.requireNonNull(peer);
         if (!outbound.isEmpty() && !network.canDeliver(getNode(), receiver.getNode())) {
             network.stall(delivery);
+            return;
+        }
+        if (simulation.nowNanos() < stallEndNanos) {
+            simulation.scheduleNanos(stallEndNanos - simulation.nowNanos(), delivery);
             return;
         }
         deliveryPending = false;

@@ -134,6 +134,7 @@ public final class SimulatedDisk implements Disk {
     public void rename(Path source, Path target) throws IOException {
         checkAccess(target);
         beginChange(source);
+        changeListener.accept(target);
         Entry sourceEntry = getEntry(source);
         Entry targetEntry = getEntry(target);
         if (sourceEntry.getInode() == null) {

@@ -17,6 +17,7 @@ final class SimulatedExecutor implements EventLoop {
     private final LongSupplier delayNanos;
     private final ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
     private int busyThreadCount;
+    private long stallEndNanos;
 
     SimulatedExecutor(Simulation simulation, SimulatedProcess process, int threadCount, LongSupplier delayNanos) {
         this.simulation = simulation;
@@ -58,6 +59,11 @@ final class SimulatedExecutor implements EventLoop {
         }
     }
 
+    /** Starts no task for {@code duration}, while the process's other executors keep running. */
+    void stall(Duration duration) {
+        stallEndNanos = simulation.nowNanos() + duration.toNanos();
+    }
+
     private void scheduleRun(Runnable task) {
         simulation.scheduleNanos(delayNanos.getAsLong(), () -> runAndContinue(task));
     }
@@ -68,6 +74,11 @@ final class SimulatedExecutor implements EventLoop {
         }
         if (process.isPaused()) {
             process.runOnResume(() -> runAndContinue(task));
+            return;
+        }
+        if (simulation.nowNanos() < stallEndNanos) {
+            simulation.scheduleNanos(
+                    stallEndNanos - simulation.nowNanos() + delayNanos.getAsLong(), () -> runAndContinue(task));
             return;
         }
         process.runTask(task);

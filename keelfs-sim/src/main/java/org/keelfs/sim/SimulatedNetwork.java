@@ -103,6 +103,16 @@ public final class SimulatedNetwork {
                 .forEach(Endpoint::reset);
     }
 
+    /**
+     * Stalls each direction of each connection of {@code node} with a probability of one in {@code ratio}, as TCP's
+     * retransmission backoff does. Other connections between the same nodes keep working.
+     */
+    public void stallConnections(SimulatedNode node, int ratio, Duration duration) {
+        findEndpoints(endpoint ->
+                        (endpoint.getNode() == node || endpoint.getPeerNode() == node) && random.nextInt(ratio) == 0)
+                .forEach(endpoint -> endpoint.stall(duration));
+    }
+
     /** Breaks one connection, if there is any. */
     public void resetRandomConnection() {
         List<Endpoint<?, ?>> endpoints = findEndpoints(_ -> true);

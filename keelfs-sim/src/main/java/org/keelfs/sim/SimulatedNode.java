@@ -1,6 +1,7 @@
 package org.keelfs.sim;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +127,14 @@ public final class SimulatedNode {
         if (process != null) {
             process.resume();
         }
+    }
+
+    /**
+     * Stalls one in {@code ratio} of the process's event loops and worker pools, as a blocked system call or a starved
+     * thread does, and returns their names. The others keep running.
+     */
+    public List<String> stallExecutors(int ratio, Duration duration) {
+        return process == null ? List.of() : process.stallExecutors(ratio, duration);
     }
 
     /** Moves the wall clock by {@code offset}, which may be negative. Monotonic time is not affected. */

@@ -1,10 +1,11 @@
 package org.keelfs.sim;
 
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
@@ -23,8 +24,8 @@ final class SimulatedProcess implements NodeRuntime, Clock {
     private final SimulatedNode node;
     private final SplittableRandom random;
     private final ProcessNetwork network;
-    private final Map<String, SimulatedExecutor> eventLoops = new HashMap<>();
-    private final Map<String, SimulatedExecutor> workerPools = new HashMap<>();
+    private final Map<String, SimulatedExecutor> eventLoops = new TreeMap<>();
+    private final Map<String, SimulatedExecutor> workerPools = new TreeMap<>();
     private final List<Runnable> actionsOnResume = new ArrayList<>();
 
     /** Differs between processes, so that comparing their monotonic clocks fails. */
@@ -150,6 +151,20 @@ final class SimulatedProcess implements NodeRuntime, Clock {
 
     void pause() {
         paused = true;
+    }
+
+    /** Stalls each event loop and worker pool with a probability of one in {@code ratio}, and returns their names. */
+    List<String> stallExecutors(int ratio, Duration duration) {
+        List<String> names = new ArrayList<>();
+        for (Map<String, SimulatedExecutor> executors : List.of(eventLoops, workerPools)) {
+            executors.forEach((name, executor) -> {
+                if (random.nextInt(ratio) == 0) {
+                    executor.stall(duration);
+                    names.add(name);
+                }
+            });
+        }
+        return names;
     }
 
     void resume() {

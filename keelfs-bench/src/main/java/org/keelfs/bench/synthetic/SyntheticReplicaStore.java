@@ -191,8 +191,8 @@ public final class SyntheticReplicaStore implements ReplicaStore {
     }
 
     @Override
-    public Replica restoreReplica(long blockId) throws ReplicaException {
-        throw new ReplicaException(Reason.NOT_FOUND, "a synthetic store has no trash that could hold block " + blockId);
+    public Replica restoreReplica(TrashedReplica trashed) throws ReplicaException {
+        throw new ReplicaException(Reason.NOT_FOUND, "a synthetic store has no trash that could hold " + trashed);
     }
 
     @Override

@@ -3,7 +3,6 @@ package org.keelfs.cli.admin;
 import com.google.protobuf.Empty;
 import java.io.IOException;
 import org.keelfs.cli.client.AdminClient;
-import org.keelfs.cli.support.Text;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
@@ -38,11 +37,8 @@ final class DeclareLostCommand extends AdminSubcommand {
         }
         if (declaresBlocks) {
             String reason = confirmation.confirm(
-                    Text.formatCount(client.getActiveStatus().getUnreportedBlocks())
-                            + " blocks have no reported replica; 'keelfs admin fsck' lists them. Safe mode will stop waiting for"
-                            + " them. Their files stay, and are readable again if a replica returns.\nA file that was being"
-                            + " written, and has one restarted pipeline member left, closes at that member's length. If its"
-                            + " disk is an old copy, synced bytes are lost.");
+                    client.call(RepairOperations.PREVIEW_BLOCK_LOSS, Empty.getDefaultInstance(), "")
+                            .getSummary());
             return printResult(client.call(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance(), reason));
         }
         NodeActionRequest request =

@@ -34,6 +34,6 @@ public record JournalMonitor(JournalNode node) implements NodeMonitor {
                 .addGauge(
                         "journal_damaged_ranges",
                         "Damaged parts of the log that await a copy from a peer.",
-                        status.damagedRangeCount());
+                        status.damagedRanges().size());
     }
 }

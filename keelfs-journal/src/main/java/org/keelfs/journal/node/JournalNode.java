@@ -161,14 +161,14 @@ public final class JournalNode implements AutoCloseable {
     private JournalNodeStatus createStatus() {
         SegmentedLog log = replica.getLog();
         return new JournalNodeStatus(
-                replica.isVoting(),
+                replica.isDurablyVoting(),
                 replica.isAdmitted(),
                 replica.getPromisedEpoch(),
                 log.getBase().getTransactionId() + 1,
                 log.getDurable().getTransactionId(),
                 replica.getCommitted().getTransactionId(),
                 checkpoints.getNewestTransactionId(),
-                log.getDamagedRanges().size());
+                log.getDamagedRanges());
     }
 
     private final class ReplicaObserver implements LogReplica.Observer {

@@ -1,9 +1,12 @@
 package org.keelfs.journal.node;
 
+import java.util.List;
+import org.keelfs.journal.log.DamagedRange;
+
 /**
  * A journal node's state, at most one tick old.
  *
- * @param voting false while the node catches up from an empty, old or damaged disk
+ * @param voting false while the node catches up from an empty, old or damaged disk, and until it has saved that it has
  * @param admitted whether a writer has verified, since the node started, that it has all that it acknowledged
  * @param checkpointTransactionId that of the newest stored checkpoint, or 0
  */
@@ -15,4 +18,4 @@ public record JournalNodeStatus(
         long lastTransactionId,
         long committedTransactionId,
         long checkpointTransactionId,
-        int damagedRangeCount) {}
+        List<DamagedRange> damagedRanges) {}

@@ -39,6 +39,7 @@ final class LogReplica {
     private final Observer observer;
     private StoredNodeState savedState;
     private long durablePromisedEpoch;
+    private boolean durablyRecovering;
     /** The highest position that is committed in the cluster, which this log may not have reached. */
     private Position clusterCommitted;
 
@@ -59,6 +60,7 @@ final class LogReplica {
         this.state = storedState.toBuilder();
         this.savedState = storedState;
         this.durablePromisedEpoch = storedState.getPromisedEpoch();
+        this.durablyRecovering = storedState.getRecovering();
         this.clusterCommitted = storedState.getCommitted();
         marks.merge(storedState.getMarks());
         if (log.getLast().getTransactionId() < clusterCommitted.getTransactionId()) {
@@ -95,6 +97,11 @@ final class LogReplica {
 
     boolean isVoting() {
         return !state.getRecovering() && !hasUncommittedDamage();
+    }
+
+    /** Returns whether the node votes, and would still do so after a crash. */
+    boolean isDurablyVoting() {
+        return isVoting() && !durablyRecovering;
     }
 
     boolean isAdmitted() {
@@ -237,7 +244,8 @@ final class LogReplica {
         if (!snapshot.equals(savedState)) {
             savedState = snapshot;
             log.getWriteQueue().add(() -> stateFile.save(snapshot));
-            flush(() -> {});
+            durablyRecovering |= snapshot.getRecovering();
+            flush(() -> durablyRecovering = snapshot.getRecovering() || savedState.getRecovering());
         }
     }
 

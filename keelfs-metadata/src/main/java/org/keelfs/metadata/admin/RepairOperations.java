@@ -24,6 +24,10 @@ public final class RepairOperations {
     public static final AdminOperation<Empty, ActionResult> DECLARE_BLOCKS_LOST =
             new AdminOperation<>("declare-blocks-lost", Empty.parser(), ActionResult.parser());
 
+    /** Checks that {@link #DECLARE_BLOCKS_LOST} is allowed, and describes its consequences. */
+    public static final AdminOperation<Empty, ActionResult> PREVIEW_BLOCK_LOSS =
+            new AdminOperation<>("preview-block-loss", Empty.parser(), ActionResult.parser());
+
     public static final AdminOperation<RestoreTrashRequest, ActionResult> RESTORE_TRASH =
             new AdminOperation<>("restore-trash", RestoreTrashRequest.parser(), ActionResult.parser());
 
@@ -47,6 +51,7 @@ public final class RepairOperations {
         ReplicaActions replicaActions = new ReplicaActions(cluster, editLog, orders, recovery);
         handlers.add(NODE_ACTION, new NodeActions(cluster, editLog, repair))
                 .add(DECLARE_BLOCKS_LOST, (operator, _, reply) -> replicaActions.declareBlocksLost(operator, reply))
+                .add(PREVIEW_BLOCK_LOSS, (_, _, reply) -> reply.succeed(replicaActions.describeBlockLoss()))
                 .add(RESTORE_TRASH, replicaActions::restoreTrash)
                 .add(FSCK, (_, request, reply) -> reports.checkBlocks(request, reply))
                 .add(EXPLAIN_BLOCK, (_, request, reply) -> reply.succeed(reports.explainBlock(request.getBlockId())));

@@ -3,6 +3,7 @@ package org.keelfs.metadata.admin;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.Order;
@@ -21,20 +22,28 @@ import org.keelfs.metadata.proto.BlocksDeclaredLost;
 import org.keelfs.metadata.proto.SafeModeEdit;
 import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.replication.ClusterView;
+import org.keelfs.metadata.safemode.SafeModeStatus;
 
 /** The operator actions on blocks: accepting their loss, and restoring deleted replicas. Apply thread only. */
 record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders, BlockRecovery recovery) {
     private static final int MAX_BLOCKS_PER_RECORD = 50_000;
 
+    ActionResult describeBlockLoss() throws ClientException {
+        requireAllVolumesAccounted();
+        SafeModeStatus status = cluster.safeMode().getStatus();
+        return RepairOperations.createResult(String.format(
+                Locale.ROOT,
+                "%,d blocks have no reported replica; 'keelfs admin fsck' lists them. Safe mode will stop waiting for"
+                        + " them. Their files stay, and are readable again if a replica returns.%n"
+                        + "%,d open blocks cannot be recovered. Each that has one restarted pipeline member left closes"
+                        + " at that member's length. If its disk is an old copy, synced bytes are lost.",
+                status.expectedBlockCount() - status.coveredBlockCount(),
+                recovery.getFailedBlockCount()));
+    }
+
     void declareBlocksLost(Operator operator, Reply<ActionResult> reply) throws ClientException {
         operator.requireReason("declaring blocks lost");
-        if (cluster.accounting().hasUnaccountedVolume()) {
-            throw new ClientException(
-                    ErrorKind.INVALID_ARGUMENT,
-                    "unreported blocks may be on "
-                            + NodeSelections.formatNames(cluster.accounting().getUnaccountedNodes())
-                            + "; start these nodes or declare them lost first");
-        }
+        requireAllVolumesAccounted();
         int openBlockCount = recovery.trustSingleMembers();
         if (openBlockCount > 0) {
             editLog.append(RepairOperations.createRecord(
@@ -84,6 +93,16 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders, 
                                 ErrorKind.IO, summary + ", but failed on " + NodeSelections.formatNames(failedNodes)));
                     }
                 });
+    }
+
+    private void requireAllVolumesAccounted() throws ClientException {
+        if (cluster.accounting().hasUnaccountedVolume()) {
+            throw new ClientException(
+                    ErrorKind.INVALID_ARGUMENT,
+                    "unreported blocks may be on "
+                            + NodeSelections.formatNames(cluster.accounting().getUnaccountedNodes())
+                            + "; start these nodes or declare them lost first");
+        }
     }
 
     private void declareNextBlocksLost(Operator operator, long declaredCount, Reply<ActionResult> reply) {

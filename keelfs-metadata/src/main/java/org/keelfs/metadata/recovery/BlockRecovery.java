@@ -62,6 +62,11 @@ public final class BlockRecovery implements AutoCloseable {
         attempt.start();
     }
 
+    /** Returns the number of blocks that {@link #trustSingleMembers} would affect. */
+    public int getFailedBlockCount() {
+        return failedBlockIds.size();
+    }
+
     /** Lets each block whose recovery has failed close on the evidence of one restarted member, and counts them. */
     public int trustSingleMembers() {
         int blockCount = failedBlockIds.size();

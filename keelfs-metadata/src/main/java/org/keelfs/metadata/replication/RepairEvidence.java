@@ -3,8 +3,6 @@ package org.keelfs.metadata.replication;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.foreign.MemorySegment;
@@ -12,7 +10,9 @@ import java.lang.foreign.ValueLayout;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
+import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.metadata.block.BlockListener;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.ReceiptListener;
@@ -36,6 +36,8 @@ import org.keelfs.metadata.table.TableMemory;
 public final class RepairEvidence implements BlockListener, ReceiptListener, AutoCloseable {
     private static final int MAX_WITNESSED_COUNT = 255;
     private static final int[] NO_NODES = {};
+    private static final Duration SWEEP_INTERVAL = Duration.ofMillis(20);
+    private static final int MAX_BLOCKS_PER_SWEEP = 200;
 
     private record AwaitedReceipts(int[] nodeIndexes, long sinceNanos) {}
 
@@ -48,8 +50,10 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
     private final Long2ObjectLinkedOpenHashMap<AwaitedReceipts> receiptsByBlockId =
             new Long2ObjectLinkedOpenHashMap<>();
 
-    /** The members of the closes that were replayed during startup, until they are awaited. */
-    private final Long2ObjectMap<int[]> replayedMembersByBlockId = new Long2ObjectOpenHashMap<>();
+    /** The members of the closes that were replayed during startup, until they are awaited. Least recently visited first. */
+    private final Long2ObjectLinkedOpenHashMap<int[]> replayedMembersByBlockId = new Long2ObjectLinkedOpenHashMap<>();
+
+    private @Nullable Cancellable sweepTimer;
 
     /** Starts listening. Call it before any other receipt listener of this package is added. */
     public RepairEvidence(ClusterView cluster, TableMemory memory) {
@@ -70,6 +74,9 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
             setWitnessedCount(blockId, 0);
             receiptsByBlockId.remove(blockId);
             replayedMembersByBlockId.put(blockId, memberNodeIndexes);
+            if (sweepTimer == null) {
+                sweepTimer = cluster.applyLoop().scheduleRepeating(SWEEP_INTERVAL, this::sweepReplayedMembers);
+            }
         }
     }
 
@@ -116,12 +123,18 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
 
     @Override
     public void close() {
+        stopSweep();
         blocks.removeListener(this);
         cluster.locations().removeReceiptListener(this);
     }
 
     int getWitnessedCount(long blockId) {
         return Byte.toUnsignedInt(witnessedCounts.get(ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId)));
+    }
+
+    /** Returns the number of blocks for which some node's receipt is, or may become, awaited. */
+    int getTrackedBlockCount() {
+        return receiptsByBlockId.size() + replayedMembersByBlockId.size();
     }
 
     /** Returns whether a block has fallen below its target since the last call. */
@@ -185,13 +198,35 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
         IntArrayList awaitedNodes = new IntArrayList(receipts == null ? NO_NODES : receipts.nodeIndexes());
         IntArrayList unreportedNodes = new IntArrayList();
         for (int nodeIndex : members) {
-            (hasReportedVolume(nodeIndex) ? awaitedNodes : unreportedNodes).add(nodeIndex);
+            if (hasReportedVolume(nodeIndex)) {
+                awaitedNodes.add(nodeIndex);
+            } else if (!cluster.roster().isLost(nodeIndex)) {
+                unreportedNodes.add(nodeIndex);
+            }
         }
         if (!unreportedNodes.isEmpty()) {
             replayedMembersByBlockId.put(blockId, unreportedNodes.toIntArray());
         }
         setAwaitedNodes(
                 blockId, awaitedNodes.toIntArray(), receipts == null ? cluster.nowNanos() : receipts.sinceNanos());
+    }
+
+    /** Nothing else visits a healthy block, so its entry would stay until the block is deleted. */
+    private void sweepReplayedMembers() {
+        for (int count = Math.min(MAX_BLOCKS_PER_SWEEP, replayedMembersByBlockId.size()); count > 0; count--) {
+            awaitReplayedMembers(replayedMembersByBlockId.firstLongKey());
+        }
+        if (replayedMembersByBlockId.isEmpty()) {
+            replayedMembersByBlockId.trim();
+            stopSweep();
+        }
+    }
+
+    private void stopSweep() {
+        if (sweepTimer != null) {
+            sweepTimer.cancel();
+            sweepTimer = null;
+        }
     }
 
     private boolean hasReportedVolume(int nodeIndex) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -170,11 +171,17 @@ public final class OrderExecutor {
     private OrderResult restoreReplicas(RestoreOrder order) throws IOException {
         LongSet requestedBlockIds = new LongOpenHashSet(order.getBlockIdsList());
         int restoredCount = 0;
-        for (TrashedReplica trashed : store.listTrash()) {
+        List<TrashedReplica> newestFirst = store.listTrash().stream()
+                .sorted(Comparator.comparingLong(
+                                (TrashedReplica trashed) -> trashed.replica().generationStamp())
+                        .thenComparingLong(TrashedReplica::deletedAtMillis)
+                        .reversed())
+                .toList();
+        for (TrashedReplica trashed : newestFirst) {
             long blockId = trashed.replica().blockId();
             if ((requestedBlockIds.isEmpty() || requestedBlockIds.contains(blockId))
                     && store.findReplica(blockId) == null) {
-                store.restoreReplica(blockId);
+                store.restoreReplica(trashed);
                 restoredCount++;
             }
         }

@@ -80,8 +80,8 @@ public interface ReplicaStore extends ReplicaInventory {
     /** Lists the replicas in the trash of every serving volume. */
     List<TrashedReplica> listTrash() throws IOException;
 
-    /** Moves the block's trashed replica with the highest stamp back. Fails with EXISTS if the node has one. */
-    Replica restoreReplica(long blockId) throws IOException;
+    /** Moves a result of {@link #listTrash} back. Fails with EXISTS if the node has a replica of the block. */
+    Replica restoreReplica(TrashedReplica trashed) throws IOException;
 
     /** Returns the bytes last passed to {@link #saveNodeState}, also before a restart; initially empty. Never blocks. */
     byte[] getNodeState();

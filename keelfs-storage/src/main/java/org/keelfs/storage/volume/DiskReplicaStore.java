@@ -4,8 +4,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -256,22 +256,22 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
 
     @Override
     public List<TrashedReplica> listTrash() throws IOException {
-        return listTrashEntries().stream()
-                .map(entry -> new TrashedReplica(entry.name().toReplica(entry.volumeIndex()), entry.deletedAtMillis()))
-                .toList();
+        List<TrashedReplica> replicas = new ArrayList<>();
+        for (Volume volume : volumeSet.getVolumes()) {
+            if (volume.getState().isServing()) {
+                volume.runChecked(volume.getTrash()::listEntries).forEach(entry -> replicas.add(entry.toReplica()));
+            }
+        }
+        return replicas;
     }
 
     @Override
-    public Replica restoreReplica(long blockId) throws IOException {
-        Trash.Entry entry = listTrashEntries().stream()
-                .filter(candidate -> candidate.name().blockId() == blockId)
-                .max(Comparator.comparingLong(
-                                (Trash.Entry candidate) -> candidate.name().generationStamp())
-                        .thenComparingLong(Trash.Entry::deletedAtMillis))
-                .orElseThrow(() -> new ReplicaException(Reason.NOT_FOUND, "Block " + blockId + " is not in the trash"));
+    public Replica restoreReplica(TrashedReplica trashed) throws IOException {
+        long blockId = trashed.replica().blockId();
+        Volume volume = catalog.getVolume(trashed.replica());
+        Trash.Entry entry = Objects.requireNonNull(volume.getTrash().parseEntry(trashed.fileName()));
         synchronized (catalog.getLock(blockId)) {
             requireAbsent(blockId);
-            Volume volume = volumeSet.getVolumes().get(entry.volumeIndex());
             return volume.runChecked(() -> {
                 volume.getTrash().restoreEntry(entry, volume.getLayout().getReplicaFile(entry.name()));
                 VolumeScanner.LoadedReplica loaded = VolumeScanner.loadReplica(volume, entry.name());
@@ -307,16 +307,6 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
         if (existing != null) {
             throw new ReplicaException(Reason.EXISTS, "This node already has " + existing);
         }
-    }
-
-    private List<Trash.Entry> listTrashEntries() throws IOException {
-        List<Trash.Entry> entries = new ArrayList<>();
-        for (Volume volume : volumeSet.getVolumes()) {
-            if (volume.getState().isServing()) {
-                entries.addAll(volume.runChecked(volume.getTrash()::listEntries));
-            }
-        }
-        return entries;
     }
 
     /** Stops the replica's writer and returns its mutable state. Closes {@code file} on failure. */

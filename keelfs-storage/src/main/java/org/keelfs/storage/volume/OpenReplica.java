@@ -46,7 +46,16 @@ final class OpenReplica {
     /** Creates and opens the file of a new pipeline replica. */
     DiskFile createFile() throws IOException {
         adoptedSpareFile = volume.adoptSpareFile(name);
-        return volume.openFile(name, adoptedSpareFile ? Disk.OpenMode.WRITE : Disk.OpenMode.CREATE_NEW);
+        if (!adoptedSpareFile) {
+            return volume.openFile(name, Disk.OpenMode.CREATE_NEW);
+        }
+        try {
+            return volume.openFile(name, Disk.OpenMode.WRITE);
+        } catch (IOException e) {
+            // The file is empty and not listed, so no order would ever delete it.
+            volume.deleteFile(name);
+            throw e;
+        }
     }
 
     Volume getVolume() {

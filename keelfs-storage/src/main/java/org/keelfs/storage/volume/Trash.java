@@ -8,8 +8,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.runtime.Clock;
+import org.keelfs.storage.replica.TrashedReplica;
 
 /**
  * One volume's deleted replicas, as files named {@code DELETIONTIME-REPLICANAME}. Thread-safe. Files with other
@@ -18,7 +20,11 @@ import org.keelfs.core.runtime.Clock;
 final class Trash {
     private static final Pattern NAME_PATTERN = Pattern.compile("([0-9]{1,18})-(.*)");
 
-    record Entry(int volumeIndex, long deletedAtMillis, ReplicaName name, Path file) {}
+    record Entry(int volumeIndex, long deletedAtMillis, ReplicaName name, Path file) {
+        TrashedReplica toReplica() {
+            return new TrashedReplica(name.toReplica(volumeIndex), deletedAtMillis, String.valueOf(file.getFileName()));
+        }
+    }
 
     private final Disk disk;
     private final Clock clock;
@@ -73,15 +79,23 @@ final class Trash {
     List<Entry> listEntries() throws IOException {
         List<Entry> entries = new ArrayList<>();
         for (String fileName : disk.list(directory)) {
-            Matcher matcher = NAME_PATTERN.matcher(fileName);
-            ReplicaName name = matcher.matches() ? ReplicaName.parse(matcher.group(2)) : null;
-            if (name != null) {
-                entries.add(
-                        new Entry(volumeIndex, Long.parseLong(matcher.group(1)), name, directory.resolve(fileName)));
+            Entry entry = parseEntry(fileName);
+            if (entry != null) {
+                entries.add(entry);
             }
         }
         entries.sort(Comparator.comparingLong(Entry::deletedAtMillis));
         return entries;
+    }
+
+    /** Returns null if {@code fileName} is not the name of an entry. */
+    @Nullable
+    Entry parseEntry(String fileName) {
+        Matcher matcher = NAME_PATTERN.matcher(fileName);
+        ReplicaName name = matcher.matches() ? ReplicaName.parse(matcher.group(2)) : null;
+        return name == null
+                ? null
+                : new Entry(volumeIndex, Long.parseLong(matcher.group(1)), name, directory.resolve(fileName));
     }
 
     /** Deletes the expired entries, and further ones, oldest first, until {@code neededBytes} are freed. Returns the bytes freed. */

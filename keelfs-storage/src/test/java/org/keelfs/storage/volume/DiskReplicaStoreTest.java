@@ -265,7 +265,7 @@ final class DiskReplicaStoreTest {
         fixture.node.jumpWallClock(Duration.ofHours(23));
         fixture.simulation.runFor(Duration.ofSeconds(3));
 
-        assertThat(store.restoreReplica(BLOCK_ID)).isEqualTo(replica);
+        assertThat(store.restoreReplica(store.listTrash().getFirst())).isEqualTo(replica);
         assertThat(fixture.readBlock(BLOCK_ID)).isEqualTo(CONTENTS);
 
         store.deleteReplica(BLOCK_ID, 2);

@@ -13,6 +13,7 @@ import static org.keelfs.storage.volume.StoreFixture.createBytes;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,18 @@ final class VolumeFaultTest {
 
         assertThat(fixture.getVolumeStates()).containsOnly(HEALTHY);
         assertThat(fixture.readBlock(1)).isEqualTo(CONTENTS);
+    }
+
+    @Test
+    void leavesNoFileBehindWhenCreationFindsNoFileDescriptor() {
+        // The earlier writes have started the creation of spare files in the directories of blocks 1 and 2.
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+        fixture.disk.exhaustDescriptors();
+        assertThatIOException().isThrownBy(() -> fixture.writeFinalized(1 + (1L << 32), 1, CONTENTS));
+        assertThatIOException().isThrownBy(() -> fixture.writeFinalized(2 + (1L << 32), 1, CONTENTS));
+
+        assertThat(fixture.disk.findFiles(firstVolume))
+                .noneMatch(file -> file.toString().endsWith(".new"));
     }
 
     @Test

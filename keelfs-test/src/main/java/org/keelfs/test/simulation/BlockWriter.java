@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientRequest.Fsync;
 import org.keelfs.metadata.api.ClientRequest.GetAdditionalNodes;
 import org.keelfs.metadata.api.ClientRequest.UpdateBlockForPipeline;
 import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
@@ -133,12 +134,17 @@ final class BlockWriter {
 
     private CompletableFuture<Done> acknowledgeBytes(long length, boolean synced) {
         if (acknowledged.length() == 0 && facts.hasEnded(session.clientName())) {
-            // Hadoop's first flush of a block returns only after a call to the server, which now refuses it.
-            return Futures.refuse("the lease has ended");
+            // Hadoop's first flush of a block returns only after this call, which the server must now refuse.
+            return client.call(new Fsync(session.path(), session.fileId(), session.clientName(), length))
+                    .thenApply(_ -> recordAcknowledgement(length, synced));
         }
+        return CompletableFuture.completedFuture(recordAcknowledgement(length, synced));
+    }
+
+    private Done recordAcknowledgement(long length, boolean synced) {
         acknowledged = new BlockVersion(acknowledged.blockId(), acknowledged.generation(), length);
         facts.acknowledgeBytes(session.clientName(), length, synced);
-        return DONE;
+        return Done.INSTANCE;
     }
 
     private void writeRange(ReplicaWriter writer, int start, int end) throws IOException {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.metadata.api.BlockVersion;
@@ -20,6 +21,7 @@ import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.namespace.proto.TruncateEdit;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.ServiceState;
+import org.keelfs.metadata.server.MetadataState;
 import org.keelfs.sim.SimulatedNode;
 
 /**
@@ -41,9 +43,6 @@ final class DiskChecker {
         long deletedStamp;
 
         boolean copyOrdered;
-
-        /** A truncation committed without this node, so its copy of the prefix may appear unknown to the server. */
-        boolean leftOutOfTruncation;
     }
 
     private final SimulatedCluster cluster;
@@ -167,16 +166,41 @@ final class DiskChecker {
         if (truncation.getReservedBlockId() != 0) {
             // A copy whose result never reached the server does not count: the server saw the block written short.
             BlockFacts facts = reference.getFacts(truncation.getReservedBlockId());
-            facts.neededRepair |= findCurrentHolders(facts).size() > truncation.getMembersCount();
-            for (RosterNode node : reference.state.roster().getNodes()) {
-                getHolding(new Key(cluster.simulation.getNode(node.name()), facts.blockId)).leftOutOfTruncation =
-                        !truncation.getMembersList().contains(node.index());
-            }
+            facts.neededRepair |= isShortOfTarget(
+                    facts,
+                    truncation.getMembersList().stream()
+                            .map(index -> cluster.simulation.getNode(
+                                    reference.state.roster().getNode(index).name()))
+                            .toList());
         }
         if (record.getNamespace().hasClose()) {
             checkMinimumReplicas(record.getNamespace().getClose().getInode());
+        } else if (record.getNamespace().hasFinishRecovery()) {
+            checkMinimumReplicas(record.getNamespace().getFinishRecovery().getInode());
         }
         reference.getLiveBlocks().forEach(this::updateRepairNeed);
+    }
+
+    /**
+     * Runs when a server applies the loss of a volume. If that server lacks the report of another replica of a block on
+     * the volume, it cannot know that the lost one was excess, and may replace it.
+     */
+    void observeLoss(MetadataState serverState, RosterVolume volume) {
+        Roster roster = serverState.roster();
+        SimulatedNode lostNode =
+                cluster.simulation.getNode(roster.getNode(volume.nodeIndex()).name());
+        for (BlockFacts facts : reference.getLiveBlocks()) {
+            if (getReplicas(lostNode, facts.blockId).stream()
+                    .anyMatch(replica ->
+                            cluster.getVolumeId(lostNode, replica.file()).equals(volume.id()))) {
+                List<String> reportedNames = IntStream.of(
+                                serverState.locations().getCurrentNodes(facts.blockId))
+                        .mapToObj(index -> roster.getNode(index).name())
+                        .toList();
+                facts.neededRepair |= findNodes(facts, _ -> true).stream()
+                        .anyMatch(holder -> holder != lostNode && !reportedNames.contains(holder.getName()));
+            }
+        }
     }
 
     void checkStep() {
@@ -257,7 +281,7 @@ final class DiskChecker {
         long blockId = reference.state.namespace().getFileBlocks().getLastBlock(inode);
         if (blockId != 0 && !reference.getFacts(blockId).damaged) {
             BlockFacts facts = reference.getFacts(blockId);
-            int expectedCount = facts.lowestReplication >= 3 && !facts.neededRepair ? 2 : 1;
+            int expectedCount = facts.lowestReplication >= 3 ? 2 : 1;
             List<SimulatedNode> holders = findCurrentHolders(facts);
             check(holders.size() >= expectedCount, "I5: block %d was closed on %s only", blockId, holders);
         }
@@ -268,23 +292,28 @@ final class DiskChecker {
         if (facts.neededRepair || reference.state.blocks().isOpen(facts.blockId)) {
             return;
         }
+        facts.neededRepair = isShortOfTarget(
+                facts,
+                findCurrentHolders(facts).stream()
+                        .filter(holder -> isCounted(holder, facts))
+                        .toList());
+    }
+
+    private boolean isCounted(SimulatedNode holder, BlockFacts facts) {
         Roster roster = reference.state.roster();
-        List<SimulatedNode> holders = new ArrayList<>(findCurrentHolders(facts));
-        // A server that sees a replica lost cannot know that unreported ones make it excess.
-        boolean hasLostHolder = holders.stream()
-                .map(holder -> roster.findNode(holder.getName()))
-                .anyMatch(node -> node != null && roster.streamVolumes(node).anyMatch(RosterVolume::isLost));
-        holders.removeIf(holder -> {
-            RosterNode node = roster.findNode(holder.getName());
-            Holding holding = getHolding(new Key(holder, facts.blockId));
-            return node == null
-                    || (holding.leftOutOfTruncation && !holding.copyOrdered)
-                    || holding.deletedStamp == reference.state.blocks().getStamp(facts.blockId)
-                    || node.serviceState() != ServiceState.IN_SERVICE;
-        });
+        RosterNode node = roster.findNode(holder.getName());
+        Holding holding = getHolding(new Key(holder, facts.blockId));
+        return node != null
+                && (node.serviceState() == ServiceState.IN_SERVICE || node.serviceState() == ServiceState.MAINTENANCE)
+                && holding.deletedStamp != reference.state.blocks().getStamp(facts.blockId)
+                && holding.replicas.stream()
+                        .map(replica -> roster.findVolume(node, cluster.getVolumeId(holder, replica.file())))
+                        .noneMatch(volume -> volume != null && volume.isLost());
+    }
+
+    private boolean isShortOfTarget(BlockFacts facts, List<SimulatedNode> holders) {
         int replication = reference.state.blocks().getReplication(facts.blockId);
-        facts.neededRepair = hasLostHolder
-                || holders.size() < replication
+        return holders.size() < replication
                 || holders.stream().map(cluster::getRack).distinct().count()
                         < Math.min(replication, SimulatedCluster.RACK_COUNT);
     }

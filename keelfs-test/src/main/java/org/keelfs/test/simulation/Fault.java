@@ -27,9 +27,17 @@ enum Fault {
     /** One member of an open block's pipeline loses its replica, and the others fail in different ways. */
     PIPELINE_OUTAGE,
     CONNECTION_RESET,
+    /** Some of a node's connections stall in one direction, while the others work. */
+    STALLED_CONNECTIONS,
+    /** Some of a process's threads stall, while the others run. */
+    STALLED_THREADS,
+    /** The same on every metadata server, each with its own threads. */
+    STALLED_SERVER_THREADS,
+    SLOW_PROCESSOR,
     SLOW_DISK,
     CLOCK_JUMP,
     FULL_DISK,
+    EXHAUSTED_DESCRIPTORS,
     FAILED_VOLUME,
     CORRUPT_REPLICA,
     EMPTY_STORAGE_DISK,
@@ -42,9 +50,14 @@ enum Fault {
     OLD_JOURNAL_DISK_WITH_LAGGING_PEER,
     CORRUPT_JOURNAL_DISK,
     EMPTY_SERVER_DISK,
+    OLD_SERVER_DISK,
     CORRUPT_SERVER_DISK,
     PLANNED_FAILOVER,
     DECOMMISSION,
     DECLARED_LOSS,
-    MANUAL_SAFE_MODE
+    MAINTENANCE,
+    TRASH_RESTORE,
+    MANUAL_SAFE_MODE,
+    /** Every server restarts while a storage node is cut off, and the operator ends their safe mode. */
+    MANUAL_SAFE_MODE_LEAVE
 }

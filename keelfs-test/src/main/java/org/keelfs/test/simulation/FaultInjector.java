@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,8 +15,6 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.ConfigurationException;
-import org.keelfs.journal.disk.DamagedFileException;
-import org.keelfs.journal.node.JournalNode;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNetwork;
 import org.keelfs.sim.SimulatedNode;
@@ -28,22 +25,21 @@ import org.slf4j.LoggerFactory;
 /** Injects random faults within the fault model of docs/guarantees.md. Each ends by itself after a random time. */
 final class FaultInjector {
     private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
+    private static final Duration NORMAL_EVENT_LOOP_DELAY = Duration.ofNanos(100_000);
+    private static final Duration NORMAL_WORKER_DELAY = Duration.ofMillis(3);
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
     private final SimulatedNetwork network;
     private final RandomGenerator random;
     private final StorageDamage storageDamage;
+    private final JournalDamage journalDamage;
     private final OperatorActions operator;
     private final JournalFenceChecker journalFences;
     private final List<Fault> enabledFaults;
     private final int minDurationExponent;
     private final Map<Fault, Integer> faultCounts = new EnumMap<>(Fault.class);
-    private final Map<SimulatedNode, SimulatedDisk.Snapshot> oldJournalDisks = new HashMap<>();
-
-    /** The journal nodes that have lost some or all of their disks, and have not caught up since. */
-    private final Set<SimulatedNode> tamperedJournalMachines = new LinkedHashSet<>();
-
+    private final Map<SimulatedNode, SimulatedDisk.Snapshot> oldDisks = new HashMap<>();
     private final Set<SimulatedNode> corruptedServerMachines = new HashSet<>();
 
     /** The nodes that may halt on an I/O error, because their disk has been full, failing or corrupt. */
@@ -52,11 +48,13 @@ final class FaultInjector {
     FaultInjector(
             SimulatedCluster cluster,
             StorageDamage storageDamage,
+            JournalDamage journalDamage,
             OperatorActions operator,
             JournalFenceChecker journalFences,
             Profile profile) {
         this.cluster = cluster;
         this.storageDamage = storageDamage;
+        this.journalDamage = journalDamage;
         this.operator = operator;
         this.journalFences = journalFences;
         simulation = cluster.simulation;
@@ -66,8 +64,8 @@ final class FaultInjector {
         minDurationExponent = random.nextInt(3) == 0 ? 11 : 5;
         for (SimulatedNode node : cluster.machines) {
             node.setHaltHandler((reason, cause) -> {
-                if (tamperedJournalMachines.contains(node) && cause instanceof DamagedFileException) {
-                    // One state file was torn and the other is corrupt, so the operator empties the directory.
+                if (journalDamage.hasLostStateFiles(node, cause)) {
+                    // The operator empties the directory.
                     eraseDisk(node);
                     journalFences.resetNode(node);
                 } else if (!nodesWithDiskErrors.contains(node) || !isCausedByDiskError(cause)) {
@@ -89,7 +87,7 @@ final class FaultInjector {
 
     /** Injects a fault, usually on one of {@code preferredNodes} if it can happen there. */
     void injectFault(List<SimulatedNode> preferredNodes) {
-        tamperedJournalMachines.removeIf(this::hasJournalNodeRecovered);
+        journalDamage.removeRecoveredNodes();
         Fault fault = choose(enabledFaults);
         List<SimulatedNode> candidates = getCandidates(fault);
         List<SimulatedNode> preferred =
@@ -107,7 +105,7 @@ final class FaultInjector {
         for (SimulatedNode node : cluster.machines) {
             node.resume();
             node.getDisk().clearFaults();
-            node.setWorkerDelay(Duration.ZERO, Duration.ofMillis(3));
+            node.setWorkerDelay(Duration.ZERO, NORMAL_WORKER_DELAY);
             restartAfterTrap(node);
         }
         storageDamage.restartNodesWithFailedVolumes();
@@ -121,7 +119,7 @@ final class FaultInjector {
                     ISOLATION_FROM_JOURNAL,
                     DELAYED_ORDERS,
                     DELAYED_APPENDS -> List.of(cluster.guessActiveServer());
-            case EMPTY_SERVER_DISK, CORRUPT_SERVER_DISK, PLANNED_FAILOVER -> cluster.serverMachines;
+            case EMPTY_SERVER_DISK, OLD_SERVER_DISK, CORRUPT_SERVER_DISK, PLANNED_FAILOVER -> cluster.serverMachines;
             case EMPTY_JOURNAL_DISK,
                     EMPTY_JOURNAL_DISK_WITH_LAGGING_PEER,
                     OLD_JOURNAL_DISK,
@@ -132,6 +130,10 @@ final class FaultInjector {
                     CORRUPT_REPLICA,
                     EMPTY_STORAGE_DISK,
                     OLD_STORAGE_DISK,
+                    EXHAUSTED_DESCRIPTORS,
+                    MAINTENANCE,
+                    TRASH_RESTORE,
+                    MANUAL_SAFE_MODE_LEAVE,
                     DECOMMISSION,
                     DECLARED_LOSS -> cluster.storageMachines;
             default -> cluster.machines;
@@ -179,12 +181,23 @@ final class FaultInjector {
             case PIPELINE_OUTAGE -> failPipeline();
             case CONNECTION_RESET ->
                 applyUntilEnd(() -> network.resetConnections(node), network::resetRandomConnection);
+            case STALLED_CONNECTIONS -> {
+                network.stallConnections(node, random.nextInt(2, 7), drawDuration());
+                yield true;
+            }
+            case STALLED_THREADS -> stallThreads(List.of(node));
+            case STALLED_SERVER_THREADS -> stallThreads(cluster.serverMachines);
+            case SLOW_PROCESSOR ->
+                applyUntilEnd(
+                        () -> node.setEventLoopDelay(Duration.ZERO, Duration.ofMillis(4L << random.nextInt(6))),
+                        () -> node.setEventLoopDelay(Duration.ZERO, NORMAL_EVENT_LOOP_DELAY));
             case SLOW_DISK ->
                 applyUntilEnd(
                         () -> node.setWorkerDelay(Duration.ZERO, Duration.ofMillis(16L << random.nextInt(6))),
-                        () -> node.setWorkerDelay(Duration.ZERO, Duration.ofMillis(3)));
+                        () -> node.setWorkerDelay(Duration.ZERO, NORMAL_WORKER_DELAY));
             case CLOCK_JUMP -> applyUntilEnd(() -> jumpClock(node), () -> jumpClock(node));
             case FULL_DISK -> applyDiskErrors(node, () -> node.getDisk().setCapacity(DATA_DIRECTORY, 0));
+            case EXHAUSTED_DESCRIPTORS -> applyDiskErrors(node, node.getDisk()::exhaustDescriptors);
             case FAILED_VOLUME ->
                 storageDamage.mayDamageNode(node) && applyDiskErrors(node, () -> storageDamage.failVolume(node));
             case CORRUPT_REPLICA -> storageDamage.corruptReplica(node);
@@ -200,12 +213,23 @@ final class FaultInjector {
             }
             case OLD_JOURNAL_DISK -> {
                 SimulatedDisk.Snapshot oldDisk =
-                        oldJournalDisks.put(node, node.getDisk().createSnapshot());
+                        oldDisks.put(node, node.getDisk().createSnapshot());
                 yield oldDisk != null
                         && tamperWithJournalDisk(node, () -> node.getDisk().restore(oldDisk));
             }
             case CORRUPT_JOURNAL_DISK -> tamperWithJournalDisk(node, () -> corruptFile(node));
             case EMPTY_SERVER_DISK -> stopNodes(List.of(node), FaultInjector::eraseDisk);
+            case OLD_SERVER_DISK -> {
+                SimulatedDisk.Snapshot oldDisk =
+                        oldDisks.put(node, node.getDisk().createSnapshot());
+                yield oldDisk != null
+                        && !nodesWithDiskErrors.contains(node)
+                        && journalDamage.tryRestoreServerDisk()
+                        && stopNodes(List.of(node), _ -> {
+                            node.losePower();
+                            node.getDisk().restore(oldDisk);
+                        });
+            }
             case CORRUPT_SERVER_DISK -> {
                 nodesWithDiskErrors.add(node);
                 corruptedServerMachines.add(node);
@@ -215,7 +239,18 @@ final class FaultInjector {
             case DECOMMISSION -> applyUntilEnd(() -> operator.decommissionNode(node), operator::recommissionNodes);
             case DECLARED_LOSS ->
                 applyUntilEnd(() -> cutLinks(node, cluster.serverMachines), () -> operator.declareNodeLost(node));
+            case MAINTENANCE ->
+                applyUntilEnd(
+                        () -> operator.startMaintenance(node, drawDuration()), () -> applyFault(Fault.CRASH, node));
+            case TRASH_RESTORE -> operator.restoreTrash(node);
             case MANUAL_SAFE_MODE -> applyUntilEnd(operator::enterSafeMode, operator::leaveManualSafeMode);
+            case MANUAL_SAFE_MODE_LEAVE -> {
+                cutLinks(node, cluster.serverMachines);
+                cluster.serverMachines.forEach(SimulatedNode::crash);
+                cluster.serverMachines.forEach(cluster::startNode);
+                simulation.schedule(Duration.ofMillis(random.nextInt(1000)), operator::leaveSafeMode);
+                yield true;
+            }
         };
     }
 
@@ -229,6 +264,14 @@ final class FaultInjector {
                 random.nextBoolean()
                         ? () -> operator.requestFailover(choose(cluster.serverMachines))
                         : () -> applyFault(Fault.PAUSE, server));
+        return true;
+    }
+
+    private boolean stallThreads(List<SimulatedNode> nodes) {
+        for (SimulatedNode node : nodes) {
+            Duration duration = drawDuration();
+            LOG.info("Stalling {} on {} for {}", node.stallExecutors(random.nextInt(2, 9), duration), node, duration);
+        }
         return true;
     }
 
@@ -285,8 +328,7 @@ final class FaultInjector {
 
     /** An empty, old or damaged journal disk is safe under any other faults, on a minority of the nodes. */
     private boolean tamperWithJournalDisk(SimulatedNode node, Runnable change) {
-        return tamperedJournalMachines.size() < cluster.journalMachines.size() / 2
-                && tamperedJournalMachines.add(node)
+        return journalDamage.tryDamageNode(node)
                 && stopNodes(List.of(node), _ -> {
                     node.losePower();
                     change.run();
@@ -332,9 +374,13 @@ final class FaultInjector {
         return true;
     }
 
-    /** In most seeds most faults are short, and some outlast every timeout. */
     private void scheduleEnd(Runnable end) {
-        simulation.schedule(Duration.ofMillis(1 + random.nextInt(1 << random.nextInt(minDurationExponent, 14))), end);
+        simulation.schedule(drawDuration(), end);
+    }
+
+    /** In most seeds most faults are short, and some outlast every timeout. */
+    private Duration drawDuration() {
+        return Duration.ofMillis(1 + random.nextInt(1 << random.nextInt(minDurationExponent, 14)));
     }
 
     private void restartAfterTrap(SimulatedNode node) {
@@ -344,21 +390,6 @@ final class FaultInjector {
 
     private void jumpClock(SimulatedNode node) {
         node.jumpWallClock(Duration.ofSeconds(random.nextLong(-100_000, 100_000)));
-    }
-
-    /** Damage that the peers have trimmed away cannot be fetched, and stays until the node trims its own log. */
-    boolean hasJournalNodeRecovered(SimulatedNode machine) {
-        JournalNode node = cluster.findJournalNode(machine);
-        return node != null
-                && node.getStatus().admitted()
-                && node.getStatus().voting()
-                && (node.getStatus().damagedRangeCount() == 0
-                        || cluster.journalMachines.stream()
-                                .filter(peer -> peer != machine)
-                                .map(cluster::findJournalNode)
-                                .allMatch(peer -> peer != null
-                                        && peer.getStatus().firstTransactionId()
-                                                > node.getStatus().firstTransactionId()));
     }
 
     private boolean corruptFile(SimulatedNode node) {
@@ -371,6 +402,7 @@ final class FaultInjector {
         }
         Path file = choose(files);
         LOG.info("Corrupting {}", file);
+        journalDamage.noteCorruptFile(node, file);
         disk.corrupt(file, random.nextInt(disk.inspectFile(file).remaining()));
         return true;
     }

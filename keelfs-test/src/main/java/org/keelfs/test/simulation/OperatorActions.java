@@ -1,6 +1,7 @@
 package org.keelfs.test.simulation;
 
 import com.google.protobuf.Message;
+import java.time.Duration;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.CallbackReply;
 import org.keelfs.metadata.admin.Operator;
@@ -8,6 +9,7 @@ import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FailoverRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.NodeSelection;
+import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.proto.ServiceState;
@@ -54,7 +56,11 @@ final class OperatorActions {
     void recommissionNodes() {
         for (RosterNode node : reference.state.roster().getNodes()) {
             if (node.serviceState() != ServiceState.IN_SERVICE) {
-                actOnNode(NodeActionRequest.Action.CANCEL_DECOMMISSION, node.name());
+                actOnNode(
+                        node.serviceState() == ServiceState.MAINTENANCE
+                                ? NodeActionRequest.Action.END_MAINTENANCE
+                                : NodeActionRequest.Action.CANCEL_DECOMMISSION,
+                        node.name());
             }
         }
     }
@@ -63,13 +69,31 @@ final class OperatorActions {
         actOnNode(NodeActionRequest.Action.DECLARE_LOST, node.getName());
     }
 
-    private void actOnNode(NodeActionRequest.Action action, String nodeName) {
+    void startMaintenance(SimulatedNode node, Duration window) {
         submit(
                 RepairOperations.NODE_ACTION,
-                NodeActionRequest.newBuilder()
-                        .setAction(action)
-                        .setNodes(NodeSelection.newBuilder().addNodeNames(nodeName))
+                createNodeAction(NodeActionRequest.Action.START_MAINTENANCE, node.getName())
+                        .setMaintenanceWindowMillis(window.toMillis())
                         .build());
+    }
+
+    /** Returns whether a server is running to receive the request. */
+    boolean restoreTrash(SimulatedNode node) {
+        return submit(
+                RepairOperations.RESTORE_TRASH,
+                RestoreTrashRequest.newBuilder()
+                        .setNodes(NodeSelection.newBuilder().addNodeNames(node.getName()))
+                        .build());
+    }
+
+    private void actOnNode(NodeActionRequest.Action action, String nodeName) {
+        submit(RepairOperations.NODE_ACTION, createNodeAction(action, nodeName).build());
+    }
+
+    private static NodeActionRequest.Builder createNodeAction(NodeActionRequest.Action action, String nodeName) {
+        return NodeActionRequest.newBuilder()
+                .setAction(action)
+                .setNodes(NodeSelection.newBuilder().addNodeNames(nodeName));
     }
 
     private void changeSafeMode(SafeModeRequest.Action action) {

@@ -5,6 +5,7 @@ import static org.keelfs.test.simulation.Fault.CORRUPT_JOURNAL_DISK;
 import static org.keelfs.test.simulation.Fault.CORRUPT_REPLICA;
 import static org.keelfs.test.simulation.Fault.CRASH;
 import static org.keelfs.test.simulation.Fault.CRASH_ACTIVE_SERVER;
+import static org.keelfs.test.simulation.Fault.CRASH_ALL_SERVERS;
 import static org.keelfs.test.simulation.Fault.DECLARED_LOSS;
 import static org.keelfs.test.simulation.Fault.DECOMMISSION;
 import static org.keelfs.test.simulation.Fault.DELAYED_APPENDS;
@@ -14,7 +15,9 @@ import static org.keelfs.test.simulation.Fault.EMPTY_SERVER_DISK;
 import static org.keelfs.test.simulation.Fault.FAILED_VOLUME;
 import static org.keelfs.test.simulation.Fault.ISOLATION_FROM_JOURNAL;
 import static org.keelfs.test.simulation.Fault.ISOLATION_FROM_SERVERS;
+import static org.keelfs.test.simulation.Fault.MANUAL_SAFE_MODE_LEAVE;
 import static org.keelfs.test.simulation.Fault.OLD_JOURNAL_DISK_WITH_LAGGING_PEER;
+import static org.keelfs.test.simulation.Fault.OLD_SERVER_DISK;
 import static org.keelfs.test.simulation.Fault.OLD_STORAGE_DISK;
 import static org.keelfs.test.simulation.Fault.PAUSE;
 import static org.keelfs.test.simulation.Fault.PAUSE_ACTIVE_SERVER;
@@ -25,6 +28,11 @@ import static org.keelfs.test.simulation.Fault.POWER_LOSS;
 import static org.keelfs.test.simulation.Fault.POWER_LOSS_DURING_WRITE;
 import static org.keelfs.test.simulation.Fault.POWER_LOSS_EVERYWHERE;
 import static org.keelfs.test.simulation.Fault.SLOW_DISK;
+import static org.keelfs.test.simulation.Fault.SLOW_PROCESSOR;
+import static org.keelfs.test.simulation.Fault.STALLED_CONNECTIONS;
+import static org.keelfs.test.simulation.Fault.STALLED_SERVER_THREADS;
+import static org.keelfs.test.simulation.Fault.STALLED_THREADS;
+import static org.keelfs.test.simulation.Fault.TRASH_RESTORE;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -69,6 +77,8 @@ enum Profile {
                     DECOMMISSION,
                     CORRUPT_REPLICA,
                     FAILED_VOLUME,
+                    TRASH_RESTORE,
+                    STALLED_THREADS,
                     POWER_LOSS,
                     SLOW_DISK),
             List.of("order CONFIRM", "order DELETE", "order COPY")),
@@ -85,8 +95,42 @@ enum Profile {
                     EMPTY_JOURNAL_DISK_WITH_LAGGING_PEER,
                     OLD_JOURNAL_DISK_WITH_LAGGING_PEER,
                     CORRUPT_JOURNAL_DISK,
-                    EMPTY_SERVER_DISK),
-            List.of("journal PREPARE"));
+                    EMPTY_SERVER_DISK,
+                    OLD_SERVER_DISK,
+                    STALLED_THREADS),
+            List.of("journal PREPARE")),
+    THREAD_RACES(
+            List.of(Operation.WRITE, Operation.SET_REPLICATION, Operation.TRUNCATE),
+            List.of(
+                    STALLED_THREADS,
+                    STALLED_THREADS,
+                    STALLED_SERVER_THREADS,
+                    STALLED_CONNECTIONS,
+                    SLOW_PROCESSOR,
+                    CONNECTION_RESET,
+                    PLANNED_FAILOVER,
+                    DECLARED_LOSS,
+                    PIPELINE_OUTAGE),
+            List.of(
+                    "edit CLOSE",
+                    "edit APPEND",
+                    "edit LOST",
+                    "order FENCE",
+                    "order COPY",
+                    "order CONFIRM",
+                    "journal PREPARE")),
+    RESTART(
+            List.of(Operation.WRITE, Operation.OVERWRITE, Operation.SET_REPLICATION),
+            List.of(
+                    CRASH_ACTIVE_SERVER,
+                    CRASH_ALL_SERVERS,
+                    MANUAL_SAFE_MODE_LEAVE,
+                    STALLED_SERVER_THREADS,
+                    STALLED_CONNECTIONS,
+                    ISOLATION_FROM_SERVERS,
+                    DECLARED_LOSS,
+                    PLANNED_FAILOVER),
+            List.of("edit CLOSE", "order DELETE", "journal PREPARE"));
 
     private static final int FAVOURED_WEIGHT = 6;
 

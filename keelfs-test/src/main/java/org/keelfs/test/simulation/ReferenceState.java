@@ -23,7 +23,6 @@ import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.proto.CallIdentity;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.server.MetadataState;
-import org.keelfs.metadata.table.HeapTableMemory;
 
 /** The metadata as of the committed log, with the history that replies and orders are checked against. */
 final class ReferenceState {
@@ -40,10 +39,7 @@ final class ReferenceState {
     ReferenceState(SimulatedCluster cluster, List<String> paths) {
         NodeRuntime runtime = cluster.clientMachine.getRuntime();
         state = MetadataState.createEmpty(
-                cluster.configuration,
-                runtime.getClock(),
-                runtime.getEventLoop("reference"),
-                new HeapTableMemory(SimulatedCluster.TABLE_BYTES));
+                cluster.configuration, runtime.getClock(), runtime.getEventLoop("reference"), new SmallTableMemory());
         paths.forEach(path -> viewsByPath.put(path, new ArrayList<>(List.of(new FileView(0, 0, false, List.of())))));
     }
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,8 +20,11 @@ import org.keelfs.journal.client.JournalStatus;
 import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.checkpoint.DurableState;
+import org.keelfs.metadata.membership.RosterListener;
+import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.server.MetadataServer;
+import org.keelfs.metadata.server.MetadataState;
 import org.keelfs.metadata.server.ServerInstance;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.sim.SimulatedNode;
@@ -32,6 +36,7 @@ import org.slf4j.LoggerFactory;
 public final class Scenario {
     private static final Logger LOG = LoggerFactory.getLogger(Scenario.class);
     private static final int FAULT_COUNT = 16;
+    private static final int LONG_SEED_FAULT_COUNT = 48;
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
@@ -48,10 +53,12 @@ public final class Scenario {
     private final RandomGenerator random;
     private final Profile profile;
     private final StorageDamage storageDamage;
+    private final JournalDamage journalDamage;
     private final FaultInjector faults;
     private final JournalFenceChecker journalFences;
     private final OrderFenceChecker orderFences = new OrderFenceChecker();
     private final Map<String, Long> counts = new TreeMap<>();
+    private final Map<SimulatedNode, MetadataState> observedStates = new HashMap<>();
     private List<SimulatedNode> lastMessageTargets = List.of();
 
     public Scenario(long seed) {
@@ -66,13 +73,15 @@ public final class Scenario {
         workload = new Workload(cluster, reference, disks, profile);
         operator = new OperatorActions(cluster, reference);
         storageDamage = new StorageDamage(cluster, reference, disks, orderFences, workload);
-        faults = new FaultInjector(cluster, storageDamage, operator, journalFences, profile);
+        journalDamage = new JournalDamage(cluster);
+        faults = new FaultInjector(cluster, storageDamage, journalDamage, operator, journalFences, profile);
         simulation.getNetwork().setMessageObserver(this::observeMessage);
         simulation.getNetwork().setSendObserver((source, target, message) -> {
             orderFences.observeSentMessage(source, target, message);
             journalFences.observeSentMessage(source, message);
         });
         simulation.addInvariant(disks::checkStep);
+        simulation.addInvariant(this::observeNewServerStates);
     }
 
     public Simulation getSimulation() {
@@ -88,7 +97,8 @@ public final class Scenario {
                 "the nodes to register",
                 () -> reference.state.roster().getNodeCount() == cluster.storageMachines.size());
         workload.start();
-        for (int faultIndex = 0; faultIndex < FAULT_COUNT; faultIndex++) {
+        int faultCount = random.nextInt(8) == 0 ? LONG_SEED_FAULT_COUNT : FAULT_COUNT;
+        for (int faultIndex = 0; faultIndex < faultCount; faultIndex++) {
             List<SimulatedNode> involvedNodes = awaitFaultTime();
             compareServerStates();
             faults.injectFault(involvedNodes);
@@ -129,7 +139,7 @@ public final class Scenario {
         awaitProgress("the clients to finish", workload::isIdle);
         awaitProgress(
                 "the journal nodes to recover",
-                () -> cluster.journalMachines.stream().allMatch(faults::hasJournalNodeRecovered));
+                () -> cluster.journalMachines.stream().allMatch(journalDamage::hasNodeRecovered));
         for (String path : Workload.PATHS) {
             if (reference.getView(path).blocks().stream()
                     .anyMatch(block -> reference.getFacts(block.blockId()).isOutsideFaultModel())) {
@@ -218,6 +228,23 @@ public final class Scenario {
                     "I3: table %s differs on %s",
                     table.getName(),
                     machine);
+        }
+    }
+
+    /** A server has a new state after each start and each reload. */
+    @SuppressWarnings("ReferenceEquality")
+    private void observeNewServerStates() {
+        for (SimulatedNode machine : cluster.serverMachines) {
+            MetadataServer server = cluster.findServer(machine);
+            MetadataState state = server == null ? null : server.getInstance().getState();
+            if (state != null && observedStates.put(machine, state) != state) {
+                state.roster().addListener(new RosterListener() {
+                    @Override
+                    public void onVolumeLost(RosterVolume volume) {
+                        disks.observeLoss(state, volume);
+                    }
+                });
+            }
         }
     }
 

@@ -21,14 +21,15 @@ import org.keelfs.journal.node.JournalNode;
 import org.keelfs.metadata.checkpoint.CheckpointSettings;
 import org.keelfs.metadata.membership.MembershipSettings;
 import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.replication.RepairSettings;
 import org.keelfs.metadata.safemode.SafeModeSettings;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.ServerContext;
-import org.keelfs.metadata.table.HeapTableMemory;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
 import org.keelfs.storage.node.StorageNode;
 import org.keelfs.storage.node.StorageNodeSettings;
+import org.keelfs.storage.replica.VolumeStatus;
 import org.keelfs.storage.report.NodeIdentity;
 import org.keelfs.storage.volume.DiskReplicaStore;
 import org.keelfs.storage.volume.VolumeFormatter;
@@ -40,7 +41,7 @@ final class SimulatedCluster {
     static final Path DATA_DIRECTORY = Path.of("/data");
     static final List<Path> VOLUMES = List.of(DATA_DIRECTORY.resolve("0"), DATA_DIRECTORY.resolve("1"));
     static final int RACK_COUNT = 3;
-    static final int TABLE_BYTES = 64 << 10;
+    private static final List<Integer> SERVER_COUNTS = List.of(1, 2, 2, 2, 2, 2, 3, 3);
 
     /** One run of a storage node's program. */
     record StorageProcess(NodeRuntime runtime, DiskReplicaStore store, StorageNode node) {}
@@ -59,6 +60,7 @@ final class SimulatedCluster {
     private final Map<SimulatedNode, JournalNode> journalNodes = new HashMap<>();
     private final Map<SimulatedNode, MetadataServer> servers = new HashMap<>();
     private final Map<SimulatedNode, StorageProcess> storageProcesses = new HashMap<>();
+    private final Map<Map.Entry<SimulatedNode, Path>, String> volumeIds = new HashMap<>();
 
     /** Formats the disks, and starts nothing but the clients' process. {@code settings} override the defaults. */
     SimulatedCluster(
@@ -95,7 +97,7 @@ final class SimulatedCluster {
         return new SimulatedCluster(
                 simulation,
                 random.nextInt(5) == 0 ? 5 : 3,
-                random.nextInt(5) == 0 ? 3 : 2,
+                SERVER_COUNTS.get(random.nextInt(SERVER_COUNTS.size())),
                 random.nextInt(4, 7),
                 drawSettings(random));
     }
@@ -158,6 +160,15 @@ final class SimulatedCluster {
         return serverMachines.getFirst();
     }
 
+    /** Returns the id in the roster of the volume that holds {@code file}, as of the node's last start. */
+    String getVolumeId(SimulatedNode storageMachine, Path file) {
+        return volumeIds.getOrDefault(
+                Map.entry(
+                        storageMachine,
+                        VOLUMES.stream().filter(file::startsWith).findFirst().orElseThrow()),
+                "");
+    }
+
     String getRack(SimulatedNode storageMachine) {
         return "/rack-" + storageMachines.indexOf(storageMachine) % RACK_COUNT;
     }
@@ -174,13 +185,15 @@ final class SimulatedCluster {
                     new ServerContext(runtime, configuration, serverMachines.indexOf(machine), DATA_DIRECTORY, tokens);
             servers.put(
                     machine,
-                    MetadataServer.start(
-                            context,
-                            () -> new HeapTableMemory(TABLE_BYTES),
-                            remoteCalls.listen(machine),
-                            Duration.ZERO));
+                    MetadataServer.start(context, SmallTableMemory::new, remoteCalls.listen(machine), Duration.ZERO));
         } else {
             DiskReplicaStore store = DiskReplicaStore.open(runtime, configuration, VOLUMES);
+            for (VolumeStatus volume : store.getVolumes()) {
+                if (volume.volumeId() != 0) {
+                    volumeIds.put(
+                            Map.entry(machine, VOLUMES.get(volume.volumeIndex())), Long.toHexString(volume.volumeId()));
+                }
+            }
             NodeIdentity identity = new NodeIdentity(machine.getName(), getRack(machine), machine.getAddress());
             StorageNode node = StorageNode.start(
                     runtime, configuration, identity, store, () -> 0, runtime.getEventLoop("control"));
@@ -195,6 +208,8 @@ final class SimulatedCluster {
         return Configuration.of(Map.of())
                 .with(JournalSettings.SEGMENT_SIZE, "2KiB")
                 .with(CheckpointSettings.INTERVAL_RECORDS, 20 << random.nextInt(4))
+                .with(SafeModeSettings.THRESHOLD, random.nextInt(3) == 0 ? "0.0" : "0.999")
+                .with(RepairSettings.COPIES_PER_NODE, random.nextInt(1, 5))
                 .with(SafeModeSettings.GRACE_PERIOD, 100 * random.nextInt(3) + "ms")
                 .with(MembershipSettings.SILENCE_TIMEOUT, "700ms")
                 .with(MembershipSettings.ABSENCE_TIMEOUT, absenceMillis + "ms")

@@ -234,6 +234,10 @@ class BlockRecoveryTest {
         startRecovery();
         cluster.runSeconds(10);
 
+        assertThat(cluster.callAdmin(RepairOperations.PREVIEW_BLOCK_LOSS, Empty.getDefaultInstance())
+                        .getSummary())
+                .contains("0 blocks have no reported replica", "1 open blocks cannot be recovered");
+        assertThat(isClosed()).isFalse();
         cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
         cluster.runSeconds(5);
 

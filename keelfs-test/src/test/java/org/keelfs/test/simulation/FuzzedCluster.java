@@ -20,7 +20,6 @@ import org.keelfs.metadata.checkpoint.CheckpointSettings;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.MetadataState;
-import org.keelfs.metadata.table.HeapTableMemory;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
 import org.keelfs.storage.volume.VolumeSettings;
@@ -102,10 +101,7 @@ public final class FuzzedCluster {
     public MetadataState createEmptyState() {
         NodeRuntime runtime = new Simulation(1).getNode("metadata").start();
         return MetadataState.createEmpty(
-                cluster.configuration,
-                runtime.getClock(),
-                runtime.getEventLoop("apply"),
-                new HeapTableMemory(SimulatedCluster.TABLE_BYTES));
+                cluster.configuration, runtime.getClock(), runtime.getEventLoop("apply"), new SmallTableMemory());
     }
 
     /** Opens a Hadoop RPC connection to the active server. */

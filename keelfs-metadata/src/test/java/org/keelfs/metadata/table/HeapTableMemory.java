@@ -2,7 +2,7 @@ package org.keelfs.metadata.table;
 
 import java.lang.foreign.MemorySegment;
 
-/** Small tables on the Java heap, with small chunks, for simulations that start many servers per second. */
+/** Small tables on the Java heap, with small chunks, for tests. */
 public record HeapTableMemory(int maxBytesPerTable) implements TableMemory {
     @Override
     public MemorySegment reserve(long maxBytes) {
