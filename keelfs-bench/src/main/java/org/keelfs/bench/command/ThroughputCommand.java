@@ -39,7 +39,7 @@ public final class ThroughputCommand extends BenchCommand {
     private static final int PEAK_OPERATIONS_PER_SECOND = 40_000;
     private static final double MIN_COMPLETED_SHARE = 0.97;
     private static final double STEP_FACTOR = 1.5;
-    private static final int MAX_STEP_COUNT = 10;
+    private static final int MAX_STEP_COUNT = 14;
 
     /** The synthetic nodes copy real bytes through one machine, so all of them together get this bandwidth by default. */
     private static final long TOTAL_REPAIR_BYTES_PER_SECOND = 100_000_000;
@@ -218,6 +218,8 @@ public final class ThroughputCommand extends BenchCommand {
         while (true) {
             steps.add(step);
             if (step.meetsLatencyLimit()) {
+                // The failures before the first pass may only show cold code, so the search returns to their rates.
+                failed = passed == null ? null : failed;
                 passed = step;
             } else {
                 failed = step;

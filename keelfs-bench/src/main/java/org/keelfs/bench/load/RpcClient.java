@@ -44,6 +44,9 @@ final class RpcClient {
             .setUserInfo(UserInformationProto.newBuilder().setEffectiveUser(DatasetSpec.OWNER))
             .build();
 
+    private static final int REUSED_FRAME_BYTES = 256 << 10;
+    private static final ThreadLocal<byte[]> REUSED_FRAME = ThreadLocal.withInitial(() -> new byte[REUSED_FRAME_BYTES]);
+
     /** Receives the outcome of one call. */
     interface ResponseHandler {
         /** Reads the response message, to which {@code input} is limited. */
@@ -157,10 +160,10 @@ final class RpcClient {
             while (input.readableBytes() >= Integer.BYTES
                     && input.readableBytes() - Integer.BYTES >= input.getInt(input.readerIndex())) {
                 int length = input.readInt();
-                byte[] frame = new byte[length];
-                input.readBytes(frame);
+                byte[] frame = length <= REUSED_FRAME_BYTES ? REUSED_FRAME.get() : new byte[length];
+                input.readBytes(frame, 0, length);
                 if (connection == this) {
-                    handleResponse(CodedInputStream.newInstance(frame));
+                    handleResponse(CodedInputStream.newInstance(frame, 0, length));
                 }
             }
         }

@@ -117,8 +117,10 @@ final class ResultEncoder {
                 ExtendedBlockProto.NUMBYTES_FIELD_NUMBER, block.block().length());
         output.endMessage(version);
         output.writeInteger(LocatedBlockProto.OFFSET_FIELD_NUMBER, block.offset());
-        for (NodeLocation node : block.nodes()) {
-            output.writeBytes(LocatedBlockProto.LOCS_FIELD_NUMBER, getEncodedNode(node));
+        for (int index = 0; index < block.nodes().size(); index++) {
+            output.writeBytes(
+                    LocatedBlockProto.LOCS_FIELD_NUMBER,
+                    getEncodedNode(block.nodes().get(index)));
         }
         output.writeBoolean(LocatedBlockProto.CORRUPT_FIELD_NUMBER, false);
         int tokenMessage = output.beginMessage(LocatedBlockProto.BLOCKTOKEN_FIELD_NUMBER);

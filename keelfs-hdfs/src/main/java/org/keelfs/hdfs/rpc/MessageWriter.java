@@ -35,7 +35,18 @@ public final class MessageWriter {
     }
 
     public void writeString(int fieldNumber, String value) {
-        writeBytes(fieldNumber, value.getBytes(UTF_8));
+        // An ASCII string, such as the owner of each entry of a listing, needs no encoded copy.
+        int startPosition = position;
+        writeFieldHeader(fieldNumber, value.length());
+        for (int index = 0; index < value.length(); index++) {
+            char character = value.charAt(index);
+            if (character > Byte.MAX_VALUE) {
+                position = startPosition;
+                writeBytes(fieldNumber, value.getBytes(UTF_8));
+                return;
+            }
+            buffer[position++] = (byte) character;
+        }
     }
 
     /** Writes a field of type bytes, or an encoded nested message. */
@@ -45,6 +56,12 @@ public final class MessageWriter {
     }
 
     public void writeBytes(int fieldNumber, ByteString value) {
+        writeFieldHeader(fieldNumber, value.size());
+        value.copyTo(buffer, position);
+        position += value.size();
+    }
+
+    void writeBytes(int fieldNumber, org.apache.hadoop.thirdparty.protobuf.ByteString value) {
         writeFieldHeader(fieldNumber, value.size());
         value.copyTo(buffer, position);
         position += value.size();

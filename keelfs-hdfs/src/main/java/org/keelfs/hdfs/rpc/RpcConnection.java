@@ -60,6 +60,13 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
         }
     };
 
+    private static final FastThreadLocal<MethodHeaderCache> METHOD_HEADERS = new FastThreadLocal<>() {
+        @Override
+        protected MethodHeaderCache initialValue() {
+            return new MethodHeaderCache();
+        }
+    };
+
     private enum State {
         AWAITING_PREAMBLE,
         AWAITING_CONTEXT,
@@ -268,7 +275,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
 
     private void dispatchCall(RpcRequestHeaderProto header, CodedInputStream frame, int length) throws IOException {
         validateHeader(header);
-        RequestHeaderProto target = frame.readMessage(RequestHeaderProto.parser(), NO_EXTENSIONS);
+        RequestHeaderProto target = readMethodHeader(frame, length);
         RpcCall call = new RpcCall(this, header, length);
         pendingCallCount++;
         pendingRequestBytes += length;
@@ -296,6 +303,14 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
                     "org.apache.hadoop.HadoopIllegalArgumentException",
                     target.getMethodName() + ": " + e.getMessage());
         }
+    }
+
+    /** Reads the next message of {@code frame}, whose {@code frameBytes} bytes precede the reader index of {@code input}. */
+    private RequestHeaderProto readMethodHeader(CodedInputStream frame, int frameBytes) throws IOException {
+        int headerBytes = frame.readRawVarint32();
+        int headerIndex = input.readerIndex() - frameBytes + frame.getTotalBytesRead();
+        frame.skipRawBytes(headerBytes);
+        return METHOD_HEADERS.get().parseHeader(input.slice(headerIndex, headerBytes));
     }
 
     private static void validateHeader(RpcRequestHeaderProto header) throws FatalRpcException {
@@ -350,9 +365,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
         output.writeInteger(RpcResponseHeaderProto.CALLID_FIELD_NUMBER, request.getCallId());
         output.writeInteger(RpcResponseHeaderProto.STATUS_FIELD_NUMBER, status.getNumber());
         output.writeInteger(RpcResponseHeaderProto.SERVERIPCVERSIONNUM_FIELD_NUMBER, RpcFrames.VERSION);
-        output.writeBytes(
-                RpcResponseHeaderProto.CLIENTID_FIELD_NUMBER,
-                request.getClientId().toByteArray());
+        output.writeBytes(RpcResponseHeaderProto.CLIENTID_FIELD_NUMBER, request.getClientId());
         // The field is a sint32.
         output.writeInteger(
                 RpcResponseHeaderProto.RETRYCOUNT_FIELD_NUMBER,

@@ -104,6 +104,18 @@ class RpcServerTest {
         assertThat(server.getStatistics().errorCount()).isEqualTo(1);
     }
 
+    @Test
+    void dispatchesAfterMoreMethodNamesThanAreCached() throws IOException {
+        RawRpcClient client = connect().sendHandshake("ana");
+        for (int index = 0; index < 600; index++) {
+            String method = "m".repeat(index / 2) + index;
+            client.sendBytes(encodeCall(index, method, ""));
+
+            assertThat(client.readResponse().header().getErrorMsg()).endsWith(" " + method);
+            assertServes(client);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"7fffffff, 2147483647", "ffffffff, got -1", "00000000, got 0", "00000003ffffff, malformed"})
     void closesOnlyTheConnectionWithBadFrame(String frameHex, String expectedMessage) throws IOException {

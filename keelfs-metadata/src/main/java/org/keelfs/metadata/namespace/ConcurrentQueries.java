@@ -45,35 +45,44 @@ final class ConcurrentQueries {
     @Nullable
     QueryResult<?> tryQuery(User user, CallContext context, ClientRequest<?> request) {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-            long stamp = editLock.tryOptimisticRead();
-            for (int spin = 0; stamp == 0 && spin < MAX_SPIN_COUNT; spin++) {
-                Thread.onSpinWait();
-                stamp = editLock.tryOptimisticRead();
-            }
-            if (stamp == 0) {
+            // The edit in progress seldom concerns this query, so the first attempt does not wait for it.
+            long stamp = attempt == 0 ? editLock.tryOptimisticRead() : spinUntilUnlocked();
+            if (attempt > 0 && stamp == 0) {
                 return null;
             }
             long firstOverlappingId = marks.getLastMark();
             QueryResult<?> result = runQuery(user, context, request);
             if (result == null
-                    || editLock.validate(stamp)
-                    || (result.transactionId() < firstOverlappingId && readsOnlyOwnRows(request, result))) {
+                    || (result.transactionId() < firstOverlappingId && readsOnlyOwnRows(request, result))
+                    || editLock.validate(stamp)) {
                 return result;
             }
         }
         return null;
     }
 
+    /** Returns a stamp for an optimistic read, or 0 if an edit is still being applied. */
+    private long spinUntilUnlocked() {
+        long stamp = editLock.tryOptimisticRead();
+        for (int spin = 0; stamp == 0 && spin < MAX_SPIN_COUNT; spin++) {
+            Thread.onSpinWait();
+            stamp = editLock.tryOptimisticRead();
+        }
+        return stamp;
+    }
+
     /**
-     * Returns whether edits of other inodes cannot have disturbed the query. They can make a lookup miss, in the name
-     * index or among the leases and open blocks, and can cut the path of a file id short. A listing is too long to fit
-     * between two edits of a busy server.
+     * Returns whether edits of other inodes cannot have disturbed the query. They can make a lookup in the name index
+     * miss, and can cut the path of a file id short. Leases and open blocks are in concurrent maps.
      */
     private static boolean readsOnlyOwnRows(ClientRequest<?> request, QueryResult<?> result) {
-        return request instanceof GetListing list
-                && !list.needLocations()
-                && !list.path().startsWith(PathResolver.RESERVED_PATH)
-                && !result.value().equals(Optional.empty());
+        String path = switch (request) {
+            case GetBlockLocations open -> open.path();
+            case GetFileInfo stat -> stat.path();
+            case GetListing list -> list.path();
+            default -> PathResolver.RESERVED_PATH;
+        };
+        return !path.startsWith(PathResolver.RESERVED_PATH) && !result.value().equals(Optional.empty());
     }
 
     private @Nullable QueryResult<?> runQuery(User user, CallContext context, ClientRequest<?> request) {

@@ -33,8 +33,25 @@ final class HealthyBlockFilter {
         }
     }
 
+    /**
+     * Counts the healthy blocks from {@code fromSlot} on in {@code census}, and returns the slot of the first other block,
+     * or {@code toSlot}. The slots in that range must be regular.
+     */
+    int skipHealthySlots(int fromSlot, int toSlot, BlockCensus census) {
+        for (int slot = fromSlot; slot < toSlot; slot++) {
+            long blockId = blocks.getBlockIdAt(slot);
+            if (blockId != BlockTable.NO_BLOCK) {
+                if (!isHealthy(blockId)) {
+                    return slot;
+                }
+                census.addHealthyBlock();
+            }
+        }
+        return toSlot;
+    }
+
     /** Returns whether the existing block, whose slot is regular, is closed with exactly its target on distinct racks. */
-    boolean isHealthy(long blockId) {
+    private boolean isHealthy(long blockId) {
         if (blocks.isOpen(blockId)) {
             return false;
         }

@@ -3,6 +3,8 @@ package org.keelfs.metadata.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,6 +19,7 @@ import org.keelfs.metadata.api.ClientRequest.Rename;
 import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.DirectoryListing;
 import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.LocatedBlocks;
 
 class ConcurrentQueriesTest extends NamespaceFixture {
     private static final int FILE_COUNT = 3;
@@ -67,6 +70,28 @@ class ConcurrentQueriesTest extends NamespaceFixture {
     }
 
     @Test
+    void answersWithinAnEditOnlyWhatItCannotAffect() {
+        writeFile("/unrelated/f", 1);
+        writeFile("/edited/f", 1);
+        List<String> answeredPaths = new ArrayList<>();
+        // The listener runs in the middle of the rename.
+        image.namespace().setAccessChangeListener(_ -> {
+            for (String path : List.of("/unrelated/f", "/unrelated/missing", "/edited/f", "/edited/g")) {
+                if (service.tryQuery(createContext(), new GetFileInfo(path, false, false)) != null) {
+                    answeredPaths.add(path);
+                }
+                if (service.tryQuery(createContext(), new GetBlockLocations(path, 0, 1)) != null) {
+                    answeredPaths.add(path);
+                }
+            }
+        });
+
+        call(new Rename("/edited/f", "/edited/g"));
+
+        assertThat(answeredPaths).containsExactly("/unrelated/f", "/unrelated/f");
+    }
+
+    @Test
     void leavesErrorsChangesAndUnlocatedBlocksToTheApplyThread() {
         BlockVersion block = writeFile("/f", 1);
         assertThat(service.tryQuery(createContext(), new GetBlockLocations("/f", 0, 1)))
@@ -108,6 +133,13 @@ class ConcurrentQueriesTest extends NamespaceFixture {
             QueryResult<Optional<FileStatus>> status = service.tryQuery(context, new GetFileInfo("/d/0", true, false));
             if (status != null) {
                 assertThat(status.value().orElseThrow().locations().blocks()).hasSize(2);
+            }
+            QueryResult<LocatedBlocks> open =
+                    service.tryQuery(context, new GetBlockLocations("/d/0", 0, 2 * BLOCK_SIZE));
+            if (open != null) {
+                assertThat(open.value().blocks()).hasSize(2);
+                assertThat(open.value().fileLength()).isEqualTo(2 * BLOCK_SIZE);
+                assertThat(open.value().underConstruction()).isFalse();
             }
         }
     }

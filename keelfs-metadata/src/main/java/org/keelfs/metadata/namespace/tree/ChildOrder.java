@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.keelfs.metadata.table.RowPrefetcher;
 
@@ -126,7 +125,7 @@ final class ChildOrder {
 
     /** Returns the side of {@code node} that {@code name} belongs to; an equal name counts as larger. */
     private int getSide(int node, byte[] name) {
-        return Arrays.compare(name, inodes.getName(node)) < 0 ? SMALLER : LARGER;
+        return inodes.compareName(node, name, 0, name.length) > 0 ? SMALLER : LARGER;
     }
 
     private static int getPriority(int node) {

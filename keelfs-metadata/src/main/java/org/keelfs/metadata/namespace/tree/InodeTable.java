@@ -64,6 +64,8 @@ public final class InodeTable {
     private static final int DIRECTORY_FLAG = 2;
     private static final int XATTRS_FLAG = 4;
 
+    private static final ThreadLocal<byte[]> NAME_BUFFER = ThreadLocal.withInitial(() -> new byte[MAX_NAME_BYTES]);
+
     private final RowTable rows;
     private final RowAllocator allocator;
     private final BlobStore blobs;
@@ -117,12 +119,7 @@ public final class InodeTable {
 
     public byte[] getName(int inode) {
         byte[] name = new byte[getNameLength(inode)];
-        if (name.length <= INLINE_NAME_BYTES) {
-            rows.getBytes(inode, NAME, name, 0, name.length);
-        } else {
-            rows.getBytes(inode, NAME, name, 0, NAME_HEAD_BYTES);
-            blobs.copyBlob(rows.getInt(inode, NAME_TAIL), name, NAME_HEAD_BYTES);
-        }
+        copyName(inode, name);
         return name;
     }
 
@@ -276,7 +273,25 @@ public final class InodeTable {
 
     /** Returns whether the name is {@code bytes[start, end)}. */
     boolean hasName(int inode, byte[] bytes, int start, int end) {
-        return getNameLength(inode) == end - start && Arrays.equals(getName(inode), 0, end - start, bytes, start, end);
+        return getNameLength(inode) == end - start && compareName(inode, bytes, start, end) == 0;
+    }
+
+    /** Compares the name with {@code bytes[start, end)} as {@link Arrays#compare} does, without allocating a copy. */
+    int compareName(int inode, byte[] bytes, int start, int end) {
+        byte[] name = NAME_BUFFER.get();
+        return Arrays.compare(name, 0, copyName(inode, name), bytes, start, end);
+    }
+
+    /** Copies the name to the start of {@code target}, and returns its length. */
+    private int copyName(int inode, byte[] target) {
+        int length = getNameLength(inode);
+        if (length <= INLINE_NAME_BYTES) {
+            rows.getBytes(inode, NAME, target, 0, length);
+        } else {
+            rows.getBytes(inode, NAME, target, 0, NAME_HEAD_BYTES);
+            blobs.copyBlob(rows.getInt(inode, NAME_TAIL), target, NAME_HEAD_BYTES);
+        }
+        return length;
     }
 
     void setName(int inode, byte[] name) {
