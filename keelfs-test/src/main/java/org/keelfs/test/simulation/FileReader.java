@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.token.BlockTokens;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.GetListing;
@@ -91,7 +92,8 @@ final class FileReader {
             }
             CompletableFuture<Done> reads = DONE;
             for (LocatedBlock block : locations.blocks()) {
-                if (locations.lastBlockComplete() || block.offset() < locations.fileLength()) {
+                if (!isPlaceholder(block)
+                        && (locations.lastBlockComplete() || block.offset() < locations.fileLength())) {
                     block.nodes().forEach(node -> disks.checkWasFinalized(node.name(), block.block(), "listed"));
                     reads = reads.thenCompose(_ -> readBlock(block.block(), block.nodes(), contentIndexes));
                 }
@@ -120,6 +122,12 @@ final class FileReader {
                                                 contentIndexes);
                             });
         });
+    }
+
+    /** Returns whether the block is listed as unreported: with no real location, and with a token that grants nothing. */
+    private static boolean isPlaceholder(LocatedBlock block) {
+        return block.nodes().stream().allMatch(node -> node.rpcPort() == NodeLocation.PLACEHOLDER_RPC_PORT)
+                && Arrays.equals(block.issueToken().toByteArray(), BlockTokens.createPlaceholderToken());
     }
 
     private void checkStatus(String path, @Nullable FileStatus status, long startSequence) {
