@@ -71,6 +71,40 @@ class CheckpointStorageTest {
     }
 
     @Test
+    void fetchesLogWhileCheckpointLoadsAndAppliesItAfterwards() {
+        long lastId = cluster.writeRecords(20);
+        ModelServer server = restartStandby(Duration.ofSeconds(2));
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(server.getCommittedRecordId()).isZero();
+
+        cluster.journalMachines.forEach(SimulatedNode::crash);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(server.getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+    @Test
+    void postponesReloadForTrimmedLogUntilCheckpointIsLoaded() {
+        ModelServer server = restartStandby(Duration.ofMinutes(1));
+        simulation.runFor(Duration.ofSeconds(1));
+        cluster.serverMachines.get(1).pause();
+        for (int index = 0; index < 2; index++) {
+            cluster.writeRecords(50);
+            simulation.awaitResult(cluster.getServer(0).writeCheckpoint());
+        }
+        cluster.runPastTimeouts();
+        cluster.serverMachines.get(1).resume();
+        cluster.runPastTimeouts();
+        assertThat(server.getReloadCount()).isZero();
+
+        server.setLoadDuration(Duration.ZERO);
+        simulation.runFor(Duration.ofMinutes(1));
+        cluster.awaitConvergence();
+
+        assertThat(server.getReloadCount()).isEqualTo(1);
+    }
+
+    @Test
     void fetchesIntactCopyAndRepairsDamagedOnes() throws IOException {
         writeCheckpoint(1, "a");
         cluster.runPastTimeouts();
@@ -132,6 +166,13 @@ class CheckpointStorageTest {
                 .isThrownBy(() -> writeCheckpoint(1, "../state"))
                 .withMessageContaining("../state");
         assertThatThrownBy(() -> fetchText("../state")).rootCause().hasMessageContaining("must match");
+    }
+
+    private ModelServer restartStandby(Duration loadDuration) {
+        cluster.serverMachines.get(1).crash();
+        cluster.startServer(1);
+        cluster.getServer(1).setLoadDuration(loadDuration);
+        return cluster.getServer(1);
     }
 
     private void writeCheckpoint(long transactionId, String... keys) {

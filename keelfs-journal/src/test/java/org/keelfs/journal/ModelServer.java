@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -31,6 +32,7 @@ final class ModelServer implements JournalListener {
     private final Queue<Runnable> unconfirmedCommits = new ArrayDeque<>();
     private Journal journal;
     private Readiness readiness = Readiness.READY;
+    private Duration loadDuration = Duration.ZERO;
     private long lastRecordId;
     private long committedRecordId;
     private boolean active;
@@ -71,6 +73,11 @@ final class ModelServer implements JournalListener {
     void setReadiness(Readiness newReadiness) {
         readiness = newReadiness;
         journal.setReadiness(readiness);
+    }
+
+    /** Sets how long loading takes. Call it before the simulation runs again. */
+    void setLoadDuration(Duration newDuration) {
+        loadDuration = newDuration;
     }
 
     /** Appends {@code record}, and completes with its id when that is acknowledged. */
@@ -173,7 +180,8 @@ final class ModelServer implements JournalListener {
                     }
                     lastRecordId = transactionId;
                     committedRecordId = transactionId;
-                    journal.startTailing(transactionId);
+                    journal.startFetching(transactionId);
+                    eventLoop.schedule(loadDuration, journal::startApplying);
                 }));
     }
 

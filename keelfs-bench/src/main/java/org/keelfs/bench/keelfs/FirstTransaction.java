@@ -28,7 +28,8 @@ final class FirstTransaction implements JournalListener {
             Journal journal = JournalClient.start(
                     runtime, eventLoop, configuration, 0, Files.createDirectories(stateDirectory), listener);
             eventLoop.execute(() -> {
-                journal.startTailing(0);
+                journal.startFetching(0);
+                journal.startApplying();
                 journal.setReadiness(Readiness.READY);
             });
             listener.promotion.orTimeout(2, TimeUnit.MINUTES).join();

@@ -14,10 +14,13 @@ public interface Journal extends AutoCloseable {
     int MAX_RECORD_BYTES = 16 << 20;
 
     /**
-     * Starts passing the listener the records after {@code appliedTransactionId}, which is 0 or that of a checkpoint.
-     * Call it once. Until then the client only watches the journal nodes.
+     * Starts reading the records after {@code appliedTransactionId}, which is 0 or that of a checkpoint that may still
+     * be loading. Call it once. Until then the client only watches the journal nodes.
      */
-    void startTailing(long appliedTransactionId);
+    void startFetching(long appliedTransactionId);
+
+    /** Starts passing those records to the listener, which gets no call before. Call it once the state is loaded. */
+    void startApplying();
 
     /** Sets this server's rank in elections. It starts as {@link Readiness#NOT_ELIGIBLE}. */
     void setReadiness(Readiness readiness);

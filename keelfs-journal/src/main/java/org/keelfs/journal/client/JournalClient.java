@@ -64,12 +64,12 @@ public final class JournalClient implements Journal {
         witness = new WitnessStore(runtime, eventLoop, stateDirectory, this::handleWitnessSaved);
         links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new EventDispatcher());
         reader = new LogReader(links);
-        tailer = new Tailer(eventLoop, reader, listener, this::advanceRole, this::requireReload);
+        tailer = new Tailer(eventLoop, reader, listener, this::advanceRole, this::handleTailingFailure);
         candidacy = new CandidacyPolicy(links, serverIndex, runtime.createRandom());
     }
 
     /**
-     * Connects to the journal nodes. Call {@link #startTailing} once the state is loaded.
+     * Connects to the journal nodes. Call {@link #startFetching} once the checkpoint is chosen.
      *
      * @param stateDirectory where the high-water marks and the witness are kept; its loss is tolerated
      */
@@ -87,9 +87,16 @@ public final class JournalClient implements Journal {
     }
 
     @Override
-    public void startTailing(long appliedTransactionId) {
+    public void startFetching(long appliedTransactionId) {
         tailer.startAfter(appliedTransactionId);
+        role = new Loading();
+        links.sendHeartbeats();
+    }
+
+    @Override
+    public void startApplying() {
         role = new Standby();
+        tailer.startApplying();
         links.sendHeartbeats();
     }
 
@@ -241,6 +248,15 @@ public final class JournalClient implements Journal {
         links.sendHeartbeats();
     }
 
+    /** The state cannot be discarded while it loads. The same read fails again afterwards. */
+    private void handleTailingFailure(String reason) {
+        if (role instanceof Loading) {
+            tailer.suspend();
+        } else {
+            requireReload(reason);
+        }
+    }
+
     private void requireReload(String reason) {
         close();
         listener.onReloadRequired(reason);
@@ -253,8 +269,20 @@ public final class JournalClient implements Journal {
         default void advance() {}
     }
 
-    /** Before tailing starts, and after closing. */
+    /** Before fetching starts, and after closing. */
     private static final class Inactive implements Role {}
+
+    /** Fetches the log while the checkpoint loads. */
+    private final class Loading implements Role {
+        @Override
+        public void onReport(NodeLink link) {
+            if (links.hasSeenRestore()) {
+                tailer.suspend();
+            } else {
+                tailer.resume();
+            }
+        }
+    }
 
     private final class Standby implements Role {
         @Override

@@ -15,7 +15,9 @@ import org.keelfs.journal.protocol.Positions;
 
 /** Fetches committed batches ahead of the listener, and applies their records in slices. */
 final class Tailer {
-    private static final int MAX_QUEUED_BYTES = 8 << 20;
+    /** Holds the backlog of a restart, which is fetched while the checkpoint loads. */
+    private static final int MAX_QUEUED_BYTES = 64 << 20;
+
     private static final int RECORDS_PER_TASK = 256;
     private static final long UNKNOWN_EPOCH = -1;
 
@@ -35,6 +37,7 @@ final class Tailer {
 
     private boolean suspended;
     private boolean reading;
+    private boolean applying;
     private boolean applyScheduled;
     private boolean closed;
 
@@ -104,6 +107,12 @@ final class Tailer {
         skipTo(Positions.of(UNKNOWN_EPOCH, transactionId));
     }
 
+    /** Passes the fetched records to the listener, from now on. */
+    void startApplying() {
+        applying = true;
+        scheduleSlice();
+    }
+
     /** Continues after {@code position}, up to which this server has applied its own records. */
     void skipTo(Position position) {
         appliedId = position.getTransactionId();
@@ -143,7 +152,7 @@ final class Tailer {
     }
 
     private void scheduleSlice() {
-        if (!applyScheduled && !queue.isEmpty()) {
+        if (applying && !applyScheduled && !queue.isEmpty()) {
             applyScheduled = true;
             eventLoop.execute(this::applySlice);
         }

@@ -232,9 +232,10 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
 
     private void loadNewest(List<Checkpoint> checkpoints) {
         Checkpoint checkpoint = server.chooseCheckpoint(checkpoints);
+        journal.startFetching(checkpoint == null ? 0 : checkpoint.transactionId());
         if (checkpoint == null) {
             startReports();
-            startReplay(0);
+            startReplay();
             return;
         }
         LOG.info("Loading the checkpoint at transaction {}", checkpoint.transactionId());
@@ -246,7 +247,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
                 })
                 .whenComplete((_, failure) -> context.getApplyLoop().execute(() -> {
                     if (failure == null) {
-                        startReplay(checkpoint.transactionId());
+                        startReplay();
                     } else {
                         server.rejectCheckpoint(checkpoint, failure);
                     }
@@ -259,9 +260,9 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         standingServices.onBlocksLoaded();
     }
 
-    private void startReplay(long transactionId) {
+    private void startReplay() {
         server.getTimeline().recordMilestone(Milestone.CHECKPOINT_LOADED);
-        journal.startTailing(transactionId);
+        journal.startApplying();
     }
 
     /** Safe mode answers the retry of a change that committed earlier, which is not a write of this process. */
