@@ -39,8 +39,8 @@ public final class AotCache {
     }
 
     /**
-     * Initializes the classes of the training run. The JVM compiles a trained method only once the classes that it uses
-     * are initialized, and a standby would otherwise reach that point under full load, in its first second as the active.
+     * Initializes the classes of the training run, which a standby would otherwise do under full load, in its first
+     * second as the active.
      */
     public static void initializeClasses() {
         try {

@@ -24,6 +24,7 @@ import org.keelfs.hdfs.namenode.NameNodeProtocols;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.rpc.RpcSettings;
+import org.keelfs.metadata.block.ReportWarmUp;
 import org.keelfs.metadata.admin.ClusterAdminService;
 import org.keelfs.metadata.namespace.UserDirectory;
 import org.keelfs.metadata.server.MetadataServer;
@@ -50,6 +51,10 @@ public final class MetadataServerCommand extends NodeCommand {
 
     @Override
     NodeMonitor startNode(ProcessRuntime runtime, Configuration configuration, String name) throws IOException {
+        if (configuration.get(NodeSettings.WARM_UP_ROUNDS) > 0) {
+            ReportWarmUp.start(
+                    runtime.getWorkerPool("report-warm-up", ReportWarmUp.THREAD_COUNT), NativeTableMemory::new);
+        }
         CompletableFuture<RpcServer> frontEnd = new CompletableFuture<>();
         ServerContext context = new ServerContext(
                 runtime,

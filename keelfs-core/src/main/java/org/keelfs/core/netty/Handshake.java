@@ -21,12 +21,14 @@ final class Handshake {
     private static final int NONCE_BYTES = 16;
 
     private final String clusterId;
-    private final ClusterSecret secret;
+    private final ThreadLocal<Mac> clientMac;
+    private final ThreadLocal<Mac> serverMac;
     private final SecureRandom random = new SecureRandom();
 
     Handshake(String clusterId, ClusterSecret secret) {
         this.clusterId = clusterId;
-        this.secret = secret;
+        clientMac = ThreadLocal.withInitial(() -> secret.createMac("handshake client"));
+        serverMac = ThreadLocal.withInitial(() -> secret.createMac("handshake server"));
     }
 
     long createRandomSeed() {
@@ -52,7 +54,7 @@ final class Handshake {
                 .setNonce(createNonce())
                 .build();
         return request.toBuilder()
-                .setProof(computeProof("client", challenge, request))
+                .setProof(computeProof(clientMac.get(), challenge, request))
                 .build();
     }
 
@@ -60,14 +62,14 @@ final class Handshake {
         HandshakeResponse.Builder response = HandshakeResponse.newBuilder();
         if (!request.getClusterId().equals(clusterId)) {
             response.setRefusal("the connecting node is not in cluster '" + clusterId + "'");
-        } else if (!isEqual(request.getProof(), computeProof("client", challenge, request))) {
+        } else if (!isEqual(request.getProof(), computeProof(clientMac.get(), challenge, request))) {
             response.setRefusal("the cluster secrets differ");
         } else if (!request.getProtocolName().equals(protocol.name())
                 || request.getProtocolVersion() != protocol.version()) {
             response.setRefusal("the port serves " + protocol.name() + " version " + protocol.version() + ", not "
                     + request.getProtocolName() + " version " + request.getProtocolVersion());
         } else {
-            response.setProof(computeProof("server", challenge, request));
+            response.setProof(computeProof(serverMac.get(), challenge, request));
         }
         return response.build();
     }
@@ -77,13 +79,12 @@ final class Handshake {
             throw new ProtocolViolationException(
                     "peer refused the connection: " + response.getRefusal().replaceAll("\\p{Cntrl}", "?"));
         }
-        if (!isEqual(response.getProof(), computeProof("server", challenge, request))) {
+        if (!isEqual(response.getProof(), computeProof(serverMac.get(), challenge, request))) {
             throw new ProtocolViolationException("the cluster secrets differ");
         }
     }
 
-    private ByteString computeProof(String role, HandshakeChallenge challenge, HandshakeRequest request) {
-        Mac mac = secret.createMac("handshake " + role);
+    private static ByteString computeProof(Mac mac, HandshakeChallenge challenge, HandshakeRequest request) {
         mac.update(request.getProtocolName().getBytes(UTF_8));
         mac.update(challenge.getNonce().toByteArray());
         return ByteString.copyFrom(mac.doFinal(request.getNonce().toByteArray()));

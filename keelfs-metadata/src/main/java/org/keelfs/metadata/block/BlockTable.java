@@ -38,7 +38,6 @@ public final class BlockTable implements DurableState {
     /** What only an open block has. */
     private record Pipeline(long blockId, long lastIssuedStamp, int[] memberNodeIndexes) {}
 
-    private final TableMemory memory;
     private final BlockRows rows;
     private final ReplicaMap replicaMap;
     private final StampCounter stamps = new StampCounter();
@@ -55,7 +54,6 @@ public final class BlockTable implements DurableState {
     private long expectedBlockCount;
 
     public BlockTable(TableMemory memory) {
-        this.memory = memory;
         rows = new BlockRows(memory);
         replicaMap = new ReplicaMap(memory, rows);
     }
@@ -314,10 +312,6 @@ public final class BlockTable implements DurableState {
                     BlockId.getSlot(block.getBlockId()),
                     new Pipeline(block.getBlockId(), block.getLastIssuedStamp(), memberNodeIndexes));
         }
-    }
-
-    TableMemory getMemory() {
-        return memory;
     }
 
     BlockRows getRows() {

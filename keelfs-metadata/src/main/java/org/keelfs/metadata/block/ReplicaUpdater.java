@@ -2,7 +2,6 @@ package org.keelfs.metadata.block;
 
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.keelfs.core.report.ReplicaBatch;
 import org.keelfs.core.report.ReplicaDigest;
@@ -34,11 +33,6 @@ public final class ReplicaUpdater {
         this.locations = locations;
         rows = blocks.getRows();
         map = blocks.getReplicaMap();
-    }
-
-    /** Starts tasks on {@code pool} that get {@link #applyBatch} compiled, and do not touch the block table. */
-    public void startWarmUp(Executor pool) {
-        ReportWarmUp.start(pool, blocks.getMemory());
     }
 
     /** Returns a reported stamp that exceeds the counter if any has. */

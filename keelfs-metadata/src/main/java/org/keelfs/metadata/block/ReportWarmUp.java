@@ -3,6 +3,8 @@ package org.keelfs.metadata.block;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.report.ReplicaBatch;
@@ -17,13 +19,13 @@ import org.keelfs.metadata.table.TableMemory;
  * one. Until it has, all report threads write to the same profiling counters, and together are slower than one
  * (journal/0033). The snapshots take every branch, because a branch that was never taken is compiled as a deoptimization.
  */
-final class ReportWarmUp {
+public final class ReportWarmUp {
     private static final int BLOCK_COUNT = 300;
     private static final int ROUND_COUNT = 400;
     private static final int OVERFLOW_INTERVAL = 50;
 
     /** Two threads, so that a lock is sometimes contended. */
-    private static final int THREAD_COUNT = 2;
+    public static final int THREAD_COUNT = 2;
 
     private final BlockTable blocks;
     private final ReplicaUpdater updater;
@@ -38,11 +40,19 @@ final class ReportWarmUp {
         LongStream.of(blockIds).skip(1).forEach(blockId -> blocks.close(blockId, blocks.getStamp(blockId), blockId));
     }
 
-    static void start(Executor pool, TableMemory memory) {
+    /** Runs on {@code pool}, with memory from {@code memoryFactory} that it closes at the end. */
+    public static void start(Executor pool, Supplier<TableMemory> memoryFactory) {
         pool.execute(() -> {
+            TableMemory memory = memoryFactory.get();
             ReportWarmUp warmUp = new ReportWarmUp(memory);
+            AtomicInteger runningCount = new AtomicInteger(THREAD_COUNT);
             for (int thread = 0; thread < THREAD_COUNT; thread++) {
-                pool.execute(warmUp::runRounds);
+                pool.execute(() -> {
+                    warmUp.runRounds();
+                    if (runningCount.decrementAndGet() == 0) {
+                        memory.close();
+                    }
+                });
             }
         });
     }

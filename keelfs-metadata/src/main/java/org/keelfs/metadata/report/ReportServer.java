@@ -51,7 +51,6 @@ public final class ReportServer implements AutoCloseable {
     private final Cancellable purgeTimer;
     private final Map<String, NodeReportStream> streamsByName = new ConcurrentSkipListMap<>();
 
-    private final AtomicBoolean warmUpStarted = new AtomicBoolean();
 
     private Listener listener = () -> {};
     private volatile boolean loaded;
@@ -133,15 +132,6 @@ public final class ReportServer implements AutoCloseable {
         return Math.ceilDiv(3 * runtime.getProcessorCount(), 4);
     }
 
-    /** A full chunk that arrives during loading means a large file system, and time to prepare for its reports. */
-    private void warmUpIfLarge(NodeReportMessage message) {
-        if (!loaded
-                && message.getSnapshotChunk().getReplicaCount() == ReplicaBatch.CAPACITY
-                && warmUpStarted.compareAndSet(false, true)) {
-            context.updater().startWarmUp(workerPool);
-        }
-    }
-
     private void purgeUnfinishedReturns() {
         for (RosterNode node : roster.getNodes()) {
             NodeHeartbeat heartbeat = liveness.isSilent(node.index()) ? null : liveness.findHeartbeat(node.index());
@@ -180,7 +170,6 @@ public final class ReportServer implements AutoCloseable {
         public void onMessage(NodeReportMessage message) {
             NodeReportStream target = stream;
             if (target != null) {
-                warmUpIfLarge(message);
                 // The other nodes' chunks then wait in their sockets, and not on the heap, where each collection
                 // would copy them.
                 if (!closed) {

@@ -105,17 +105,6 @@ class BlockTableTest {
         assertThat(locations.getCoveredBlockCount()).isEqualTo(blockIds.length / 2);
     }
 
-    @Test
-    void warmUpLeavesBlockTableUnchanged() {
-        long blockId = addClosedBlock();
-
-        updater.startWarmUp(Runnable::run);
-
-        assertThat(blocks.getBlockCount()).isEqualTo(1);
-        assertThat(locations.getReplicas(blockId)).isEmpty();
-        assertThat(updater.getHighestReportedStamp()).isZero();
-    }
-
     private long applyRepeatedly(int volumeIndex, ReplicaBatch batch) {
         ReplicaDigest digest = new ReplicaDigest();
         for (int round = 0; round < 20; round++) {
