@@ -54,6 +54,10 @@ public final class KeelfsDeployment implements Deployment {
     private static final String WARM_UP_KEY = NodeSettings.WARM_UP_ROUNDS.name();
     private static final String INTERVAL_KEY = CheckpointSettings.INTERVAL_RECORDS.name();
 
+    /** As in {@code conf/jvm/storage-node.options}. */
+    private static final List<String> PRIORITY_OPTIONS =
+            List.of("-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority10_To_OSPriority=-10");
+
     private final DatasetSpec dataset;
     private final long checkpointIntervalRecords;
     private final boolean warmsUp;
@@ -98,7 +102,7 @@ public final class KeelfsDeployment implements Deployment {
                 ports.getFirstPort(),
                 Map.copyOf(cluster.getConfiguration().getEntries()));
         fleet = new StorageFleet<>(
-                KeelfsStorageHost.class, SyntheticStorageHost.class.getName(), spec, List.of(), runDirectory);
+                KeelfsStorageHost.class, SyntheticStorageHost.class.getName(), spec, PRIORITY_OPTIONS, runDirectory);
     }
 
     /** Builds the dataset unless an earlier run has, and returns its directory. */

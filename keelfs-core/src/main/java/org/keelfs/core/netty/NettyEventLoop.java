@@ -57,6 +57,13 @@ final class NettyEventLoop implements EventLoop {
                 delegate.scheduleWithFixedDelay(guard.apply(task), intervalNanos, intervalNanos, NANOSECONDS));
     }
 
+    /** The JVM passes the priority on to Linux only with the options in {@code conf/jvm}. */
+    @Override
+    @SuppressWarnings("ThreadPriorityCheck")
+    public void raisePriority() {
+        execute(() -> Thread.currentThread().setPriority(Thread.MAX_PRIORITY));
+    }
+
     private void runTasks() {
         long startNanos = System.nanoTime();
         int maxRunCount = taskCount.get();

@@ -13,4 +13,7 @@ public interface EventLoop extends Executor {
 
     /** Runs {@code task} repeatedly, with {@code interval} before the first run and between runs. */
     Cancellable scheduleRepeating(Duration interval, Runnable task);
+
+    /** Lets this loop run before the process's other threads when processors are scarce, if the system permits it. */
+    default void raisePriority() {}
 }

@@ -55,6 +55,7 @@ public final class HeartbeatServer implements AutoCloseable {
         this.roster = roster;
         this.liveness = liveness;
         eventLoop = runtime.getEventLoop("heartbeat");
+        eventLoop.raisePriority();
         tickInterval = liveness.getSilenceTimeout().dividedBy(TICKS_PER_SILENCE_TIMEOUT);
     }
 

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,6 @@ import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.net.Listener;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.ProtocolViolationException;
-import org.keelfs.core.report.ReplicaBatch;
 import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.NodeReportMessage;
 import org.keelfs.core.report.proto.ReportHello;
@@ -50,7 +48,6 @@ public final class ReportServer implements AutoCloseable {
     private final Executor workerPool;
     private final Cancellable purgeTimer;
     private final Map<String, NodeReportStream> streamsByName = new ConcurrentSkipListMap<>();
-
 
     private Listener listener = () -> {};
     private volatile boolean loaded;

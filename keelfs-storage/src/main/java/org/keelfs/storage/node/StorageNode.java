@@ -60,6 +60,7 @@ public final class StorageNode implements AutoCloseable {
             throws IOException {
         this.controlLoop = controlLoop;
         heartbeatLoop = runtime.getEventLoop("heartbeat");
+        heartbeatLoop.raisePriority();
         positionStore = new LogPositionStore(runtime, controlLoop, store);
         orderLog = new OrderLog(runtime.getClock());
         List<NodeAddress> servers = configuration.get(ClusterSettings.METADATA_SERVERS);
