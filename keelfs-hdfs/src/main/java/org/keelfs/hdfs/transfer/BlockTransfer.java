@@ -103,10 +103,10 @@ final class BlockTransfer {
                 .setRequestedChecksum(WireFormat.encodeChecksumFormat(format))
                 .build();
         DatanodeIDProto targetId = request.getTargets(0).getId();
-        try (DataSocket target = context.sendWriteRequest(targetId, writeRequest)) {
+        try (WriteTarget target = new WriteTarget(context, targetId, writeRequest)) {
             requireSuccess(target, targetId);
             PacketSender.sendRange(
-                    target,
+                    target.getSocket(),
                     ByteBuffer.allocate(0),
                     reader,
                     0,
@@ -116,8 +116,8 @@ final class BlockTransfer {
         }
     }
 
-    private static void requireSuccess(DataSocket target, DatanodeIDProto targetId) throws IOException {
-        BlockOpResponseProto response = target.readMessage(BlockOpResponseProto.parser());
+    private static void requireSuccess(WriteTarget target, DatanodeIDProto targetId) throws IOException {
+        BlockOpResponseProto response = target.readResponse();
         if (response.getStatus() != Status.SUCCESS) {
             throw new IOException(
                     "The transfer target " + WireFormat.getAddress(targetId) + " failed: " + response.getMessage());

@@ -52,10 +52,9 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
                 OpWriteBlockProto request = readRequest(OpWriteBlockProto.parser());
                 if (request.getStage() == BlockConstructionStage.TRANSFER_RBW) {
                     BlockTransfer.receiveReplica(context, socket, request);
-                } else {
-                    PipelineWrite.serveRequest(context, socket, request);
+                    return false;
                 }
-                return false;
+                return PipelineWrite.serveRequest(context, socket, request);
             }
             case WireFormat.BLOCK_CHECKSUM ->
                 BlockChecksum.serveRequest(context, socket, readRequest(OpBlockChecksumProto.parser()));

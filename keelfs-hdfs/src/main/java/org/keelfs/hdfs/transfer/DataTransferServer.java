@@ -36,6 +36,7 @@ public final class DataTransferServer implements Closeable {
     private final TransferSettings settings;
     private final Selector selector = Selector.open();
     private final SocketWatchdog watchdog = new SocketWatchdog();
+    private final IdleConnections idleConnections = new IdleConnections(watchdog);
     private final BufferPool buffers = new BufferPool();
     private final Set<Listener> listeners = ConcurrentHashMap.newKeySet();
     private final ExecutorService threads = new ThreadPoolExecutor(
@@ -68,7 +69,8 @@ public final class DataTransferServer implements Closeable {
             throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
         }
         Listener listener = new Listener(
-                channel, new TransferContext(replicas, settings, trustedNetworks, watchdog, buffers, threads));
+                channel,
+                new TransferContext(replicas, settings, trustedNetworks, watchdog, idleConnections, buffers, threads));
         listeners.add(listener);
         channel.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT, listener);
         selector.wakeup();
@@ -81,6 +83,7 @@ public final class DataTransferServer implements Closeable {
             listener.close();
         }
         selector.close();
+        idleConnections.closeExpired(Long.MAX_VALUE);
     }
 
     private void acceptConnections() {
@@ -96,6 +99,7 @@ public final class DataTransferServer implements Closeable {
                 } else {
                     lastCheckNanos = System.nanoTime();
                     watchdog.checkSockets();
+                    idleConnections.closeExpired(watchdog.getNowMillis());
                 }
             }
         } catch (ClosedSelectorException e) {

@@ -28,6 +28,7 @@ final class PacketLoop {
     private final long blockId;
     private final boolean firstMember;
     private final DataSocket upstream;
+    private final @Nullable WriteTarget target;
     private final @Nullable DataSocket downstream;
     private final ReplicaWriter writer;
     private final ChecksumFormat format;
@@ -41,14 +42,15 @@ final class PacketLoop {
             TransferContext context,
             OpWriteBlockProto request,
             DataSocket upstream,
-            @Nullable DataSocket downstream,
+            @Nullable WriteTarget target,
             ReplicaWriter writer,
             ChecksumFormat format) {
         this.context = context;
         this.blockId = request.getHeader().getBaseHeader().getBlock().getBlockId();
         this.firstMember = !request.hasSource();
         this.upstream = upstream;
-        this.downstream = downstream;
+        this.target = target;
+        this.downstream = target == null ? null : target.getSocket();
         this.writer = writer;
         this.format = format;
         this.acks =
@@ -56,8 +58,8 @@ final class PacketLoop {
         this.diskTimeout = context.settings().getDownstreamTimeout(request.getTargetsCount() + 1);
     }
 
-    /** Returns when the connections can be closed. */
-    void run() {
+    /** Returns when the connections can be closed, and whether the upstream one can carry another request instead. */
+    boolean run() {
         try (PacketReceiver receiver = new PacketReceiver(upstream, format, context)) {
             try {
                 boolean expectingMore = true;
@@ -68,10 +70,16 @@ final class PacketLoop {
                 acks.reportLocalFailure(e);
             }
             writer.close();
-            // A client can send a heartbeat after its last packet; a member forwards nothing after it.
-            if (firstMember || !acks.isComplete()) {
-                receiver.drainInput();
+            boolean complete = acks.isComplete();
+            if (target != null && complete && !ackThreadStarted) {
+                target.markReusable();
             }
+            // A client can send a heartbeat after its last packet; a member forwards nothing after it.
+            if (firstMember || !complete) {
+                receiver.drainInput();
+                return false;
+            }
+            return true;
         }
     }
 

@@ -9,7 +9,7 @@ final class PacketReceiver implements AutoCloseable {
     private final DataSocket socket;
     private final ChecksumFormat format;
     private final TransferContext context;
-    private final ByteBuffer pooledBuffer;
+    private ByteBuffer pooledBuffer;
 
     /** Holds the current packet, and behind it at most the prefix of the next one, up to its position. */
     private ByteBuffer buffer;
@@ -31,8 +31,7 @@ final class PacketReceiver implements AutoCloseable {
         frameBytes = Packet.readFrameLength(buffer, context.settings().maxPacketBytes());
         int readLimit = frameBytes + Packet.PREFIX_BYTES;
         if (readLimit > buffer.capacity()) {
-            buffer = ByteBuffer.allocateDirect(Math.max(readLimit, Integer.highestOneBit(readLimit) / 2 * 3))
-                    .put(buffer.flip());
+            growBuffer(readLimit);
         }
         socket.readAtLeast(buffer.limit(readLimit), frameBytes);
         return Packet.parseFrame(buffer.slice(0, frameBytes), format);
@@ -50,5 +49,16 @@ final class PacketReceiver implements AutoCloseable {
     @Override
     public void close() {
         context.buffers().releaseBuffer(pooledBuffer);
+    }
+
+    private void growBuffer(int minCapacity) {
+        boolean poolable = minCapacity <= BufferPool.MAX_BUFFER_BYTES;
+        int capacity = poolable
+                ? BufferPool.MAX_BUFFER_BYTES
+                : Math.max(minCapacity, Integer.highestOneBit(minCapacity) / 2 * 3);
+        buffer = ByteBuffer.allocateDirect(capacity).put(buffer.flip());
+        if (poolable) {
+            pooledBuffer = buffer;
+        }
     }
 }

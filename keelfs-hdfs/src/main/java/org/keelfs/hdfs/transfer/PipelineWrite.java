@@ -24,7 +24,7 @@ final class PipelineWrite implements AutoCloseable {
     private final DataSocket upstream;
     private final OpWriteBlockProto request;
     private final ExtendedBlockProto block;
-    private @Nullable DataSocket downstream;
+    private @Nullable WriteTarget downstream;
 
     private PipelineWrite(TransferContext context, DataSocket upstream, OpWriteBlockProto request) {
         this.context = context;
@@ -33,10 +33,11 @@ final class PipelineWrite implements AutoCloseable {
         this.block = request.getHeader().getBaseHeader().getBlock();
     }
 
-    static void serveRequest(TransferContext context, DataSocket upstream, OpWriteBlockProto request)
+    /** Returns whether {@code upstream} can carry another request. */
+    static boolean serveRequest(TransferContext context, DataSocket upstream, OpWriteBlockProto request)
             throws IOException {
         try (PipelineWrite write = new PipelineWrite(context, upstream, request)) {
-            write.runPipeline();
+            return write.runPipeline();
         }
     }
 
@@ -47,15 +48,14 @@ final class PipelineWrite implements AutoCloseable {
         }
     }
 
-    private void runPipeline() throws IOException {
+    private boolean runPipeline() throws IOException {
         ChecksumFormat format = validateRequest();
         forwardRequest();
         try (ReplicaWriter writer = openWriter(format)) {
             awaitDownstreamSetup();
             upstream.writeMessage(WireFormat.SUCCESS);
-            if (request.getStage() != BlockConstructionStage.PIPELINE_CLOSE_RECOVERY) {
-                new PacketLoop(context, request, upstream, downstream, writer, format).run();
-            }
+            return request.getStage() != BlockConstructionStage.PIPELINE_CLOSE_RECOVERY
+                    && new PacketLoop(context, request, upstream, downstream, writer, format).run();
         }
     }
 
@@ -83,7 +83,8 @@ final class PipelineWrite implements AutoCloseable {
         }
         DatanodeInfoProto next = request.getTargets(0);
         try {
-            downstream = context.sendWriteRequest(
+            downstream = new WriteTarget(
+                    context,
                     next.getId(),
                     request.toBuilder().removeTargets(0).setSource(next).build());
         } catch (IOException e) {
@@ -137,7 +138,7 @@ final class PipelineWrite implements AutoCloseable {
     private void awaitDownstreamSetup() throws IOException {
         BlockOpResponseProto response;
         try {
-            response = downstream == null ? WireFormat.SUCCESS : downstream.readMessage(BlockOpResponseProto.parser());
+            response = downstream == null ? WireFormat.SUCCESS : downstream.readResponse();
         } catch (IOException e) {
             throw refuseForDownstream(WireFormat.encodeError(e));
         }

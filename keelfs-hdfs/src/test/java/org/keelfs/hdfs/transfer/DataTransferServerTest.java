@@ -121,6 +121,27 @@ final class DataTransferServerTest {
         assertThat(readRange(0, 1, 524_000, 1000)).isEqualTo(Arrays.copyOfRange(contents, 523_776, 525_312));
     }
 
+    @Test
+    void acceptsNextWriteOnConnectionFromPreviousMember() throws IOException {
+        WireClient previousMember = connect(1);
+        for (BlockConstructionStage stage :
+                List.of(PIPELINE_SETUP_CREATE, BlockConstructionStage.PIPELINE_SETUP_APPEND)) {
+            int start = stage == PIPELINE_SETUP_CREATE ? 0 : 512;
+            OpWriteBlockProto request = createWrite(stage, 2, start, addresses.subList(2, 3)).toBuilder()
+                    .setSource(describeNode(addresses.get(1)))
+                    .build();
+            assertThat(previousMember.sendRequest(WireFormat.WRITE_BLOCK, request))
+                    .isEqualTo(WireFormat.SUCCESS);
+            previousMember.sendPacket(contents, start, start + 512);
+            assertThat(previousMember
+                            .sendPacket(contents, start + 512, start + 512)
+                            .getReplyList())
+                    .containsExactly(SUCCESS, SUCCESS);
+        }
+
+        assertThat(readRange(2, 2, 0, 1024)).isEqualTo(Arrays.copyOf(contents, 1024));
+    }
+
     /** HDFS-4660: the source holds more than was acknowledged, and the client resends from inside that. */
     @ParameterizedTest
     @CsvSource({"1, 2", "100, 511", "511, 512", "512, 513", "700, 700", "700, 900", "700, 1024", "700, 70000"})

@@ -3,6 +3,9 @@ package org.keelfs.storage.report;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.storage.replica.InventoryListener;
@@ -25,9 +28,12 @@ public final class ReportService {
     /** The state of each volume as of the last event that reached the loop. */
     private final List<VolumeStatus> volumes = new ArrayList<>();
 
+    /** The inventory's events that have not reached the loop, in their order. Any thread adds to it. */
+    private final Queue<Runnable> pendingEvents = new ConcurrentLinkedQueue<>();
+
+    private final AtomicBoolean sendScheduled = new AtomicBoolean();
+    private final AtomicBoolean delayedSendScheduled = new AtomicBoolean();
     private int nextDigestVolumeIndex;
-    private boolean sendScheduled;
-    private boolean delayedSendScheduled;
     private boolean closed;
 
     public ReportService(ReportContext context, List<NodeAddress> servers, Duration digestInterval) {
@@ -45,15 +51,22 @@ public final class ReportService {
             @Override
             public void onReplicaChanged(ReplicaChange change) {
                 context.readGate().clearRejection(change.blockId());
-                context.loop().execute(() -> appendChange(change));
+                pendingEvents.add(() -> appendChange(change));
+                Replica current = change.current();
+                if (change.previous() == null && current != null && current.state() == ReplicaState.OPEN) {
+                    scheduleDelayedSend();
+                } else {
+                    scheduleSend();
+                }
             }
 
             @Override
             public void onVolumeChanged(VolumeStatus status) {
-                context.loop().execute(() -> {
+                pendingEvents.add(() -> {
                     updateVolume(status);
                     volumeListener.run();
                 });
+                scheduleSend();
             }
         });
         volumes.addAll(context.inventory().getVolumes());
@@ -97,26 +110,27 @@ public final class ReportService {
         }
         changeLog.append(
                 ReportMessages.toMessage(change, ReportMessages.formatVolumeId(volumes.get(change.volumeIndex()))));
-        Replica current = change.current();
-        if (change.previous() == null && current != null && current.state() == ReplicaState.OPEN) {
-            // No call waits for a new open replica, so it shares a message with a later receipt if one comes soon.
-            if (!delayedSendScheduled) {
-                delayedSendScheduled = true;
-                context.loop().schedule(OPEN_REPLICA_DELAY, () -> {
-                    delayedSendScheduled = false;
-                    sendChanges();
-                });
-            }
-        } else if (!sendScheduled) {
-            sendScheduled = true;
-            context.loop().execute(() -> {
-                sendScheduled = false;
-                sendChanges();
-            });
+    }
+
+    /** Thread-safe. */
+    private void scheduleSend() {
+        if (sendScheduled.compareAndSet(false, true)) {
+            context.loop().execute(() -> sendEvents(sendScheduled));
         }
     }
 
-    private void sendChanges() {
+    /** No call waits for a new open replica, so it shares a wake-up and a message with a later receipt. Thread-safe. */
+    private void scheduleDelayedSend() {
+        if (delayedSendScheduled.compareAndSet(false, true)) {
+            context.loop().schedule(OPEN_REPLICA_DELAY, () -> sendEvents(delayedSendScheduled));
+        }
+    }
+
+    private void sendEvents(AtomicBoolean scheduled) {
+        scheduled.set(false);
+        for (Runnable event = pendingEvents.poll(); event != null; event = pendingEvents.poll()) {
+            event.run();
+        }
         dialers.forEach(dialer -> dialer.runOnStream(_ -> {}));
     }
 

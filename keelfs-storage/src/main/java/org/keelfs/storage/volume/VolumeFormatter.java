@@ -45,7 +45,7 @@ public final class VolumeFormatter {
         for (Path directory : emptyDirectories) {
             VolumeLayout layout = new VolumeLayout(directory);
             disk.createDirectories(layout.getTrashDirectory());
-            for (Path blockDirectory : layout.getBlockDirectories()) {
+            for (Path blockDirectory : layout.blockDirectories()) {
                 disk.createDirectories(blockDirectory);
             }
             VolumeIdentity identity = VolumeIdentity.newBuilder()
@@ -73,7 +73,7 @@ public final class VolumeFormatter {
     }
 
     private static void requireEmpty(Disk disk, VolumeLayout layout) throws IOException {
-        List<Path> directories = new ArrayList<>(layout.getBlockDirectories());
+        List<Path> directories = new ArrayList<>(layout.blockDirectories());
         directories.addAll(List.of(layout.getTrashDirectory(), layout.root().resolve(VolumeLayout.BLOCKS_NAME)));
         directories.add(layout.root());
         for (Path directory : directories) {

@@ -6,13 +6,21 @@ import java.util.stream.IntStream;
 import org.keelfs.core.BlockId;
 
 /** The paths inside one volume. */
-record VolumeLayout(Path root) {
+record VolumeLayout(Path root, List<Path> blockDirectories) {
     static final int FORMAT_VERSION = 1;
     static final String BLOCKS_NAME = "blocks";
     static final String TRASH_NAME = "trash";
     static final String IDENTITY_NAME = "identity";
 
     private static final int BLOCK_DIRECTORY_COUNT = 16;
+
+    VolumeLayout(Path root) {
+        this(
+                root,
+                IntStream.range(0, BLOCK_DIRECTORY_COUNT)
+                        .mapToObj(index -> root.resolve(BLOCKS_NAME, Integer.toHexString(index)))
+                        .toList());
+    }
 
     Path getIdentityFile() {
         return root.resolve(IDENTITY_NAME);
@@ -30,15 +38,8 @@ record VolumeLayout(Path root) {
         return root.resolve(TRASH_NAME);
     }
 
-    List<Path> getBlockDirectories() {
-        return IntStream.range(0, BLOCK_DIRECTORY_COUNT)
-                .mapToObj(this::getBlockDirectory)
-                .toList();
-    }
-
     Path getBlockDirectory(long blockId) {
-        int index = Math.floorMod(BlockId.getSlot(blockId), BLOCK_DIRECTORY_COUNT);
-        return root.resolve(BLOCKS_NAME, Integer.toHexString(index));
+        return blockDirectories.get(Math.floorMod(BlockId.getSlot(blockId), BLOCK_DIRECTORY_COUNT));
     }
 
     Path getReplicaFile(ReplicaName name) {

@@ -64,7 +64,7 @@ final class VolumeScanner {
     void scanVolume(IntConsumer progressListener) throws IOException {
         volume.getTrash().loadEntries();
         volume.refreshSpace();
-        for (Path directory : volume.getLayout().getBlockDirectories()) {
+        for (Path directory : volume.getLayout().blockDirectories()) {
             // The previous process can have died between a rename and its sync.
             disk.syncDirectory(directory);
             for (String fileName : disk.list(directory)) {

@@ -1,0 +1,112 @@
+package org.keelfs.hdfs.transfer;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.SocketTimeoutException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
+import org.keelfs.hdfs.rpc.RpcSettings;
+
+/**
+ * The node to which this one has sent a write request. The request uses an idle connection if there is one, and is sent
+ * again on a new connection if the node turns out to have closed that. Not thread-safe.
+ */
+final class WriteTarget implements AutoCloseable {
+    private final TransferContext context;
+    private final InetSocketAddress address;
+    private final ByteBuffer encodedRequest;
+    private final Duration timeout;
+    private DataSocket socket;
+    private boolean possiblyClosed;
+    private boolean reusable;
+
+    /** Sends {@code request} to {@code target}, which a client chose. */
+    WriteTarget(TransferContext context, DatanodeIDProto target, OpWriteBlockProto request) throws IOException {
+        if (target.getXferPort() < 1 || target.getXferPort() > 0xffff) {
+            throw new ProtocolException("The pipeline target has the invalid port " + target.getXferPort());
+        }
+        this.context = context;
+        this.address = new InetSocketAddress(target.getIpAddr(), target.getXferPort());
+        if (address.isUnresolved() || !context.trustedNetworks().contains(address)) {
+            throw new ProtocolException(
+                    "The pipeline target " + address + " is not in " + RpcSettings.TRUSTED_NETWORKS.name());
+        }
+        this.encodedRequest = WireFormat.encodeRequest(WireFormat.WRITE_BLOCK, request);
+        this.timeout = context.settings().getDownstreamTimeout(request.getTargetsCount() + 1);
+        DataSocket idleSocket = context.idleConnections().takeSocket(address);
+        this.possiblyClosed = idleSocket != null;
+        this.socket = idleSocket == null ? connectAndSend() : idleSocket;
+        if (possiblyClosed) {
+            try {
+                socket.setTimeout(timeout);
+                socket.writeFully(encodedRequest.duplicate());
+            } catch (IOException e) {
+                replaceIdleSocket(e);
+            }
+        }
+    }
+
+    /** Returns the connection, which can change until {@link #readResponse} has first returned. */
+    DataSocket getSocket() {
+        return socket;
+    }
+
+    /** Waits for the node's next response. */
+    BlockOpResponseProto readResponse() throws IOException {
+        try {
+            BlockOpResponseProto response = socket.readMessage(BlockOpResponseProto.parser());
+            possiblyClosed = false;
+            return response;
+        } catch (IOException e) {
+            replaceIdleSocket(e);
+            return socket.readMessage(BlockOpResponseProto.parser());
+        }
+    }
+
+    /** Records that the node has acknowledged the last packet, and that no other thread uses the connection. */
+    void markReusable() {
+        reusable = true;
+    }
+
+    @Override
+    public void close() {
+        if (reusable) {
+            context.idleConnections().addSocket(address, socket);
+        } else {
+            socket.close();
+        }
+    }
+
+    /** Throws {@code error} unless it can mean that an idle connection was closed. A second timeout would outlast the sender's. */
+    private void replaceIdleSocket(IOException error) throws IOException {
+        socket.close();
+        if (!possiblyClosed || error instanceof SocketTimeoutException) {
+            throw error;
+        }
+        possiblyClosed = false;
+        socket = connectAndSend();
+    }
+
+    private DataSocket connectAndSend() throws IOException {
+        SocketChannel channel = SocketChannel.open();
+        DataSocket newSocket = context.watchdog().watchChannel(channel, timeout);
+        try {
+            channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+            channel.socket()
+                    .connect(
+                            address,
+                            Math.clamp(context.settings().pipelineTimeout().toMillis(), 1, Integer.MAX_VALUE));
+            newSocket.writeFully(encodedRequest.duplicate());
+            return newSocket;
+        } catch (IOException e) {
+            newSocket.close();
+            throw e;
+        }
+    }
+}
