@@ -124,6 +124,20 @@ class WitnessTest {
     }
 
     @Test
+    void activeServerWithoutStandbyResumesAfterEveryJournalNodeRestarts() {
+        long lastId = cluster.writeRecords(10);
+        cluster.serverMachines.get(1).crash();
+        cluster.journalMachines.forEach(SimulatedNode::losePower);
+        cluster.runPastTimeouts();
+
+        cluster.startStoppedJournalNodes();
+        cluster.runPastTimeouts();
+
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+        assertThat(cluster.writeRecords(1)).isGreaterThan(lastId);
+    }
+
+    @Test
     void operatorStartsMajorityWithoutWitnessOfLostServer() {
         long lastId = cluster.writeRecords(10);
         simulation.getNodes().forEach(SimulatedNode::losePower);

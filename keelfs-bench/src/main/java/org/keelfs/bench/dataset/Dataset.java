@@ -117,11 +117,6 @@ public final class Dataset {
         return blocksByFile.getCount(file);
     }
 
-    /** Returns the file that contains {@code block}. */
-    public int findFile(int block) {
-        return blocksByFile.findOwner(block);
-    }
-
     /** Returns the length of the block at {@code position} within {@code file}. */
     public int getBlockLength(int file, int position) {
         return position < getBlockCount(file) - 1 ? spec.blockSize() : 1 + lengthHash.getInt(file, spec.blockSize());

@@ -78,10 +78,6 @@ public final class ChildJvm<T> implements AutoCloseable {
         return remote;
     }
 
-    public long getPid() {
-        return process.pid();
-    }
-
     @Override
     public void close() {
         process.destroyForcibly().onExit().join();

@@ -9,13 +9,11 @@ import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
-import org.keelfs.journal.client.JournalStatus.NodeState;
 import org.keelfs.journal.client.JournalStatus.NodeStatus;
 import org.keelfs.journal.proto.AppendReply;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.proto.LogRequest;
-import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.proto.Promise;
 import org.keelfs.journal.proto.Resign;
@@ -129,19 +127,19 @@ public final class JournalClient implements Journal {
 
     @Override
     public long getCommittedTransactionId() {
-        return role instanceof Writing writing && !(role instanceof Elected)
+        return role instanceof WritingRole writing && !(role instanceof Elected)
                 ? writing.writer.getCommitted().getTransactionId()
                 : tailer.getAppliedTransactionId();
     }
 
     @Override
     public long getUncommittedBytes() {
-        return role instanceof Writing writing ? writing.writer.getUncommittedBytes() : 0;
+        return role instanceof WritingRole writing ? writing.writer.getUncommittedBytes() : 0;
     }
 
     @Override
     public long getAppliedTransactionId() {
-        return role instanceof Writing writing && !(role instanceof Elected)
+        return role instanceof WritingRole writing && !(role instanceof Elected)
                 ? writing.writer.getLastTransactionId()
                 : tailer.getAppliedTransactionId();
     }
@@ -161,10 +159,7 @@ public final class JournalClient implements Journal {
         if (role instanceof Active active && active.writer.hasQuorum()) {
             return OptionalInt.of(serverIndex);
         }
-        return links.getAll().stream()
-                .mapToInt(link -> link.getReport().getWriterIndex())
-                .filter(index -> index != serverIndex && countWitnesses(index) >= links.getMajority())
-                .findFirst();
+        return NodeReports.findOtherWriter(links, serverIndex);
     }
 
     @Override
@@ -175,15 +170,15 @@ public final class JournalClient implements Journal {
     @Override
     public JournalStatus getStatus() {
         List<NodeStatus> nodes =
-                links.getAll().stream().map(JournalClient::describeNode).toList();
-        long committedId = role instanceof Writing writing
+                links.getAll().stream().map(NodeReports::describeNode).toList();
+        long committedId = role instanceof WritingRole writing
                 ? writing.writer.getCommitted().getTransactionId()
                 : nodes.stream()
                         .mapToLong(NodeStatus::committedTransactionId)
                         .max()
                         .orElseThrow();
         return new JournalStatus(
-                role instanceof Writing writing ? writing.writer.getEpoch() : links.getHighestPromisedEpoch(),
+                role instanceof WritingRole writing ? writing.writer.getEpoch() : links.getHighestPromisedEpoch(),
                 getActiveServerIndex(),
                 Math.max(committedId, tailer.getAppliedTransactionId()),
                 getAppliedTransactionId(),
@@ -192,31 +187,13 @@ public final class JournalClient implements Journal {
 
     @Override
     public void close() {
-        if (role instanceof Writing writing) {
+        if (role instanceof WritingRole writing) {
             writing.writer.close();
         }
         role = new Inactive();
         witness.close();
         tailer.close();
         links.close();
-    }
-
-    private int countWitnesses(int writerIndex) {
-        return links.count(link -> link.isReachable()
-                && link.getReport().hasWriterIndex()
-                && link.getReport().getWriterIndex() == writerIndex);
-    }
-
-    private static NodeStatus describeNode(NodeLink link) {
-        NodeReport report = link.getReport();
-        NodeState votingState = report.getAdmitted() || report.hasWitnessed() ? NodeState.VOTING : NodeState.UNVERIFIED;
-        NodeState reachableState = report.getVoting() ? votingState : NodeState.RECOVERING;
-        return new NodeStatus(
-                link.getIndex(),
-                link.isReachable() ? reachableState : NodeState.UNREACHABLE,
-                report.getPromisedEpoch(),
-                report.getDurable().getTransactionId(),
-                link.getCommitted().getTransactionId());
     }
 
     private QuorumWriter getActiveWriter() {
@@ -260,13 +237,6 @@ public final class JournalClient implements Journal {
     private void requireReload(String reason) {
         close();
         listener.onReloadRequired(reason);
-    }
-
-    /** Receives the events of the links. After each, {@link #advance} decides on the next role. */
-    private interface Role extends LinkObserver {
-        default void onWitnessSaved() {}
-
-        default void advance() {}
     }
 
     /** Before fetching starts, and after closing. */
@@ -398,47 +368,8 @@ public final class JournalClient implements Journal {
         }
     }
 
-    private abstract static class Writing implements Role {
-        final QuorumWriter writer;
-
-        Writing(QuorumWriter writer) {
-            this.writer = writer;
-        }
-
-        @Override
-        public void completeHeartbeat(Heartbeat.Builder heartbeat) {
-            // A writer without a majority must not keep the nodes that hear it from voting for another server.
-            heartbeat.setClaimedEpoch(writer.hasQuorum() ? writer.getEpoch() : 0);
-        }
-
-        @Override
-        public void onTick() {
-            writer.onTick();
-        }
-
-        @Override
-        public void onReport(NodeLink link) {
-            writer.onReport(link);
-        }
-
-        @Override
-        public void onAppendReply(NodeLink link, AppendReply reply) {
-            writer.onAppendReply(link, reply);
-        }
-
-        @Override
-        public void onDisconnected(NodeLink link) {
-            writer.onDisconnected(link);
-        }
-
-        @Override
-        public void onWitnessSaved() {
-            writer.onWitnessSaved();
-        }
-    }
-
     /** Commits the adopted batches with the first of its epoch, and only then applies them. */
-    private final class Elected extends Writing {
+    private final class Elected extends WritingRole {
         private final List<Batch> batches;
         private boolean applying;
 
@@ -463,7 +394,7 @@ public final class JournalClient implements Journal {
         }
     }
 
-    private final class Active extends Writing {
+    private final class Active extends WritingRole {
         private boolean hadQuorum = true;
 
         Active(QuorumWriter writer) {
@@ -474,6 +405,9 @@ public final class JournalClient implements Journal {
         public void advance() {
             if (writer.isSuperseded()) {
                 LOG.warn("A journal node has promised an epoch above {}", writer.getEpoch());
+                demote(OptionalInt.empty());
+            } else if (writer.needsElection()) {
+                LOG.warn("Ending epoch {}, because only an election can verify the restarted nodes", writer.getEpoch());
                 demote(OptionalInt.empty());
             } else if (hadQuorum != writer.hasQuorum()) {
                 hadQuorum = !hadQuorum;
@@ -490,7 +424,7 @@ public final class JournalClient implements Journal {
     }
 
     /** Commits what is pending if a majority still allows it, which avoids a reload. */
-    private final class Demoted extends Writing {
+    private final class Demoted extends WritingRole {
         private final OptionalInt successorIndex;
 
         Demoted(QuorumWriter writer, OptionalInt successorIndex) {

@@ -66,6 +66,8 @@ final class QuorumWriter {
     private int unconfirmedTickCount;
     /** For how long the commit position has stood still behind {@code majorityId}. */
     private int uncommittedTickCount;
+    /** For how long every node has answered, and too many of them have been unverified. */
+    private int unverifiedTickCount;
 
     private boolean superseded;
     private boolean flushScheduled;
@@ -119,6 +121,14 @@ final class QuorumWriter {
         return superseded || links.getHighestPromisedEpoch() > epoch;
     }
 
+    /**
+     * Returns whether only a new election can restore the majority: restarted nodes wait for an absent server's witness,
+     * which an election that every node answers does not need.
+     */
+    boolean needsElection() {
+        return unverifiedTickCount > Ticks.PER_ELECTION_TIMEOUT;
+    }
+
     /** Returns whether a majority may still accept this epoch. */
     boolean canCommit() {
         return hasQuorum() && links.count(link -> link.getReport().getPromisedEpoch() <= epoch) >= links.getMajority();
@@ -154,6 +164,7 @@ final class QuorumWriter {
     void onTick() {
         unconfirmedTickCount++;
         uncommittedTickCount = majorityId > committed.getTransactionId() ? uncommittedTickCount + 1 : 0;
+        unverifiedTickCount = lacksOnlyVerification() ? unverifiedTickCount + 1 : 0;
         followers.values().forEach(follower -> follower.tick(round + 1));
         // It has no batches, so it is answered without a sync: a slow disk does not look like a lost majority.
         sendRound(false);
@@ -191,6 +202,13 @@ final class QuorumWriter {
         advanceCommit();
         releaseGates();
         flush();
+    }
+
+    private boolean lacksOnlyVerification() {
+        return !hasQuorum()
+                && links.count(NodeLink::isReachable) == links.getAll().size()
+                && links.count(NodeLink::isVoting) >= links.getMajority()
+                && followers.values().stream().filter(Follower::isVoter).count() < links.getMajority();
     }
 
     private void addFollower(NodeLink link, boolean trusted) {

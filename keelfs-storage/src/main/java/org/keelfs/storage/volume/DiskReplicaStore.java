@@ -273,10 +273,16 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
         synchronized (catalog.getLock(blockId)) {
             requireAbsent(blockId);
             return volume.runChecked(() -> {
-                volume.getTrash().restoreEntry(entry, volume.getLayout().getReplicaFile(entry.name()));
-                VolumeScanner.LoadedReplica loaded = VolumeScanner.loadReplica(volume, entry.name());
-                catalog.listReplica(loaded.replica(), loaded.openReplica());
-                return loaded.replica();
+                try {
+                    volume.getTrash().restoreEntry(entry, volume.getLayout().getReplicaFile(entry.name()));
+                    VolumeScanner.LoadedReplica loaded = VolumeScanner.loadReplica(volume, entry.name());
+                    catalog.listReplica(loaded.replica(), loaded.openReplica());
+                    return loaded.replica();
+                } catch (IOException e) {
+                    // An unlisted file would be neither served nor found by the next restore.
+                    volume.trashFile(entry.name(), entry.name());
+                    throw e;
+                }
             });
         }
     }

@@ -21,6 +21,7 @@ import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException.Reason;
 import org.keelfs.storage.replica.ReplicaWriter;
@@ -87,6 +88,22 @@ final class VolumeFaultTest {
 
         assertThat(fixture.disk.findFiles(firstVolume))
                 .noneMatch(file -> file.toString().endsWith(".new"));
+    }
+
+    @Test
+    void keepsReplicaInTrashWhenItsRestoreFails() throws IOException {
+        fixture.store.createReplica(3, 1, ChecksumFormat.DEFAULT).close();
+        fixture.store.deleteReplica(3, 1);
+        fixture.disk.exhaustDescriptors();
+        assertThatIOException()
+                .isThrownBy(() ->
+                        fixture.store.restoreReplica(fixture.store.listTrash().getFirst()));
+        fixture.disk.clearFaults();
+
+        assertThat(fixture.store
+                        .restoreReplica(fixture.store.listTrash().getFirst())
+                        .blockId())
+                .isEqualTo(3);
     }
 
     @Test

@@ -171,6 +171,7 @@ final class DiskChecker {
                     truncation.getMembersList().stream()
                             .map(index -> cluster.simulation.getNode(
                                     reference.state.roster().getNode(index).name()))
+                            .filter(member -> isCounted(member, facts))
                             .toList());
         }
         if (record.getNamespace().hasClose()) {
@@ -304,6 +305,7 @@ final class DiskChecker {
         RosterNode node = roster.findNode(holder.getName());
         Holding holding = getHolding(new Key(holder, facts.blockId));
         return node != null
+                && !roster.isLost(node.index())
                 && (node.serviceState() == ServiceState.IN_SERVICE || node.serviceState() == ServiceState.MAINTENANCE)
                 && holding.deletedStamp != reference.state.blocks().getStamp(facts.blockId)
                 && holding.replicas.stream()

@@ -59,7 +59,7 @@ enum Profile {
             List.of(PIPELINE_OUTAGE, CRASH, POWER_LOSS, POWER_LOSS_DURING_WRITE, CONNECTION_RESET, PAUSE, SLOW_DISK),
             List.of("edit ADD_BLOCK", "edit ISSUE_GENERATION", "edit UPDATE_PIPELINE")),
     APPEND_AND_TRUNCATE(
-            List.of(Operation.WRITE, Operation.TRUNCATE, Operation.SET_REPLICATION),
+            List.of(Operation.WRITE, Operation.TRUNCATE, Operation.SET_REPLICATION, Operation.CONCAT),
             List.of(
                     PIPELINE_OUTAGE,
                     OLD_STORAGE_DISK,

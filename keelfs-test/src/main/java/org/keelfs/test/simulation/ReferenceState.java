@@ -17,7 +17,6 @@ import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.namespace.proto.AppendEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
-import org.keelfs.metadata.namespace.proto.SetReplicationEdit;
 import org.keelfs.metadata.namespace.proto.TruncateEdit;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.proto.CallIdentity;
@@ -101,7 +100,16 @@ final class ReferenceState {
         byte[] truncatedContent =
                 edit.getTruncate().getReservedBlockId() == 0 ? null : findTruncatedContent(edit.getTruncate());
         if (edit.hasSetReplication()) {
-            noteRaisedTarget(edit.getSetReplication());
+            noteRaisedTarget(
+                    edit.getSetReplication().getInode(),
+                    edit.getSetReplication().getReplication());
+        }
+        for (int source : edit.getConcat().getSourcesList()) {
+            noteRaisedTarget(
+                    source,
+                    state.namespace()
+                            .getInodes()
+                            .getReplication(edit.getConcat().getInode()));
         }
         state.apply(record);
         recordCount++;
@@ -112,7 +120,7 @@ final class ReferenceState {
 
             facts.endWriter(state.blocks().getLength(facts.blockId), List.of());
         }
-        if (edit.hasSetReplication() || edit.hasTruncate()) {
+        if (edit.hasSetReplication() || edit.hasTruncate() || edit.hasConcat()) {
             getLiveBlocks()
                     .forEach(facts -> facts.lowestReplication =
                             Math.min(facts.lowestReplication, state.blocks().getReplication(facts.blockId)));
@@ -145,9 +153,9 @@ final class ReferenceState {
     }
 
     /** A server that sees a target rise may copy without waiting for unreported excess replicas. */
-    private void noteRaisedTarget(SetReplicationEdit edit) {
-        if (edit.getReplication() > state.namespace().getInodes().getReplication(edit.getInode())) {
-            getBlocks(edit.getInode()).forEach(block -> getFacts(block.blockId()).neededRepair = true);
+    private void noteRaisedTarget(int inode, int replication) {
+        if (replication > state.namespace().getInodes().getReplication(inode)) {
+            getBlocks(inode).forEach(block -> getFacts(block.blockId()).neededRepair = true);
         }
     }
 

@@ -7,14 +7,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.Create;
 import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.RecoverLease;
 import org.keelfs.metadata.api.ClientRequest.Rename2;
+import org.keelfs.metadata.api.ClientRequest.ReportBadBlocks;
 import org.keelfs.metadata.api.ClientRequest.SetReplication;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.sim.SimulatedNode;
 
 /** Clients that work on the same few files, so that they overwrite, recover and delete what others are writing. */
 final class Workload {
@@ -26,6 +29,9 @@ final class Workload {
         RENAME(1),
         RECOVER_LEASE(1),
         TRUNCATE(2),
+        CONCAT(1),
+        /** Reports every replica of a file as corrupt, although most are not. */
+        REPORT_BAD_BLOCKS(1),
         SET_REPLICATION(2),
         LIST(2),
         READ(6);
@@ -137,14 +143,25 @@ final class Workload {
                 client.call(new Rename2(drawShortLivedPath(), drawShortLivedPath(), random.nextBoolean(), false));
             case RECOVER_LEASE -> client.call(new RecoverLease(path, "recoverer"));
             case TRUNCATE -> client.call(new Truncate(path, random.nextLong(BlockFacts.BLOCK_SIZE), "truncater"));
-            case SET_REPLICATION -> {
-                replicationChangeCount++;
-                yield client.call(new SetReplication(path, random.nextInt(1, 5)))
-                        .whenComplete((_, _) -> replicationChangeCount--);
-            }
+            case CONCAT -> changeReplication(client, new Concat(path, List.of(drawShortLivedPath())));
+            case SET_REPLICATION -> changeReplication(client, new SetReplication(path, random.nextInt(1, 5)));
+            case REPORT_BAD_BLOCKS -> reportBadBlocks(client, path);
             case LIST -> new FileReader(client, reference, disks).listFiles(PATHS);
             case READ -> new FileReader(client, reference, disks).readFile(path);
         };
+    }
+
+    private CompletableFuture<?> changeReplication(ClusterClient client, ClientRequest<?> request) {
+        replicationChangeCount++;
+        return client.call(request).whenComplete((_, _) -> replicationChangeCount--);
+    }
+
+    private CompletableFuture<?> reportBadBlocks(ClusterClient client, String path) {
+        List<String> nodeNames =
+                cluster.storageMachines.stream().map(SimulatedNode::getName).toList();
+        return client.call(new ReportBadBlocks(reference.getView(path).blocks().stream()
+                .map(block -> new ReportBadBlocks.BadBlock(block, nodeNames))
+                .toList()));
     }
 
     private CompletableFuture<?> appendToFile(ClusterClient client, String path, boolean closes) {

@@ -1,0 +1,39 @@
+package org.keelfs.journal.client;
+
+import java.util.OptionalInt;
+import org.keelfs.journal.client.JournalStatus.NodeState;
+import org.keelfs.journal.client.JournalStatus.NodeStatus;
+import org.keelfs.journal.proto.NodeReport;
+import org.keelfs.journal.protocol.NodeLink;
+import org.keelfs.journal.protocol.NodeLinks;
+
+/** Derives the status that a server shows from the journal nodes' latest reports. */
+final class NodeReports {
+    private NodeReports() {}
+
+    /** Returns the server other than {@code serverIndex} that a majority of the nodes hears as its writer. */
+    static OptionalInt findOtherWriter(NodeLinks links, int serverIndex) {
+        return links.getAll().stream()
+                .mapToInt(link -> link.getReport().getWriterIndex())
+                .filter(index -> index != serverIndex && countNodesWithWriter(links, index) >= links.getMajority())
+                .findFirst();
+    }
+
+    static NodeStatus describeNode(NodeLink link) {
+        NodeReport report = link.getReport();
+        NodeState votingState = report.getAdmitted() || report.hasWitnessed() ? NodeState.VOTING : NodeState.UNVERIFIED;
+        NodeState reachableState = report.getVoting() ? votingState : NodeState.RECOVERING;
+        return new NodeStatus(
+                link.getIndex(),
+                link.isReachable() ? reachableState : NodeState.UNREACHABLE,
+                report.getPromisedEpoch(),
+                report.getDurable().getTransactionId(),
+                link.getCommitted().getTransactionId());
+    }
+
+    private static int countNodesWithWriter(NodeLinks links, int writerIndex) {
+        return links.count(link -> link.isReachable()
+                && link.getReport().hasWriterIndex()
+                && link.getReport().getWriterIndex() == writerIndex);
+    }
+}

@@ -1,0 +1,10 @@
+package org.keelfs.journal.client;
+
+import org.keelfs.journal.protocol.LinkObserver;
+
+/** A state of {@link JournalClient}, which receives the events of the links. After each, {@link #advance} decides on the next role. */
+interface Role extends LinkObserver {
+    default void onWitnessSaved() {}
+
+    default void advance() {}
+}
