@@ -1,7 +1,9 @@
 package org.keelfs.metadata.membership;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
@@ -24,6 +26,7 @@ public final class VolumeAccounting {
     private final BitSet unaccountedNodes = new BitSet();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
+    private final Map<String, Long> barrierEpochsByNodeName = new HashMap<>();
     private boolean unaccountedNodesOutdated = true;
 
     public VolumeAccounting(Roster roster) {
@@ -66,6 +69,19 @@ public final class VolumeAccounting {
             updateNode(roster.getNode(roster.getNodeIndexOfVolume(volumeIndex)));
             listeners.forEach(Runnable::run);
         }
+    }
+
+    /** Records that the node's changes are applied up to its answer to the barrier of {@code epoch}. */
+    public void recordBarrier(String nodeName, long epoch) {
+        barrierEpochsByNodeName.put(nodeName, epoch);
+    }
+
+    /** Returns whether a reported volume of the node may have changes from before that barrier that are not applied. */
+    public boolean isBehindBarrier(RosterNode node, long epoch) {
+        boolean answered = barrierEpochsByNodeName.getOrDefault(node.name(), 0L) == epoch;
+        return roster.hasVolume(
+                node,
+                volume -> reportedVolumes.get(volume.index()) && !(answered && streamingVolumes.get(volume.index())));
     }
 
     public boolean isVolumeAccounted(int volumeIndex) {

@@ -40,6 +40,8 @@ final class BlockExplainer {
         }
         if (cluster.safeMode().isOn()) {
             sentences.add("Safe mode is on, so no order is sent.");
+        } else if (queue.getBarrier().isWaiting()) {
+            sentences.add("This server has just become active, and first waits for every node's latest changes.");
         }
         return sentences;
     }

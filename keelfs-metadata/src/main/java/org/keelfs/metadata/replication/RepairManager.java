@@ -72,12 +72,13 @@ public final class RepairManager implements AutoCloseable {
             RepairEvidence evidence,
             BlockPlacement placement,
             OrderSender orders,
+            ReportBarrier barrier,
             EditLog editLog) {
         this.cluster = cluster;
         this.evidence = evidence;
         this.placement = placement;
         bytesPerSecondPerNode = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
-        queue = new RepairQueue(cluster, evidence, placement, orders, configuration);
+        queue = new RepairQueue(cluster, evidence, placement, orders, barrier, configuration);
         scanner = new CensusScanner(cluster, evidence);
         receiptAuditor = new ReceiptAuditor(cluster, evidence, orders, queue::nominateBlock);
         obsoleteReplicaDeleter = new ObsoleteReplicaDeleter(cluster, orders);

@@ -34,6 +34,7 @@ final class RepairQueue implements AutoCloseable {
     private final ClusterView cluster;
     private final RepairEvidence evidence;
     private final BlockPlacement placement;
+    private final ReportBarrier barrier;
     private final CopyScheduler copies;
     private final ReplicaTrimmer trimmer;
     private final BlockAssessment assessment;
@@ -48,10 +49,12 @@ final class RepairQueue implements AutoCloseable {
             RepairEvidence evidence,
             BlockPlacement placement,
             OrderSender orders,
+            ReportBarrier barrier,
             Configuration configuration) {
         this.cluster = cluster;
         this.evidence = evidence;
         this.placement = placement;
+        this.barrier = barrier;
         assessment = new BlockAssessment(cluster, evidence);
         copies = new CopyScheduler(cluster, evidence, placement, orders, configuration, this::handleCompletion);
         trimmer = new ReplicaTrimmer(cluster, evidence, placement, orders, this::handleCompletion);
@@ -59,6 +62,10 @@ final class RepairQueue implements AutoCloseable {
 
     CopyScheduler getCopies() {
         return copies;
+    }
+
+    ReportBarrier getBarrier() {
+        return barrier;
     }
 
     ReplicaTrimmer getTrimmer() {
@@ -104,7 +111,7 @@ final class RepairQueue implements AutoCloseable {
         resumeWork();
     }
 
-    /** Resumes the work on queued blocks, which stops in safe mode and while every suitable node is busy. */
+    /** Resumes the work on queued blocks, which stops in safe mode, at the barrier, and while every suitable node is busy. */
     void resumeWork() {
         scheduleSlice(SLICE_DELAY);
     }
@@ -137,7 +144,7 @@ final class RepairQueue implements AutoCloseable {
     }
 
     private void runSlice() {
-        if (closed || cluster.safeMode().isOn()) {
+        if (closed || cluster.safeMode().isOn() || !barrier.tryPass()) {
             sliceScheduled = false;
             return;
         }

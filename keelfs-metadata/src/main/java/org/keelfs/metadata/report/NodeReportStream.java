@@ -121,6 +121,12 @@ final class NodeReportStream {
         }
     }
 
+    void requestBarrier() {
+        if (started && context.barrierEpoch().getAsLong() != 0) {
+            sendAcknowledgement();
+        }
+    }
+
     /** Forgets the replicas of a volume that is declared lost, and asks for them again in case the node is alive. */
     void purgeLostVolume(RosterVolume rosterVolume) {
         VolumeReport volume = volumesById.get(rosterVolume.id());
@@ -186,6 +192,9 @@ final class NodeReportStream {
                     volume.purge(true);
                 }
             }
+            case BARRIER_EPOCH ->
+                context.applyLoop()
+                        .execute(() -> context.accounting().recordBarrier(nodeName, message.getBarrierEpoch()));
             case HELLO, MESSAGE_NOT_SET ->
                 throw new ProtocolViolationException("unexpected " + message.getMessageCase());
         }
@@ -202,6 +211,7 @@ final class NodeReportStream {
         sessionId = hello.getSessionId();
         appliedSequence = nextSequence - 1;
         acknowledgedSequence = appliedSequence;
+        requestBarrier();
     }
 
     private void applyChanges(ReplicaChanges message) {
@@ -244,7 +254,8 @@ final class NodeReportStream {
         send(ServerReportMessage.newBuilder()
                 .setAcknowledgement(ReportAcknowledgement.newBuilder()
                         .setAppliedSequence(appliedSequence)
-                        .setAppliedChunkCount(appliedChunkCount)));
+                        .setAppliedChunkCount(appliedChunkCount)
+                        .setBarrierEpoch(context.barrierEpoch().getAsLong())));
     }
 
     private void send(ServerReportMessage.Builder message) {

@@ -2,6 +2,7 @@ package org.keelfs.metadata.report;
 
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.metadata.block.ReplicaUpdater;
 import org.keelfs.metadata.membership.Roster;
@@ -12,6 +13,7 @@ import org.keelfs.metadata.membership.VolumeAccounting;
  *
  * @param applyLoop the only place where {@code accounting}, {@code judge} and receipt listeners may be called
  * @param loaded whether the checkpoint is loaded, before which the roster and the block table must not be used
+ * @param barrierEpoch the argument of the last {@link ReportServer#requestBarrier}, or 0
  */
 record ReportContext(
         Executor applyLoop,
@@ -22,4 +24,5 @@ record ReportContext(
         SharedScan scan,
         SnapshotJudge judge,
         BooleanSupplier loaded,
+        LongSupplier barrierEpoch,
         int chunkWindow) {}

@@ -51,6 +51,7 @@ public final class ReportServer implements AutoCloseable {
 
     private Listener listener = () -> {};
     private volatile boolean loaded;
+    private volatile long barrierEpoch;
     private volatile boolean closed;
 
     public ReportServer(
@@ -79,6 +80,7 @@ public final class ReportServer implements AutoCloseable {
                 new SharedScan(scanThread, scanner),
                 new SnapshotJudge(applyThread, scanThread, scanner),
                 () -> loaded,
+                () -> barrierEpoch,
                 configuration.get(ReportServerSettings.CHUNK_WINDOW));
         roster.addListener(new RosterListener() {
             @Override
@@ -115,6 +117,12 @@ public final class ReportServer implements AutoCloseable {
     /** Sets the log at promotion, and null at demotion. Only an active server judges a restarted node's snapshots. */
     public void setEditLog(@Nullable EditLog editLog) {
         context.judge().setEditLog(editLog);
+    }
+
+    /** Asks every node to mark the current end of its changes. {@link VolumeAccounting} records the marks as they arrive. */
+    public void requestBarrier(long epoch) {
+        barrierEpoch = epoch;
+        streamsByName.values().forEach(stream -> stream.getExecutor().execute(stream::requestBarrier));
     }
 
     @Override

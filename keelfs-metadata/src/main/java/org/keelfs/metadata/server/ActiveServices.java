@@ -23,6 +23,7 @@ import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.ReplicaVerifier;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.replication.RepairManager;
+import org.keelfs.metadata.replication.ReportBarrier;
 import org.keelfs.metadata.report.ReportServer;
 import org.keelfs.metadata.safemode.RollbackDetector;
 
@@ -71,7 +72,13 @@ public final class ActiveServices implements AutoCloseable {
                 applyLoop, orders, new MemberStates(state.roster()::isLost, accounting::isNodeAccounted), placement);
         ClusterView view = standing.getClusterView();
         repair = new RepairManager(
-                view, context.configuration(), standing.getRepairEvidence(), placement, orders, editLog);
+                view,
+                context.configuration(),
+                standing.getRepairEvidence(),
+                placement,
+                orders,
+                new ReportBarrier(view, editLog.getEpoch(), reportServer::requestBarrier),
+                editLog);
         repairReports = new RepairReports(
                 view,
                 repair,

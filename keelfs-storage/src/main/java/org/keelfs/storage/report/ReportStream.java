@@ -51,6 +51,7 @@ final class ReportStream {
     private long appliedSequence;
     private long sentChunkCount;
     private long appliedChunkCount;
+    private long barrierEpoch;
 
     ReportStream(
             ReportContext context,
@@ -99,6 +100,7 @@ final class ReportStream {
                 appliedSequence =
                         Math.clamp(message.getAcknowledgement().getAppliedSequence(), appliedSequence, sentSequence);
                 appliedChunkCount = message.getAcknowledgement().getAppliedChunkCount();
+                queueBarrier(message.getAcknowledgement().getBarrierEpoch());
             }
             case SNAPSHOT_REQUEST ->
                 findVolume(message.getSnapshotRequest().getVolumeId()).ifPresent(this::announceVolume);
@@ -235,6 +237,14 @@ final class ReportStream {
         }
         InventorySnapshot cursor = context.inventory().takeSnapshot(volumeIndex);
         return context.inventory().getVolumes().get(volumeIndex).state().isServing() ? cursor : null;
+    }
+
+    private void queueBarrier(long epoch) {
+        if (epoch != barrierEpoch) {
+            barrierEpoch = epoch;
+            queueMarker(
+                    changeLog.getLastSequence(), NodeReportMessage.newBuilder().setBarrierEpoch(epoch));
+        }
     }
 
     private void queueMarker(long sequence, NodeReportMessage.Builder message) {

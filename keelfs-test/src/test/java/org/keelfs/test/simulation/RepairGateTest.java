@@ -83,6 +83,40 @@ class RepairGateTest {
         cluster.assertOrderCounts(0, 0);
     }
 
+    @Test
+    void successorAwaitsTheReceiptOfItsPredecessorsCopy() throws IOException {
+        SimulatedNode active = cluster.awaitActiveServer();
+        SimulatedNode standby = cluster.nodes.serverMachines.get(1 - cluster.nodes.serverMachines.indexOf(active));
+        long blockId = cluster.writeFile("/file", 2, 0, 1);
+        cluster.runSeconds(1);
+        List<SimulatedNode> possibleTargets = cluster.nodes.storageMachines.subList(2, 9);
+        possibleTargets.forEach(node -> cluster.simulation.getNetwork().block(node, standby));
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+        cluster.simulation.runUntil(() -> cluster.findHolders(blockId).size() == 3);
+        possibleTargets.stream()
+                .filter(node -> !cluster.findHolders(blockId).contains(node))
+                .forEach(node -> cluster.simulation.getNetwork().unblock(node, standby));
+
+        cluster.failOver();
+        cluster.runSeconds(3);
+        assertThat(cluster.explainBlock(blockId)).contains("waits for every node's latest changes");
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(20);
+
+        cluster.assertOrderCounts(1, 0);
+    }
+
+    @Test
+    void successorRepairsAsSoonAsEveryNodeHasAnswered() throws IOException {
+        long blockId = cluster.writeFile("/file", 2, 0, 1);
+        cluster.failOver();
+
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+        cluster.runSeconds(1);
+
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
     /** HDFS-3921. */
     @Test
     void ordersNothingForAnUnreportedRackAcrossPromotionAndManualLeave() throws IOException {
