@@ -38,7 +38,7 @@ public final class StorageNodeCommand extends NodeCommand {
                 store,
                 services::getWriteCount,
                 runtime.getEventLoop("control"));
-        BlockTokens tokens = new BlockTokens(ClusterSecret.load(configuration), runtime.getClock(), configuration);
+        BlockTokens tokens = new BlockTokens(ClusterSecret.load(configuration), node.getTokenClock(), configuration);
         services.listen(entry.address(), new ReplicaAccess(store, tokens, node.getReadGate()));
         HeapTrimmer.start(runtime.getEventLoop("control"));
         return new StorageMonitor(node, store);

@@ -23,8 +23,8 @@ import org.keelfs.core.runtime.Clock;
  * </pre>
  */
 public final class BlockTokens implements TokenVerifier {
-    public static final ConfigKey<Duration> LIFETIME = ConfigKey.ofPositiveDuration(
-            "token.lifetime", "10h", "How long a block token is valid. It must exceed the clock skew between nodes.");
+    public static final ConfigKey<Duration> LIFETIME =
+            ConfigKey.ofPositiveDuration("token.lifetime", "10h", "How long a block token is valid.");
     public static final List<ConfigKey<?>> KEYS = List.of(LIFETIME);
 
     private static final byte FORMAT_VERSION = 1;

@@ -171,6 +171,7 @@ public final class HeartbeatServer implements AutoCloseable {
             NodeHeartbeat previous = liveness.findHeartbeat(heartbeat.getNodeName());
             liveness.recordHeartbeat(heartbeat);
             connection.send(replyTemplate.toBuilder()
+                    .setWallTimeMillis(runtime.getClock().wallTimeMillis())
                     .setSequence(heartbeat.getSequence())
                     .build());
             // Not this connection's previous heartbeat: a delayed one from the node's former process may lie between.

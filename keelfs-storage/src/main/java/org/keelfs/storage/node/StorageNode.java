@@ -14,6 +14,7 @@ import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.report.proto.HeartbeatReply;
+import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.storage.copy.CopyService;
@@ -43,6 +44,7 @@ public final class StorageNode implements AutoCloseable {
     private final LogPositionStore positionStore;
     private final ReportService reports;
     private final List<HeartbeatSender> heartbeatSenders = new ArrayList<>();
+    private final TokenClock tokenClock;
     private final OrderLog orderLog;
     private final Scrubber scrubber;
     private final DuplicateRemover duplicateRemover;
@@ -62,6 +64,7 @@ public final class StorageNode implements AutoCloseable {
         heartbeatLoop = runtime.getEventLoop("heartbeat");
         heartbeatLoop.raisePriority();
         positionStore = new LogPositionStore(runtime, controlLoop, store);
+        tokenClock = new TokenClock(runtime.getClock());
         orderLog = new OrderLog(runtime.getClock());
         List<NodeAddress> servers = configuration.get(ClusterSettings.METADATA_SERVERS);
         Duration heartbeatInterval = configuration.get(StorageNodeSettings.HEARTBEAT_INTERVAL);
@@ -137,6 +140,11 @@ public final class StorageNode implements AutoCloseable {
         return readGate::isReadable;
     }
 
+    /** Returns the clock by which block tokens expire on this node. */
+    public Clock getTokenClock() {
+        return tokenClock;
+    }
+
     /** Returns the number of copy orders received since the start, including refused ones. */
     public long getCopyOrderCount() {
         return orderLog.getCopyCount();
@@ -182,6 +190,9 @@ public final class StorageNode implements AutoCloseable {
         @Override
         public void onReply(HeartbeatReply reply, long latencyNanos) {
             heartbeatLatencyListener.accept(latencyNanos);
+            if (reply.hasWallTimeMillis()) {
+                tokenClock.recordServerTime(serverIndex, reply.getWallTimeMillis());
+            }
             if (reply.getActive() && reply.getRefusal().isEmpty()) {
                 controlLoop.execute(() -> positionStore.observePosition(reply.getNamespaceId(), reply.getPosition()));
             }

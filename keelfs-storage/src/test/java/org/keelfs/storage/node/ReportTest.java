@@ -1,6 +1,7 @@
 package org.keelfs.storage.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.MessageLite;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import org.keelfs.core.report.proto.ReportWelcome;
 import org.keelfs.core.report.proto.ServerReportMessage;
 import org.keelfs.core.report.proto.SnapshotBegin;
 import org.keelfs.core.report.proto.SnapshotVerdict;
+import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.sim.SimulatedDisk;
@@ -169,6 +171,20 @@ class ReportTest {
     }
 
     @Test
+    void datesTokensByTheEarlierOfItsOwnClockAndTheServers() {
+        Clock tokenClock = storage.node.getTokenClock();
+        long startMillis = tokenClock.wallTimeMillis();
+        long dayMillis = Duration.ofDays(1).toMillis();
+
+        assertThat(getTokenTimeAfterReply(startMillis - dayMillis)).isCloseTo(startMillis - dayMillis, within(2_000L));
+        assertThat(getTokenTimeAfterReply(startMillis + dayMillis)).isCloseTo(startMillis, within(10_000L));
+
+        getTokenTimeAfterReply(startMillis);
+        storage.machine.jumpWallClock(Duration.ofDays(1));
+        assertThat(tokenClock.wallTimeMillis()).isCloseTo(startMillis, within(2_000L));
+    }
+
+    @Test
     void trashesDuplicateOnlyAfterItsListedReplicaWasAccepted() throws IOException {
         Path acceptedDuplicate = SimulatedStorageNode.VOLUME.resolve("blocks/1/1_9_0.finalized");
         Path rejectedDuplicate = SimulatedStorageNode.VOLUME.resolve("blocks/2/2_9_0.finalized");
@@ -190,6 +206,14 @@ class ReportTest {
         assertThat(disk.exists(acceptedDuplicate)).isFalse();
         assertThat(disk.exists(rejectedDuplicate)).isTrue();
         assertThat(heartbeats.getLast().getUptimeMillis()).isBetween(10_000L, 13_000L);
+    }
+
+    private long getTokenTimeAfterReply(long serverWallTimeMillis) {
+        heartbeatReply = HeartbeatReply.newBuilder()
+                .setWallTimeMillis(serverWallTimeMillis)
+                .build();
+        simulation.runFor(Duration.ofSeconds(2));
+        return storage.node.getTokenClock().wallTimeMillis();
     }
 
     /** Returns the volume's id. */
