@@ -54,9 +54,15 @@ public final class KeelfsDeployment implements Deployment {
     private static final String WARM_UP_KEY = NodeSettings.WARM_UP_ROUNDS.name();
     private static final String INTERVAL_KEY = CheckpointSettings.INTERVAL_RECORDS.name();
 
-    /** As in {@code conf/jvm/storage-node.options}. */
-    private static final List<String> PRIORITY_OPTIONS =
-            List.of("-XX:ThreadPriorityPolicy=1", "-XX:JavaPriority10_To_OSPriority=-10");
+    /**
+     * The priorities are those of {@code conf/jvm/storage-node.options}. A host's first snapshots contain no changes, so
+     * with pruned branches all its nodes would return to profiled code at the next report storm (journal/0200).
+     */
+    private static final List<String> HOST_OPTIONS = List.of(
+            "-XX:ThreadPriorityPolicy=1",
+            "-XX:JavaPriority10_To_OSPriority=-10",
+            "-XX:PerMethodTrapLimit=0",
+            "-XX:PerBytecodeTrapLimit=0");
 
     private final DatasetSpec dataset;
     private final long checkpointIntervalRecords;
@@ -102,7 +108,7 @@ public final class KeelfsDeployment implements Deployment {
                 ports.getFirstPort(),
                 Map.copyOf(cluster.getConfiguration().getEntries()));
         fleet = new StorageFleet<>(
-                KeelfsStorageHost.class, SyntheticStorageHost.class.getName(), spec, PRIORITY_OPTIONS, runDirectory);
+                KeelfsStorageHost.class, SyntheticStorageHost.class.getName(), spec, HOST_OPTIONS, runDirectory);
     }
 
     /** Builds the dataset unless an earlier run has, and returns its directory. */
