@@ -97,3 +97,5 @@ So our explanation above, that replay competes with reports for memory, is at be
 nodes: the first read is sent only after the checkpoint has loaded, to nodes with a cold page cache and no free processor, and one
 read is in flight at a time. Fetching the log while the checkpoint loads is the next thing to try. It would help reads most, since
 the reports ended at 6.2 s and the grace period follows them. The report threads waited for a processor for 19 s and ran for 37.
+
+That guess was wrong too: see [0200](0200-the-compile-queue.md).
