@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.hadoop.fs.FileSystem;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.dataset.Dataset;
 import org.keelfs.bench.deployment.BenchCommand;
 import org.keelfs.bench.deployment.Deployment;
@@ -71,7 +72,7 @@ public final class ThroughputCommand extends BenchCommand {
      */
     @Option(
             names = "--pin-threads",
-            description = "Before each interval, gives the busy threads of all processes fixed processors.")
+            description = "Before each interval, gives the busiest threads of all processes one processor each.")
     private boolean pinsThreads;
 
     @Option(
@@ -87,6 +88,8 @@ public final class ThroughputCommand extends BenchCommand {
                     "Also measures KeelFS at 40,000 operations per second during checkpoints, the loss of a journal node, the deletion of the largest directory, and the repair of a node's replicas.")
     private boolean disturbs;
 
+    private @Nullable ThreadPinning pinning;
+
     @Override
     protected void runBenchmark(Path runDirectory, Results results) throws IOException {
         if (disturbs && options.getSystem() == SystemKind.KEELFS) {
@@ -98,6 +101,7 @@ public final class ThroughputCommand extends BenchCommand {
                 Load load =
                         Load.startLightClients(loadOptions.createSpec("light", deployment, !disturbs), runDirectory)) {
             long epoch = deployment.getEpoch();
+            pinning = pinsThreads ? new ThreadPinning() : null;
             loadOptions.warmUp(load, results);
             double callsPerSecond =
                     loadOptions.getOperationsPerSecond() * loadOptions.getMix().getCallsPerOperation();
@@ -266,9 +270,7 @@ public final class ThroughputCommand extends BenchCommand {
     private Step measureDuring(Load load, double callsPerSecond, Action action, Results results) throws IOException {
         load.pause();
         load.setRate(loadOptions.getMix(), callsPerSecond / loadOptions.getMix().getCallsPerOperation());
-        if (pinsThreads) {
-            ThreadPinning pinning = new ThreadPinning();
-            LoadOptions.sleep(Duration.ofMillis(300));
+        if (pinning != null) {
             pinning.pinBusyThreads();
         }
         LoadOptions.sleep(Duration.ofSeconds(1));

@@ -13,45 +13,44 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.PrimitiveIterator;
 import org.keelfs.core.libc.NativeFunctions;
 
 /**
- * Gives each busy thread of this JVM's children a fixed processor, so that all processors get about the same load. Some
- * virtual machines' kernels queue woken threads on a few processors while others are idle.
+ * Gives the busiest threads of this JVM's children one processor each. Some virtual machines' kernels queue woken threads on
+ * a few processors while others are idle. All other threads may run anywhere: their load comes in bursts, and a burst on a
+ * fixed processor would saturate the event loop that shares it.
  */
 @SuppressWarnings("restricted")
 public final class ThreadPinning {
     private static final int MASK_WORD_COUNT = 16;
-    private static final double MIN_BUSY_SHARE = 0.03;
+
+    /** The first processors, which the kernel fills first, get no pinned thread. */
+    private static final double FREE_PROCESSOR_SHARE = 0.25;
+
+    private static final String COMPILER_THREAD_NAME = "CompilerThre";
     private static final MethodHandle SET_AFFINITY = link("sched_setaffinity");
     private static final MethodHandle GET_AFFINITY = link("sched_getaffinity");
 
-    private record Processor(int index, long busyNanos) {}
-
-    private final long startNanos = System.nanoTime();
     private final Map<Integer, Long> startBusyNanosByThread = readBusyNanos();
 
-    /** Distributes the threads by their processor time since this object was created. Idle ones may run anywhere. */
+    /** Ranks the threads by their processor time since this object was created, and pins the first ones. */
     public void pinBusyThreads() {
         Map<Integer, Long> busyNanosByThread = readBusyNanos();
         busyNanosByThread.replaceAll((thread, nanos) -> nanos - startBusyNanosByThread.getOrDefault(thread, 0L));
-        double minBusyNanos = MIN_BUSY_SHARE * (System.nanoTime() - startNanos);
         BitSet allowedProcessors = callWithMask(GET_AFFINITY, 0, new BitSet());
-        PriorityQueue<Processor> processors = new PriorityQueue<>(Comparator.comparingLong(Processor::busyNanos));
-        allowedProcessors.stream().forEach(index -> processors.add(new Processor(index, 0)));
+        PrimitiveIterator.OfInt unassignedProcessors = allowedProcessors.stream()
+                .skip((long) (FREE_PROCESSOR_SHARE * allowedProcessors.cardinality()))
+                .iterator();
         for (Map.Entry<Integer, Long> thread : busyNanosByThread.entrySet().stream()
                 .sorted(Map.Entry.<Integer, Long>comparingByValue().reversed())
                 .toList()) {
             BitSet mask = allowedProcessors;
-            if (thread.getValue() >= minBusyNanos) {
-                Processor processor = processors.remove();
-                processors.add(new Processor(processor.index(), processor.busyNanos() + thread.getValue()));
+            if (unassignedProcessors.hasNext()) {
                 mask = new BitSet();
-                mask.set(processor.index());
+                mask.set(unassignedProcessors.nextInt());
             }
             callWithMask(SET_AFFINITY, thread.getKey(), mask);
         }
@@ -63,9 +62,12 @@ public final class ThreadPinning {
             try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/" + child.pid() + "/task"))) {
                 for (Path thread : threads) {
                     String statistics = Files.readString(thread.resolve("schedstat"));
+                    // A compiler's work in the warm-up says nothing about the next interval.
+                    boolean isCompiler =
+                            Files.readString(thread.resolve("comm")).contains(COMPILER_THREAD_NAME);
                     busyNanosByThread.put(
                             Integer.valueOf(thread.getFileName().toString()),
-                            Long.valueOf(statistics.substring(0, statistics.indexOf(' '))));
+                            isCompiler ? 0 : Long.parseLong(statistics.substring(0, statistics.indexOf(' '))));
                 }
             } catch (IOException _) {
                 // A thread or the process has exited. The remaining threads keep their processors.

@@ -89,6 +89,16 @@ public final class ProcessRuntime implements NodeRuntime, Clock, AutoCloseable {
 
     @Override
     public Executor getWorkerPool(String name, int threadCount) {
+        return getPool(name, threadCount, Thread.NORM_PRIORITY);
+    }
+
+    /** The JVM passes the priority on to Linux only with the options in {@code conf/jvm}. */
+    @Override
+    public Executor getBackgroundPool(String name, int threadCount) {
+        return getPool(name, threadCount, Thread.MIN_PRIORITY);
+    }
+
+    private Executor getPool(String name, int threadCount, int priority) {
         ThreadPoolExecutor pool = workerPools.computeIfAbsent(name, _ -> {
             ThreadPoolExecutor created = new ThreadPoolExecutor(
                     threadCount,
@@ -96,7 +106,7 @@ public final class ProcessRuntime implements NodeRuntime, Clock, AutoCloseable {
                     60,
                     SECONDS,
                     new LinkedBlockingQueue<>(),
-                    new DefaultThreadFactory(name, true),
+                    new DefaultThreadFactory(name, true, priority),
                     new ThreadPoolExecutor.DiscardPolicy());
             created.allowCoreThreadTimeOut(true);
             return created;

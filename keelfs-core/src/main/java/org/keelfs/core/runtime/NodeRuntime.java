@@ -31,6 +31,11 @@ public interface NodeRuntime {
      */
     Executor getWorkerPool(String name, int threadCount);
 
+    /** Like {@link #getWorkerPool}, with threads that yield to the others when processors are scarce. */
+    default Executor getBackgroundPool(String name, int threadCount) {
+        return getWorkerPool(name, threadCount);
+    }
+
     /** Returns the number of processors to divide parallel work among. */
     int getProcessorCount();
 

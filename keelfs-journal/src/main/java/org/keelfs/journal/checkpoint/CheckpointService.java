@@ -32,7 +32,7 @@ public final class CheckpointService implements AutoCloseable {
             throws IOException {
         this.store = store;
         this.restoreEpoch = restoreEpoch;
-        this.diskPool = runtime.getWorkerPool("checkpoint-disk", DISK_THREAD_COUNT);
+        this.diskPool = runtime.getBackgroundPool("checkpoint-disk", DISK_THREAD_COUNT);
         this.listener = runtime.getNetwork()
                 .listen(
                         address,

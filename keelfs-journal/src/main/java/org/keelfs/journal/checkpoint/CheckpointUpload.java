@@ -43,7 +43,7 @@ final class CheckpointUpload {
             CompletableFuture<Void> result) {
         this.runtime = runtime;
         this.eventLoop = eventLoop;
-        this.sourceThread = runtime.getWorkerPool("checkpoint-upload", 1);
+        this.sourceThread = runtime.getBackgroundPool("checkpoint-upload", 1);
         this.channels = channels;
         this.checkpoint = checkpoint;
         this.source = source;

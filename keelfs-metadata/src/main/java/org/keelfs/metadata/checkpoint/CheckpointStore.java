@@ -58,7 +58,7 @@ public final class CheckpointStore implements AutoCloseable {
         this.client = client;
         layout = new CheckpointLayout(components);
         loader = new CheckpointLoader(runtime, layout, cache, client::fetchChunk);
-        writerThread = runtime.getWorkerPool("checkpoint-write", 1);
+        writerThread = runtime.getBackgroundPool("checkpoint-write", 1);
         chunkIntervalNanos =
                 layout.getChunkBytes() * 1_000_000_000L / configuration.get(CheckpointSettings.CACHE_BANDWIDTH);
     }

@@ -2,13 +2,16 @@ package org.keelfs.metadata.replication;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.metadata.block.BlockTable;
 
 /**
- * Takes a {@link BlockCensus} on a quarter of the processors, so that client calls do not notice. There is no list of a
+ * Takes a {@link BlockCensus} on a quarter of the processors and at a low priority, so that client calls do not notice. There is no list of a
  * node's blocks or of under-replicated blocks to maintain; this pass replaces both.
  */
 final class CensusScanner {
@@ -35,25 +38,29 @@ final class CensusScanner {
             NodeCounts counts, BitSet presumedAbsentVolumes, int maxUnreadableCount, Consumer<BlockCensus> callback) {
         NodeRuntime runtime = cluster.runtime();
         int slotCount = cluster.blocks().getSlotCount();
-        int taskCount = Math.clamp(slotCount / MIN_SLOTS_PER_TASK, 1, Math.max(1, runtime.getProcessorCount() / 4));
+        int threadCount = Math.max(1, runtime.getProcessorCount() / 4);
+        int taskCount = Math.clamp(slotCount / MIN_SLOTS_PER_TASK, 1, threadCount);
         int slotsPerTask = Math.ceilDiv(slotCount, taskCount);
         // Blocks that cannot be repaired must not fill the candidate lists of every pass.
         int rotation = random.nextInt(slotsPerTask);
-        runtime.getWorkerPool("census", 1).execute(() -> {
-            BlockCensus[] parts = new BlockCensus[taskCount];
-            runtime.runParallel(taskCount, taskIndex -> {
-                BlockCensus part = new BlockCensus(BlockCensus.MAX_CANDIDATE_COUNT / taskCount, maxUnreadableCount);
-                int fromSlot = taskIndex * slotsPerTask;
-                int toSlot = Math.min(slotCount, fromSlot + slotsPerTask);
-                int startSlot = Math.min(toSlot, fromSlot + rotation);
-                scanSlots(startSlot, toSlot, presumedAbsentVolumes, counts, part);
-                scanSlots(fromSlot, startSlot, presumedAbsentVolumes, counts, part);
-                parts[taskIndex] = part;
-            });
-            BlockCensus census = new BlockCensus(BlockCensus.MAX_CANDIDATE_COUNT, maxUnreadableCount);
-            Arrays.stream(parts).forEach(census::addAll);
-            cluster.applyLoop().execute(() -> callback.accept(census));
-        });
+        Executor pool = runtime.getBackgroundPool("census-scan", threadCount);
+        BlockCensus[] parts = new BlockCensus[taskCount];
+        AtomicInteger unfinishedCount = new AtomicInteger(taskCount);
+        IntStream.range(0, taskCount)
+                .forEach(taskIndex -> pool.execute(() -> {
+                    BlockCensus part = new BlockCensus(BlockCensus.MAX_CANDIDATE_COUNT / taskCount, maxUnreadableCount);
+                    int fromSlot = taskIndex * slotsPerTask;
+                    int toSlot = Math.min(slotCount, fromSlot + slotsPerTask);
+                    int startSlot = Math.min(toSlot, fromSlot + rotation);
+                    scanSlots(startSlot, toSlot, presumedAbsentVolumes, counts, part);
+                    scanSlots(fromSlot, startSlot, presumedAbsentVolumes, counts, part);
+                    parts[taskIndex] = part;
+                    if (unfinishedCount.decrementAndGet() == 0) {
+                        BlockCensus census = new BlockCensus(BlockCensus.MAX_CANDIDATE_COUNT, maxUnreadableCount);
+                        Arrays.stream(parts).forEach(census::addAll);
+                        cluster.applyLoop().execute(() -> callback.accept(census));
+                    }
+                }));
     }
 
     private void scanSlots(
