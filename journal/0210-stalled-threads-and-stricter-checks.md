@@ -24,9 +24,9 @@ Each has a regression test. None lost a byte or gave a wrong answer.
 | Seeds per hit | Bug | Fix |
 | --- | --- | --- |
 | Once in 100,000 | Most journal nodes restarted while the active kept running and some witness was missing. The nodes stayed unverified, because only an election uses the rule that every node has answered, and the active kept its epoch. The seed had one server that had lost its disk, but a standby that is down is enough: an outage without end, with every journal node up. | An active that reaches every node, and has had too few verified ones for an election timeout, ends its epoch. Any server may start an election at any time, so the model is unchanged. |
-| Once in 560,000 | A journal node showed as voting 2 ms before it had saved that. It crashed, a second node's disk was replaced meanwhile, and two of three nodes never voted again. An operator who follows the runbook relies on that status. | The status waits for the save. |
+| Once in 560,000 | A journal node showed as voting 2 ms before it had saved that. It crashed, a second node's disk was replaced meanwhile, and two of three nodes never voted again. An operator who follows the runbook relies on that status. | The node votes only after the save. Delaying only its own status, as we first did, left out `admin wait-healthy`, which asks a server. |
 | 50 | A replica's creation renamed a spare file and then found no descriptor to open it. The empty file stayed until the next restart. | It is deleted. |
-| 7,000 | A restore moved a file out of the trash and then failed to read it. The replica was neither served nor found by the next restore. | It goes back to the trash. |
+| About 6,000 | A restore moved a file out of the trash and then failed to read it. The replica was neither served nor found by the next restore. | It goes back to the trash. |
 | By reading | A restore listed the whole trash again for each replica, which is quadratic. | One listing |
 | By reading | The members of a replayed close stayed in memory until their block was repaired or deleted. | A sweep of 200 entries every 20 ms, which stops when none is left |
 

@@ -161,7 +161,7 @@ public final class JournalNode implements AutoCloseable {
     private JournalNodeStatus createStatus() {
         SegmentedLog log = replica.getLog();
         return new JournalNodeStatus(
-                replica.isDurablyVoting(),
+                replica.isVoting(),
                 replica.isAdmitted(),
                 replica.getPromisedEpoch(),
                 log.getBase().getTransactionId() + 1,

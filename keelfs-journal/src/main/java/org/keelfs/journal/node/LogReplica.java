@@ -95,13 +95,9 @@ final class LogReplica {
         return log.hasDamageAfter(getCommitted());
     }
 
+    /** The end of a recovery counts only once it is durable, because an operator may then replace the next disk. */
     boolean isVoting() {
-        return !state.getRecovering() && !hasUncommittedDamage();
-    }
-
-    /** Returns whether the node votes, and would still do so after a crash. */
-    boolean isDurablyVoting() {
-        return isVoting() && !durablyRecovering;
+        return !state.getRecovering() && !durablyRecovering && !hasUncommittedDamage();
     }
 
     boolean isAdmitted() {

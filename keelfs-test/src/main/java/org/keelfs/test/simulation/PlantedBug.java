@@ -34,7 +34,7 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "A journal node votes with an empty or old disk",
                     "journal.node.LogReplica",
-                    "!state.getRecovering() && !hasUncommittedDamage()",
+                    "!state.getRecovering() && !durablyRecovering && !hasUncommittedDamage()",
                     "true"),
             new PlantedBug(
                     "A journal node accepts an old epoch",
