@@ -101,11 +101,17 @@ final class DataClient implements Closeable {
     }
 
     private void writeFile(Path file, long length) throws IOException {
-        try (FSDataOutputStream output = fileSystem.create(file, false)) {
+        // A failed stream throws the same exception from close, which try-with-resources would try to add to itself.
+        FSDataOutputStream output = fileSystem.create(file, false);
+        try {
             for (long offset = 0; offset < length; offset += TRANSFER_BYTES) {
                 output.write(pattern, (int) (offset % PATTERN_BYTES), (int) Math.min(TRANSFER_BYTES, length - offset));
             }
+        } catch (IOException e) {
+            IOUtils.closeStream(output);
+            throw e;
         }
+        output.close();
     }
 
     private void verifyFile(Path file, long length) throws IOException {
