@@ -60,6 +60,50 @@ class WitnessTest {
     }
 
     @Test
+    void staleReportOfNonVotingNodeDoesNotVouchForOldDisk() {
+        SimulatedNode recoveringNode = cluster.journalMachines.get(2);
+        SimulatedNode active = cluster.serverMachines.get(0);
+        SimulatedNode standby = cluster.serverMachines.get(1);
+        recoveringNode.crash();
+        recoveringNode.getDisk().erase();
+        simulation.getNetwork().block(active, recoveringNode);
+        cluster.startJournalNode(2);
+        cluster.runPastTimeouts();
+        // From here on, the standby's last report from that node says that it does not vote.
+        standby.pause();
+        simulation.getNetwork().block(recoveringNode, standby);
+        simulation.getNetwork().unblock(active, recoveringNode);
+        simulation.runUntil(() -> cluster.getNodeStatus(2).voting());
+        cluster.journalMachines.get(1).crash();
+        SimulatedDisk.Snapshot oldDisk = firstDisk.createSnapshot();
+        long lastId = cluster.writeRecords(1);
+        simulation.getNetwork().isolate(recoveringNode);
+        active.crash();
+        cluster.journalMachines.get(0).crash();
+        firstDisk.restore(oldDisk);
+        startFirstTwoNodes();
+
+        standby.resume();
+        simulation.runFor(LONGER_THAN_ANY_TIMEOUT);
+        assertThat(cluster.findActiveServer()).isEmpty();
+
+        simulation.getNetwork().heal();
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+    @Test
+    void restartedNodesElectWithoutEveryWitnessWhileTheThirdHasAnEmptyDisk() {
+        long lastId = cluster.writeRecords(10);
+        simulation.getNodes().forEach(SimulatedNode::losePower);
+        cluster.journalMachines.get(2).getDisk().erase();
+
+        cluster.startStoppedJournalNodes();
+        cluster.startServer(1);
+
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+    @Test
     void forgottenPromiseDoesNotReviveDeposedWriter() {
         ModelServer deposed = cluster.getServer(0);
         cluster.serverMachines.get(0).pause();

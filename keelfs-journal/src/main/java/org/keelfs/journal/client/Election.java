@@ -1,7 +1,10 @@
 package org.keelfs.journal.client;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
@@ -38,6 +41,13 @@ final class Election {
     private final BitSet promised = new BitSet();
     private final BitSet promisedLate = new BitSet();
     private final BitSet confirmed = new BitSet();
+    /** The nodes that did not vote, and were asked for a confirmation to find out whether that is still so. */
+    private final BitSet queried = new BitSet();
+
+    /** The end of the log of each queried node that has replied. Its later reports are newer than every promise. */
+    private final Map<Integer, Position> logEndsByQueriedNode = new HashMap<>();
+
+    private final BitSet confirmedNonVoters = new BitSet();
     private Phase phase = Phase.PREPARING;
     private Position bestPosition = Positions.ORIGIN;
     private long tickCount;
@@ -88,6 +98,8 @@ final class Election {
 
     void onReport(NodeLink link) {
         NodeReport report = link.getReport();
+        confirmedNonVoters.set(
+                link.getIndex(), !report.getVoting() && logEndsByQueriedNode.containsKey(link.getIndex()));
         if (phase == Phase.PREPARING
                 && link.isVoting()
                 && !asked.get(link.getIndex())
@@ -100,6 +112,9 @@ final class Election {
 
     void onPromise(NodeLink link, Promise promise) {
         int index = link.getIndex();
+        if (promise.getEpoch() == epoch && promise.getConfirmation() && queried.get(index)) {
+            logEndsByQueriedNode.put(index, promise.getLast());
+        }
         if (promise.getEpoch() != epoch || !asked.get(index)) {
             return;
         }
@@ -117,6 +132,9 @@ final class Election {
     }
 
     void onDisconnected(NodeLink link) {
+        queried.clear(link.getIndex());
+        logEndsByQueriedNode.remove(link.getIndex());
+        confirmedNonVoters.clear(link.getIndex());
         forget(link);
         updatePhase();
     }
@@ -138,8 +156,20 @@ final class Election {
             phase = Phase.CONFIRMING;
             getVoters().forEach(link -> sendPrepare(link, true));
             witness.raise(epoch, Positions.ORIGIN);
-        } else if (phase == Phase.CONFIRMING && isQuorum(confirmed) && isEpochRecorded()) {
+        } else if (phase == Phase.CONFIRMING && isQuorum(confirmed, this::isExcused) && isEpochRecorded()) {
             phase = Phase.WON;
+        }
+        if (phase == Phase.CONFIRMING) {
+            queryNonVoters();
+        }
+    }
+
+    private void queryNonVoters() {
+        for (NodeLink link : links.getAll()) {
+            if (isReportedNonVoter(link) && !queried.get(link.getIndex())) {
+                queried.set(link.getIndex());
+                sendPrepare(link, true);
+            }
         }
     }
 
@@ -154,17 +184,36 @@ final class Election {
         return tickCount > TIMEOUT_TICK_COUNT || (retryCanHelp && (!isQuorum(possibleVoters) || witness.isFailing()));
     }
 
+    /** Returns whether {@code answered} would be a quorum if the reports of the other nodes were current. */
+    private boolean isQuorum(BitSet answered) {
+        return isQuorum(answered, Election::isReportedNonVoter);
+    }
+
     /**
      * A restarted node may have an old disk that no mark reveals, and so have forgotten records or a promise. If the
-     * majority depends on one, it needs the other nodes' answers too, or every server's witness. No timeout replaces
-     * them (invariant I2).
+     * majority depends on one, it needs the answers of the other nodes that are not {@code excused}, or every server's
+     * witness. No timeout replaces them (invariant I2).
      */
-    private boolean isQuorum(BitSet answered) {
+    private boolean isQuorum(BitSet answered, Predicate<NodeLink> excused) {
         int verifiedCount = links.count(link -> answered.get(link.getIndex()) && isVerified(link.getReport()));
-        int awaitedCount =
-                links.count(link -> !answered.get(link.getIndex()) && (link.isVoting() || !link.isReachable()));
+        int awaitedCount = links.count(link -> !answered.get(link.getIndex()) && !excused.test(link));
         return answered.cardinality() >= links.getMajority()
                 && (verifiedCount >= links.getMajority() || awaitedCount == 0);
+    }
+
+    /**
+     * A node that does not vote is one of the minority that may have lost data, which vouches for a voter's disk, but only
+     * if it says so after the promises. Two such nodes can say so at different times, so neither may be ahead of the voters.
+     */
+    private boolean isExcused(NodeLink link) {
+        Position logEnd = logEndsByQueriedNode.get(link.getIndex());
+        return logEnd != null
+                && confirmedNonVoters.get(link.getIndex())
+                && (confirmedNonVoters.cardinality() == 1 || !Positions.isBefore(bestPosition, logEnd));
+    }
+
+    private static boolean isReportedNonVoter(NodeLink link) {
+        return link.isReachable() && !link.isVoting();
     }
 
     private boolean isVerified(NodeReport report) {
