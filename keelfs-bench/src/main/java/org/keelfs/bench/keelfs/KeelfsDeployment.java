@@ -55,12 +55,15 @@ public final class KeelfsDeployment implements Deployment {
     private static final String INTERVAL_KEY = CheckpointSettings.INTERVAL_RECORDS.name();
 
     /**
-     * The priorities are those of {@code conf/jvm/storage-node.options}. A host's first snapshots contain no changes, so
-     * with pruned branches all its nodes would return to profiled code at the next report storm (journal/0200).
+     * Heartbeats have the priority of {@code conf/jvm/storage-node.options}. Copies and the JIT compiler yield to the servers,
+     * with which real nodes would share no processor. A host's first snapshots contain no changes, so with pruned branches all
+     * its nodes would return to profiled code at the next report storm (journal/0200).
      */
     private static final List<String> HOST_OPTIONS = List.of(
             "-XX:ThreadPriorityPolicy=1",
             "-XX:JavaPriority10_To_OSPriority=-10",
+            "-XX:JavaPriority1_To_OSPriority=10",
+            "-XX:CompilerThreadPriority=10",
             "-XX:PerMethodTrapLimit=0",
             "-XX:PerBytecodeTrapLimit=0");
 

@@ -99,8 +99,8 @@ public final class BlockCensus {
         Arrays.stream(memberNodeIndexes).forEach(neededLeavingNodes::set);
     }
 
-    void addHealthyBlock() {
-        closedBlockCount++;
+    void addHealthyBlocks(int blockCount) {
+        closedBlockCount += blockCount;
     }
 
     void addClosedBlock(BlockAssessment block, NodeCounts counts, BlockTable blocks) {

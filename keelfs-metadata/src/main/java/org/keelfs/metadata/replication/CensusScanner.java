@@ -17,12 +17,6 @@ import org.keelfs.metadata.block.BlockTable;
 final class CensusScanner {
     private static final int MIN_SLOTS_PER_TASK = 1 << 18;
 
-    /**
-     * Keeps the hot loop in a small method that is called often. A rare branch in the assessment then deoptimizes none of
-     * it, which would make all threads contend for the JIT compiler's profile counters.
-     */
-    private static final int MAX_SLOTS_PER_BATCH = 256;
-
     private final ClusterView cluster;
     private final RepairEvidence evidence;
     private final RandomGenerator random;
@@ -68,19 +62,22 @@ final class CensusScanner {
         BlockTable blocks = cluster.blocks();
         HealthyBlockFilter filter = new HealthyBlockFilter(cluster, presumedAbsentVolumes);
         BlockAssessment assessment = new BlockAssessment(cluster, evidence, presumedAbsentVolumes);
-        int slot = fromSlot;
-        while (slot < toSlot) {
-            int batchEndSlot = slot + Math.min(MAX_SLOTS_PER_BATCH, toSlot - slot);
-            int irregularSlot = cluster.locations().findIrregularSlot(slot, batchEndSlot);
-            slot = filter.skipHealthySlots(slot, irregularSlot < 0 ? batchEndSlot : irregularSlot, census);
-            long blockId = slot == batchEndSlot ? BlockTable.NO_BLOCK : blocks.getBlockIdAt(slot++);
-            if (blockId == BlockTable.NO_BLOCK) {
-                continue;
-            }
-            if (assessment.assessBlock(blockId)) {
-                census.addClosedBlock(assessment, counts, blocks);
-            } else {
-                census.addOpenBlock(blocks.getMembers(blockId));
+        for (int firstSlot = fromSlot; firstSlot < toSlot; firstSlot += Long.SIZE) {
+            int batchSlotCount = Math.min(Long.SIZE, toSlot - firstSlot);
+            long healthyBits = filter.findHealthySlots(firstSlot, batchSlotCount);
+            census.addHealthyBlocks(Long.bitCount(healthyBits));
+            for (long otherBits = ~healthyBits & (-1L >>> -batchSlotCount);
+                    otherBits != 0;
+                    otherBits &= otherBits - 1) {
+                long blockId = blocks.getBlockIdAt(firstSlot + Long.numberOfTrailingZeros(otherBits));
+                if (blockId == BlockTable.NO_BLOCK) {
+                    continue;
+                }
+                if (assessment.assessBlock(blockId)) {
+                    census.addClosedBlock(assessment, counts, blocks);
+                } else {
+                    census.addOpenBlock(blocks.getMembers(blockId));
+                }
             }
         }
     }

@@ -34,34 +34,38 @@ final class HealthyBlockFilter {
     }
 
     /**
-     * Counts the healthy blocks from {@code fromSlot} on in {@code census}, and returns the slot of the first other block,
-     * or {@code toSlot}. The slots in that range must be regular.
+     * Returns a bit for each of up to 64 slots from {@code firstSlot} on, which is set if the slot is regular and its block
+     * is closed with exactly its target on distinct racks.
+     *
+     * <p>No branch depends on a block's health. One that is first taken when a node fails would deoptimize this loop, and
+     * all threads of the census would contend for the JIT compiler's profile counters (journal/0231).
      */
-    int skipHealthySlots(int fromSlot, int toSlot, BlockCensus census) {
-        for (int slot = fromSlot; slot < toSlot; slot++) {
-            long blockId = blocks.getBlockIdAt(slot);
-            if (blockId != BlockTable.NO_BLOCK) {
-                if (!isHealthy(blockId)) {
-                    return slot;
-                }
-                census.addHealthyBlock();
+    long findHealthySlots(int firstSlot, int slotCount) {
+        long healthyBits = 0;
+        for (int offset = 0; offset < slotCount; offset++) {
+            long blockId = blocks.getBlockIdAt(firstSlot + offset);
+            if (blockId != BlockTable.NO_BLOCK && !blocks.isOpen(blockId)) {
+                healthyBits |= (computeMismatch(blockId) - 1L) >>> (Long.SIZE - 1) << offset;
             }
         }
-        return toSlot;
+        int endSlot = firstSlot + slotCount;
+        for (int slot = locations.findIrregularSlot(firstSlot, endSlot);
+                slot >= 0;
+                slot = locations.findIrregularSlot(slot + 1, endSlot)) {
+            healthyBits &= ~(1L << (slot - firstSlot));
+        }
+        return healthyBits;
     }
 
-    /** Returns whether the existing block, whose slot is regular, is closed with exactly its target on distinct racks. */
-    private boolean isHealthy(long blockId) {
-        if (blocks.isOpen(blockId)) {
-            return false;
-        }
+    /** Returns 0 if the numbers of replicas and of racks both equal the block's target, and otherwise a positive value. */
+    private int computeMismatch(long blockId) {
         locations.collectCurrentVolumes(blockId, volumeIndexes);
         long rackBits = 0;
         for (int position = 0; position < volumeIndexes.size(); position++) {
             int volumeIndex = volumeIndexes.getInt(position);
             rackBits |= volumeIndex < rackBitsByVolume.length ? rackBitsByVolume[volumeIndex] : 0;
         }
-        return Long.bitCount(rackBits) == volumeIndexes.size()
-                && volumeIndexes.size() == blocks.getReplication(blockId);
+        int target = blocks.getReplication(blockId);
+        return (Long.bitCount(rackBits) ^ target) | (volumeIndexes.size() ^ target);
     }
 }

@@ -43,12 +43,12 @@ public final class CopyService {
         this.store = store;
         incomingContext = new ThrottledIo(
                 loop,
-                runtime.getWorkerPool("copy-write", WRITER_THREAD_COUNT),
+                runtime.getBackgroundPool("copy-write", WRITER_THREAD_COUNT),
                 store,
                 new BandwidthLimiter(runtime.getClock(), loop, bytesPerSecond));
         ThrottledIo outgoingContext = new ThrottledIo(
                 loop,
-                runtime.getWorkerPool("copy-read", READER_THREAD_COUNT),
+                runtime.getBackgroundPool("copy-read", READER_THREAD_COUNT),
                 store,
                 new BandwidthLimiter(runtime.getClock(), loop, bytesPerSecond));
         listener = runtime.getNetwork()
