@@ -16,7 +16,9 @@ the storage nodes' clocks, and every read and write failed until the clock retur
 
 Heartbeat replies carry the server's wall time. A wrong clock can now only make tokens last longer.
 
-## What remains
+## The first second
 
-After a server's clock jumps back by more than `token.lifetime`, its new tokens are refused until the next heartbeat, at most
-1 s. A read retries through that. A writer that opens a pipeline in that second can fail, and loses nothing that was saved.
+That was not enough. A node learns of a jump with its next heartbeat, and in the next black-box run ten calls that started within
+0.5 s of a jump failed. So a server now also dates tokens by the later of its wall clock and its start time plus the monotonic time
+since. The heartbeats cover a process that starts with a wrong clock, and this covers a jump. The cost is that a server that starts
+with its clock ahead issues longer tokens until it restarts.

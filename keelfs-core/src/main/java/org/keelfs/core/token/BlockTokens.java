@@ -34,6 +34,8 @@ public final class BlockTokens implements TokenVerifier {
     private final ClusterSecret secret;
     private final Clock clock;
     private final long lifetimeMillis;
+    private final long startWallMillis;
+    private final long startNanos;
 
     /** A {@link Mac} is costly to create and not thread-safe. */
     @SuppressWarnings("ThreadLocalUsage")
@@ -43,6 +45,8 @@ public final class BlockTokens implements TokenVerifier {
         this.secret = secret;
         this.clock = clock;
         this.lifetimeMillis = configuration.get(LIFETIME).toMillis();
+        this.startWallMillis = clock.wallTimeMillis();
+        this.startNanos = clock.nowNanos();
     }
 
     public byte[] issueReadToken(long blockId) {
@@ -87,8 +91,13 @@ public final class BlockTokens implements TokenVerifier {
                 .putLong(blockId)
                 .putLong(maxGenerationStamp)
                 .putChar((char) minReplicaCount)
-                .putLong(clock.wallTimeMillis() + lifetimeMillis);
+                .putLong(getIssueMillis() + lifetimeMillis);
         return token.put(computeSignature(token.array())).array();
+    }
+
+    /** Ignores a backward jump of the wall clock, which storage nodes learn of only with their next heartbeat. */
+    private long getIssueMillis() {
+        return Math.max(clock.wallTimeMillis(), startWallMillis + (clock.nowNanos() - startNanos) / 1_000_000);
     }
 
     private byte[] computeSignature(byte[] token) {

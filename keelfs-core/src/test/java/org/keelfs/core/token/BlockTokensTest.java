@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
@@ -44,7 +46,23 @@ final class BlockTokensTest {
                 .hasMessageContaining("signature");
     }
 
+    @Test
+    void issuesValidTokenAfterItsClockJumpedBack() throws InvalidTokenException {
+        AtomicLong wallMillis = new AtomicLong(50_000);
+        BlockTokens issuer = createTokens(SECRET, wallMillis::get);
+        wallMillis.set(0);
+
+        assertThat(createTokens(SECRET, 50_500)
+                        .verifyToken(issuer.issueReadToken(5), 5)
+                        .expiryMillis())
+                .isEqualTo(51_000);
+    }
+
     private static BlockTokens createTokens(String secret, long nowMillis) {
+        return createTokens(secret, () -> nowMillis);
+    }
+
+    private static BlockTokens createTokens(String secret, LongSupplier wallMillis) {
         Clock clock = new Clock() {
             @Override
             public long nowNanos() {
@@ -53,7 +71,7 @@ final class BlockTokensTest {
 
             @Override
             public long wallTimeMillis() {
-                return nowMillis;
+                return wallMillis.getAsLong();
             }
         };
         return new BlockTokens(new ClusterSecret(secret), clock, Configuration.of(Map.of("token.lifetime", "1s")));
