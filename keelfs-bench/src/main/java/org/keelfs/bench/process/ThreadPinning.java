@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ import org.keelfs.core.libc.NativeFunctions;
 public final class ThreadPinning {
     private static final int MASK_WORD_COUNT = 16;
 
-    /** The first processors, which the kernel fills first, get no pinned thread. */
+    /** The share of the processors that gets no pinned thread. */
     private static final double FREE_PROCESSOR_SHARE = 0.25;
 
     private static final String COMPILER_THREAD_NAME = "CompilerThre";
@@ -60,20 +61,25 @@ public final class ThreadPinning {
         Map<Integer, Long> busyNanosByThread = new HashMap<>();
         ProcessHandle.current().children().forEach(child -> {
             try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/" + child.pid() + "/task"))) {
-                for (Path thread : threads) {
-                    String statistics = Files.readString(thread.resolve("schedstat"));
-                    // A compiler's work in the warm-up says nothing about the next interval.
-                    boolean isCompiler =
-                            Files.readString(thread.resolve("comm")).contains(COMPILER_THREAD_NAME);
-                    busyNanosByThread.put(
-                            Integer.valueOf(thread.getFileName().toString()),
-                            isCompiler ? 0 : Long.parseLong(statistics.substring(0, statistics.indexOf(' '))));
-                }
-            } catch (IOException _) {
-                // A thread or the process has exited. The remaining threads keep their processors.
+                threads.forEach(thread -> busyNanosByThread.put(
+                        Integer.valueOf(thread.getFileName().toString()), readBusyNanos(thread)));
+            } catch (IOException | DirectoryIteratorException _) {
+                // The process has exited.
             }
         });
         return busyNanosByThread;
+    }
+
+    /** Returns 0 for a thread that has exited, and for a compiler, whose past work says nothing about the next interval. */
+    private static long readBusyNanos(Path thread) {
+        try {
+            String statistics = Files.readString(thread.resolve("schedstat"));
+            return Files.readString(thread.resolve("comm")).contains(COMPILER_THREAD_NAME)
+                    ? 0
+                    : Long.parseLong(statistics.substring(0, statistics.indexOf(' ')));
+        } catch (IOException _) {
+            return 0;
+        }
     }
 
     /** Returns the mask after the call. A failure means that the thread has exited, and is ignored. */

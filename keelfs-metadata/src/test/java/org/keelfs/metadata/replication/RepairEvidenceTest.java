@@ -37,17 +37,19 @@ class RepairEvidenceTest {
     }
 
     private static RepairEvidence createEvidence(BlockServer server) {
+        return new RepairEvidence(createView(server), new HeapTableMemory(1 << 16));
+    }
+
+    static ClusterView createView(BlockServer server) {
         NodeRuntime runtime = server.machine.getRuntime();
-        return new RepairEvidence(
-                new ClusterView(
-                        runtime,
-                        runtime.getEventLoop("apply"),
-                        server.blocks,
-                        server.locations,
-                        server.roster,
-                        server.liveness,
-                        server.accounting,
-                        server.safeMode),
-                new HeapTableMemory(1 << 16));
+        return new ClusterView(
+                runtime,
+                runtime.getEventLoop("apply"),
+                server.blocks,
+                server.locations,
+                server.roster,
+                server.liveness,
+                server.accounting,
+                server.safeMode);
     }
 }
