@@ -18,14 +18,14 @@ each thread's `schedstat`. On 20 processors, pinned, at 75,000 to 150,000 calls 
 | --- | --- |
 | Young collections of the active | 4 to 7 ms, copying 3 to 4 MB, about once a second. They overlap at most about 12% of the slow calls. |
 | The generator's collections | Almost no slow call. Its safepoints are at most 2 ms until the machine saturates. |
-| Collections of the journal nodes | Up to 25% of the slow calls, during checkpoints |
+| Collections of the journal nodes | Up to 20% of the slow calls, during checkpoints |
 | Reads that wait for a commit | Not the cause: opens have the p99 of all calls, and five of six slow calls are reads. |
 | The apply thread | 60–90% busy at every rate. At low rates most of that is journal rounds, which grow less frequent with load. |
 | The search's resolution | 11% |
 | **Run queues** | The rest. An event loop that needs half a processor saturates as soon as it shares one with another busy thread. |
 
 Without pinning, at 100,000 calls a second on 20 processors, the server's seven network threads ran for 3.3 cores and waited for 3.3.
-So did the generator's seven, while six processors were idle. The p99 was 104 to 207 ms, against 6 to 11 ms with a processor for each loop.
+So did the generator's seven, while six processors were idle. The p99 was 104 to 207 ms, against 7 to 11 ms with a processor for each loop and background threads at a low priority.
 
 ## A compiler loop
 
@@ -58,8 +58,8 @@ the load on other machines the next limit is the apply thread, at 23 µs a chang
 | --- | --- |
 | The compiler loop | Above |
 | Opens and stats are validated by their edit marks, as listings were ([0151](0151-reads-and-the-commit-gate.md)). Only "not found" and paths by file id still need the edit lock to be idle. | Spinning was 8% of the network threads' samples at 250,000 calls a second, and is gone. |
-| Names are compared in a reused buffer, method headers are cached, and ASCII strings are encoded without a copy | These were 21% of the allocation. With the row above, the active collects 5 or 6 times instead of 8 in a step at 250,000. |
-| A journal node has a fixed young generation of 192 MB, touched in advance | 4 collections instead of 14 in a checkpoint of 3 s. Pauses of up to 107 ms, seen on 8-core machines, were not measured again there. It costs 200 MB. |
+| Names are compared in a reused buffer, method headers are cached, and ASCII strings are encoded without a copy | These were 20% of the allocation. With the row above, the active collects 5 or 6 times instead of 8 in a step at 250,000. |
+| A journal node has a fixed young generation of 192 MB, touched in advance | 4 to 6 collections in a checkpoint instead of 14 or more. Pauses of up to 107 ms, seen on 8-core machines, were not measured again there. It costs 200 MB. |
 | Checkpoint and census threads have a nice value of 10 | Tried at 15, with the compiler's threads: p99 5.9–6.0 ms against 6.6–7.9 at 110,000 calls a second on 20 processors, and 10–17 against 12–26 in a checkpoint. |
 | Harness: `--pin-threads` pins only the busiest threads, one to a processor. It had balanced all threads above 3% by a sample of 300 ms, and put two loops, or a loop and a compiler, on one processor. | With the compiler loop's removal: 6–26 ms at 110,000 calls a second on 20 processors, against 8–44 ms at 100,000 to 125,000. |
 | Harness: the generator reuses its frame buffer | 22% of its allocation |

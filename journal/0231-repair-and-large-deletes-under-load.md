@@ -13,7 +13,7 @@ Each thread's `schedstat` was sampled five times a second, at 10 million blocks.
 | Cause | Evidence | Change | Effect by itself |
 | --- | --- | --- | --- |
 | The census ran in profiled code | 11.5 core-seconds in the phase, most of it inside trivial getters. The first unhealthy block deoptimizes the loop, and eight threads then share its profile counters. | The hot loop returns a bit mask, with no branch on a block's health | The first census takes 1.5 core-seconds instead of 4.6, and a later one 0.5 |
-| The census competed with client calls | Network threads waited for 2 cores instead of 0.7 | A nice value of 10 | They still wait about as long: the kernel packs them onto the other processors. |
+| The census competed with client calls | Network threads waited for 2.6 cores over the phase, instead of 0.5 | A nice value of 10 | Little: they still wait for 2 cores during a census, probably because the kernel packs them onto the other processors. |
 | The synthetic nodes' copies | Each of 900 nodes may send its first piece at once, in cold code: 14 to 19 cores for 0.6 s, and calls of 300 ms | Copy threads have a low priority. So has the synthetic nodes' compiler, which fixes the harness. | 3 to 5 cores in that burst, before the change of the compiler's priority |
 | Reads spun while a reclaim slice held the edit lock, and then moved to the apply thread | 2.9% of that thread in the delete | [0230](0230-what-limits-the-tail.md) | Not measured alone |
 
@@ -32,7 +32,7 @@ Moving the hot loop into a small method was not enough. It still deoptimized, an
 | The start of a repair | 35 / 190 | 30 / 131 | 25 / 41 | 19 / 41 |
 | Deleting the largest directory | 10.4 / 17 | 3.6 / 6.2 | 9.2 / 19 | 5.3 / 11 |
 
-Two further runs at 10 million blocks, before the bit mask and with 2 to 6 cores stolen in most phases, had 7 to 32 ms outside the repair,
+Two further runs at 10 million blocks, before the bit mask and with up to 6 cores stolen, had 7 to 32 ms outside the repair,
 and 64 and 97 ms in it.
 
 **The repair still misses the target.** For about a second the synthetic nodes accept 900 order connections, open up to 3,400 copy
