@@ -47,7 +47,8 @@ Two older checks were also wider than the product. A node in maintenance now cou
 or repair could close on one replica; it now needs its minimum count, at the end of a recovery too.
 
 The stricter checks found no bug. They raised three false alarms, where they had counted the replica of a draining node or one on
-an unregistered disk of a lost node.
+an unregistered disk of a lost node. One more seed destroyed all three copies of a checkpoint chunk, because the injector took a node
+with a corrupt chunk that it had not read yet for recovered. Such a node now stays in the damaged minority.
 
 ## Left alone
 

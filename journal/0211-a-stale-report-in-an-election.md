@@ -28,7 +28,17 @@ The candidate sends its confirmation to the non-voting nodes too. They refuse it
 connection is newer than every promise. The voters then confirm on the connections on which they promised, so their disks are those
 that the report vouches for.
 
-With five nodes, two can report at different times: the first recovers, and only then the second loses its disk. So two nodes are
-excused only if neither log ends after the adopted one. We found that case by reading, and no seed has shown it.
+With five nodes, two could report at different times: the first recovers, and only then the second loses its disk. We found that by
+reading, and first excused two nodes only if neither log ended after the adopted one. That stopped elections for good when one had
+an uncommitted record, in about 1 of 3,000 seeds aimed at the journal. Now all non-voting
+nodes are asked at one moment, and each must report no vote both before and after it, on one connection. A node closes its
+connections when it starts a recovery, so none was voting at that moment.
 
 `WitnessTest` scripts the four steps, and fails without the fix. The model is unchanged, and does not cover this rule.
+
+## A stale mark
+
+In 2 of 20,000 seeds of the journal simulation, two of three nodes ended without a vote. One had returned with an old disk that lacked
+a promise to a failed candidate. The writer admitted it, so the next node's disk was replaced. Only then did the candidate's
+high-water mark arrive, and the first node started a recovery that no writer could finish. Admission already shows that a forgotten
+promise is not part of a won election, so an admitted node now renews the promise and keeps voting. The model has always done so.

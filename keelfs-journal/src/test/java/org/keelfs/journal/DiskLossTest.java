@@ -14,7 +14,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.node.JournalNode;
+import org.keelfs.journal.proto.HighWaterMark;
+import org.keelfs.journal.protocol.LinkObserver;
+import org.keelfs.journal.protocol.MarkTable;
+import org.keelfs.journal.protocol.NodeLinks;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
@@ -80,6 +85,25 @@ class DiskLossTest {
 
         victim.losePower();
         cluster.startJournalNode(0);
+
+        assertThat(cluster.getNodeStatus(0).voting()).isTrue();
+    }
+
+    @Test
+    void admittedNodeKeepsVotingWhenItHearsOfAForgottenPromise() {
+        cluster.serverMachines.forEach(SimulatedNode::crash);
+        NodeRuntime candidate = cluster.serverMachines.get(1).start();
+        MarkTable marks = new MarkTable(cluster.journalMachines.size());
+        marks.raise(0, HighWaterMark.newBuilder().setPromisedEpoch(2).build());
+
+        new NodeLinks(
+                        candidate.getNetwork(),
+                        candidate.getEventLoop("journal"),
+                        cluster.configuration,
+                        marks,
+                        new LinkObserver() {})
+                .start();
+        simulation.runUntil(() -> cluster.getNodeStatus(0).promisedEpoch() >= 2);
 
         assertThat(cluster.getNodeStatus(0).voting()).isTrue();
     }

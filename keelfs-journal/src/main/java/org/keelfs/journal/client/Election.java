@@ -1,9 +1,7 @@
 package org.keelfs.journal.client;
 
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.journal.proto.NodeReport;
@@ -41,13 +39,18 @@ final class Election {
     private final BitSet promised = new BitSet();
     private final BitSet promisedLate = new BitSet();
     private final BitSet confirmed = new BitSet();
-    /** The nodes that did not vote, and were asked for a confirmation to find out whether that is still so. */
+    /** The nodes that did not vote when the promises were complete, and have not voted or disconnected since. */
     private final BitSet queried = new BitSet();
 
-    /** The end of the log of each queried node that has replied. Its later reports are newer than every promise. */
-    private final Map<Integer, Position> logEndsByQueriedNode = new HashMap<>();
+    /** The queried nodes that have refused a confirmation, so that their next report is newer than the promises. */
+    private final BitSet refused = new BitSet();
 
-    private final BitSet confirmedNonVoters = new BitSet();
+    /**
+     * The queried nodes that have sent that report. They were all without a vote at one moment after the promises, and so
+     * count against the minority that may have lost data.
+     */
+    private final BitSet excused = new BitSet();
+
     private Phase phase = Phase.PREPARING;
     private Position bestPosition = Positions.ORIGIN;
     private long tickCount;
@@ -98,8 +101,11 @@ final class Election {
 
     void onReport(NodeLink link) {
         NodeReport report = link.getReport();
-        confirmedNonVoters.set(
-                link.getIndex(), !report.getVoting() && logEndsByQueriedNode.containsKey(link.getIndex()));
+        if (report.getVoting()) {
+            forgetQuery(link);
+        } else if (refused.get(link.getIndex())) {
+            excused.set(link.getIndex());
+        }
         if (phase == Phase.PREPARING
                 && link.isVoting()
                 && !asked.get(link.getIndex())
@@ -113,7 +119,7 @@ final class Election {
     void onPromise(NodeLink link, Promise promise) {
         int index = link.getIndex();
         if (promise.getEpoch() == epoch && promise.getConfirmation() && queried.get(index)) {
-            logEndsByQueriedNode.put(index, promise.getLast());
+            refused.set(index);
         }
         if (promise.getEpoch() != epoch || !asked.get(index)) {
             return;
@@ -132,9 +138,7 @@ final class Election {
     }
 
     void onDisconnected(NodeLink link) {
-        queried.clear(link.getIndex());
-        logEndsByQueriedNode.remove(link.getIndex());
-        confirmedNonVoters.clear(link.getIndex());
+        forgetQuery(link);
         forget(link);
         updatePhase();
     }
@@ -146,6 +150,12 @@ final class Election {
         confirmed.clear(link.getIndex());
     }
 
+    private void forgetQuery(NodeLink link) {
+        queried.clear(link.getIndex());
+        refused.clear(link.getIndex());
+        excused.clear(link.getIndex());
+    }
+
     private void updatePhase() {
         BitSet possibleVoters = phase == Phase.PREPARING ? asked : promised;
         if (links.count(link -> link.isVoting() && possibleVoters.get(link.getIndex())) < links.getMajority()
@@ -155,18 +165,18 @@ final class Election {
         } else if (phase == Phase.PREPARING && isQuorum(promised)) {
             phase = Phase.CONFIRMING;
             getVoters().forEach(link -> sendPrepare(link, true));
-            witness.raise(epoch, Positions.ORIGIN);
-        } else if (phase == Phase.CONFIRMING && isQuorum(confirmed, this::isExcused) && isEpochRecorded()) {
-            phase = Phase.WON;
-        }
-        if (phase == Phase.CONFIRMING) {
             queryNonVoters();
+            witness.raise(epoch, Positions.ORIGIN);
+        } else if (phase == Phase.CONFIRMING
+                && isQuorum(confirmed, link -> excused.get(link.getIndex()))
+                && isEpochRecorded()) {
+            phase = Phase.WON;
         }
     }
 
     private void queryNonVoters() {
         for (NodeLink link : links.getAll()) {
-            if (isReportedNonVoter(link) && !queried.get(link.getIndex())) {
+            if (isReportedNonVoter(link)) {
                 queried.set(link.getIndex());
                 sendPrepare(link, true);
             }
@@ -186,30 +196,21 @@ final class Election {
 
     /** Returns whether {@code answered} would be a quorum if the reports of the other nodes were current. */
     private boolean isQuorum(BitSet answered) {
-        return isQuorum(answered, Election::isReportedNonVoter);
+        return isQuorum(
+                answered,
+                link -> isReportedNonVoter(link) && (phase == Phase.PREPARING || queried.get(link.getIndex())));
     }
 
     /**
      * A restarted node may have an old disk that no mark reveals, and so have forgotten records or a promise. If the
-     * majority depends on one, it needs the answers of the other nodes that are not {@code excused}, or every server's
+     * majority depends on one, it needs the answers of the other nodes that are not {@code exempt}, or every server's
      * witness. No timeout replaces them (invariant I2).
      */
-    private boolean isQuorum(BitSet answered, Predicate<NodeLink> excused) {
+    private boolean isQuorum(BitSet answered, Predicate<NodeLink> exempt) {
         int verifiedCount = links.count(link -> answered.get(link.getIndex()) && isVerified(link.getReport()));
-        int awaitedCount = links.count(link -> !answered.get(link.getIndex()) && !excused.test(link));
+        int awaitedCount = links.count(link -> !answered.get(link.getIndex()) && !exempt.test(link));
         return answered.cardinality() >= links.getMajority()
                 && (verifiedCount >= links.getMajority() || awaitedCount == 0);
-    }
-
-    /**
-     * A node that does not vote is one of the minority that may have lost data, which vouches for a voter's disk, but only
-     * if it says so after the promises. Two such nodes can say so at different times, so neither may be ahead of the voters.
-     */
-    private boolean isExcused(NodeLink link) {
-        Position logEnd = logEndsByQueriedNode.get(link.getIndex());
-        return logEnd != null
-                && confirmedNonVoters.get(link.getIndex())
-                && (confirmedNonVoters.cardinality() == 1 || !Positions.isBefore(bestPosition, logEnd));
     }
 
     private static boolean isReportedNonVoter(NodeLink link) {

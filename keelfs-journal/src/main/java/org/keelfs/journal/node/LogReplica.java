@@ -129,8 +129,9 @@ final class LogReplica {
         }
         marks.merge(heartbeat.getMarks());
         HighWaterMark mark = marks.getMarks().getMarks(state.getNodeIndex());
-        boolean isBehind =
-                getPromisedEpoch() < mark.getPromisedEpoch() || Positions.isBefore(log.getLast(), mark.getCommitted());
+        // Admission has shown that no forgotten promise can be part of a won election, so it is enough to renew it.
+        boolean isBehind = (!admitted && getPromisedEpoch() < mark.getPromisedEpoch())
+                || Positions.isBefore(log.getLast(), mark.getCommitted());
         if (isBehind && !state.getRecovering()) {
             startRecovery("its disk is behind its high-water mark: promised epoch " + mark.getPromisedEpoch()
                     + ", committed " + Positions.format(mark.getCommitted()));

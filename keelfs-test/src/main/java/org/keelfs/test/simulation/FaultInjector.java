@@ -402,8 +402,8 @@ final class FaultInjector {
         }
         Path file = choose(files);
         LOG.info("Corrupting {}", file);
-        journalDamage.noteCorruptFile(node, file);
         disk.corrupt(file, random.nextInt(disk.inspectFile(file).remaining()));
+        journalDamage.noteCorruptFile(node, file);
         return true;
     }
 

@@ -1,8 +1,11 @@
 package org.keelfs.test.simulation;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import org.keelfs.journal.disk.DamagedFileException;
 import org.keelfs.journal.log.DamagedRange;
@@ -15,12 +18,15 @@ import org.keelfs.sim.SimulatedNode;
  * time, and no seed combines them with an old disk on a metadata server, which holds a witness.
  */
 final class JournalDamage {
+    private record CorruptChunk(Path file, ByteBuffer contents) {}
+
     private final SimulatedCluster cluster;
 
     /** The journal nodes that have lost some or all of their disks, and have not caught up since. */
     private final Set<SimulatedNode> damagedMachines = new LinkedHashSet<>();
 
     private final Set<SimulatedNode> machinesWithCorruptState = new HashSet<>();
+    private final Map<SimulatedNode, CorruptChunk> corruptChunks = new HashMap<>();
     private boolean hasDamagedJournalNode;
     private boolean hasRestoredServerDisk;
 
@@ -43,9 +49,17 @@ final class JournalDamage {
         return hasRestoredServerDisk;
     }
 
+    /** Call it after {@code file} is corrupted. */
     void noteCorruptFile(SimulatedNode machine, Path file) {
         if (String.valueOf(file.getFileName()).startsWith("state.")) {
             machinesWithCorruptState.add(machine);
+        } else if (file.toString().endsWith(".chunk")) {
+            ByteBuffer view = machine.getDisk().inspectFile(file);
+            corruptChunks.put(
+                    machine,
+                    new CorruptChunk(
+                            file,
+                            ByteBuffer.allocate(view.remaining()).put(view).flip()));
         }
     }
 
@@ -57,7 +71,7 @@ final class JournalDamage {
     }
 
     void removeRecoveredNodes() {
-        damagedMachines.removeIf(this::hasNodeRecovered);
+        damagedMachines.removeIf(machine -> hasNodeRecovered(machine) && !hasCorruptChunk(machine));
         machinesWithCorruptState.retainAll(damagedMachines);
     }
 
@@ -70,6 +84,14 @@ final class JournalDamage {
         return status.admitted()
                 && status.voting()
                 && status.damagedRanges().stream().allMatch(range -> isObsolete(machine, status, range));
+    }
+
+    /** A node's status does not show a corrupt chunk that it has not read yet. */
+    private boolean hasCorruptChunk(SimulatedNode machine) {
+        CorruptChunk chunk = corruptChunks.get(machine);
+        return chunk != null
+                && !machine.getDisk().findFiles(chunk.file()).isEmpty()
+                && machine.getDisk().inspectFile(chunk.file()).equals(chunk.contents());
     }
 
     /** A range may stay damaged until the node's next trim if its checkpoint covers it and every peer has trimmed it. */
