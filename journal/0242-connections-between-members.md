@@ -50,6 +50,16 @@ build measured 6.2 and 14.7 s/GB in consecutive runs, and HDFS 14.1 and 18.1, de
 node's page cache is always full, so we now fill it before each run of either system, by reading a sparse file. Then KeelFS
 took 4.8 to 5.3 s/GB and HDFS 5.6 to 6.7. Of what remains, file writes and writeback are 49%, sockets 31% and checksums 9%. We changed nothing.
 
+## Result
+
+[Storage](../docs/storage.md#performance) has the final figures. Small files reach 2.2 to 2.6 times HDFS's rate on three separate
+nodes, and miss the target elsewhere. Write CPU is lower than HDFS's in eight pairs of runs out of nine.
+
+Repair gained nothing. In alternating runs on one machine, 4 KiB copies ran at 4,041 to 4,180 a second, and 3,805 to 4,356 before
+these changes. Repair at 100 MB/s reached 69 to 87% of its bandwidth on a new machine, and 93 to 95% on another with a full page
+cache, where the earlier build reached 92 to 96%. So new pages may also explain the slow runs in [0121](0121-repair-bandwidth.md); we
+did not compare the two states on one machine.
+
 ## Not built
 
 - **One sync for a repair copy.** The directory sync is 8% of a target's profile for 4 KiB copies. Without it, the start-up scan
