@@ -45,7 +45,7 @@ No run lost saved bytes, read a wrong byte or broke linearizability.
 | --- | --- | --- |
 | Run 8: a new active copied blocks that had their target | It had been partitioned for 5 s while its predecessor repaired them. It was elected when the partition healed, and ordered copies 1.2 s later, before its report streams had resumed. | [0201](0201-a-barrier-before-repair.md). Run 10 cut the power of one server six times at the end of the other's partition, and no copy was flagged. |
 | Run 8: reads and writes failed while the active's clock was a day behind | Its block tokens had already expired on the storage nodes | [0241](0241-tokens-and-clock-jumps.md) |
-| Run 10: the same, for half a second after the jump | The nodes learned the server's time only with the next heartbeat | The same entry. No call in run 11 failed that way. |
+| Run 10: the same, for half a second after the jump | The nodes learned the server's time only with the next heartbeat | The same entry. No call in run 11 failed that way, with at least 3 such jumps on the active. |
 | Run 9: 18 calls failed in maintenance or the rolling restart | Each was on a file created with replication 1, while a storage node was stopped | None: the runbook states it. The checker does not know the exception. |
 | The runbook said that a failed volume is repaired after 10 minutes | It is repaired at once, as run 8 showed | The runbook |
 
@@ -100,4 +100,4 @@ in either test. The checker judged neither, since it needs the whole history and
   beyond its timeout, and lease expiry.
 - One full volume beside others with space, and blocks above 64 KiB.
 - Replication below 3 on the final code, or with destroyed disks.
-- The checker's blind spots in docs/testing.md. One of them hides most needless copies of the kind that run 8 found.
+- The checker's blind spots in docs/testing.md. One of them can hide needless copies of the kind that run 8 found.
