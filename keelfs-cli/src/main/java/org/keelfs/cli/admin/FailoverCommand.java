@@ -24,8 +24,15 @@ import picocli.CommandLine.Option;
         description = "Hands over to a standby that is out of safe mode, and returns when it is active.")
 final class FailoverCommand extends AdminSubcommand {
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
+    private static final int MAX_ATTEMPT_COUNT = 3;
 
     record Handover(String previous, String active, long epoch) {}
+
+    /** One request for a handover. */
+    interface Attempt {
+        /** Returns the status of the server that is active after {@code active}. */
+        ServerStatus run(ServerStatus active) throws IOException;
+    }
 
     @Option(
             names = "--to",
@@ -39,28 +46,48 @@ final class FailoverCommand extends AdminSubcommand {
     @Override
     int run(AdminClient client) throws IOException {
         ServerStatus previous = client.getActiveStatus();
-        String successor = chooseSuccessor(client, previous);
-        if (!successor.equals(previous.getServer())) {
-            client.call(
-                    AdminOperation.FAILOVER,
-                    FailoverRequest.newBuilder().setSuccessor(successor).build(),
-                    reason);
-            Polling.waitUntil(
-                    HANDOVER_TIMEOUT,
-                    Duration.ofMillis(20),
-                    successor + " to become active",
-                    () -> client.findActiveStatus()
-                            .filter(status -> status.getServer().equals(successor))
-                            .isPresent());
-        }
-        ServerStatus current = client.getActiveStatus();
+        String successor = chooseSuccessor(client, previous, successorName);
+        ServerStatus current =
+                repeatUntilActive(previous, successor, active -> requestHandover(client, active, successor));
         output.print(
                 new Handover(previous.getServer(), current.getServer(), current.getEpoch()),
                 result -> result.active() + " is active in epoch " + result.epoch());
         return ExitCode.SUCCESS;
     }
 
-    private String chooseSuccessor(AdminClient client, ServerStatus active) throws IOException {
+    /** A successor that stalls for half an election timeout loses the election, usually to the server that resigned. */
+    static ServerStatus repeatUntilActive(ServerStatus previous, String successor, Attempt attempt) throws IOException {
+        ServerStatus active = previous;
+        for (int attemptCount = 0; !active.getServer().equals(successor); attemptCount++) {
+            if (attemptCount == MAX_ATTEMPT_COUNT) {
+                throw new IOException(successor + " lost " + MAX_ATTEMPT_COUNT + " elections, and " + active.getServer()
+                        + " is active");
+            }
+            active = attempt.run(active);
+        }
+        return active;
+    }
+
+    private ServerStatus requestHandover(AdminClient client, ServerStatus active, String successor) throws IOException {
+        // The check is repeated, because a handover to a server that has died only interrupts the clients.
+        client.call(
+                AdminOperation.FAILOVER,
+                FailoverRequest.newBuilder()
+                        .setSuccessor(chooseSuccessor(client, active, successor))
+                        .build(),
+                reason);
+        Polling.waitUntil(
+                HANDOVER_TIMEOUT,
+                Duration.ofMillis(20),
+                successor + " to become active",
+                () -> client.findActiveStatus()
+                        .filter(status -> status.getEpoch() > active.getEpoch())
+                        .isPresent());
+        return client.getActiveStatus();
+    }
+
+    private static String chooseSuccessor(AdminClient client, ServerStatus active, @Nullable String successorName)
+            throws IOException {
         List<Integer> candidates = successorName != null
                 ? List.of(NodeKind.METADATA_SERVER.parseIndex(successorName, client.getServerCount()))
                 : IntStream.range(0, client.getServerCount())
