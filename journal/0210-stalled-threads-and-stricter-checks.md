@@ -57,3 +57,20 @@ with a corrupt chunk that it had not read yet for recovered. Such a node now sta
   logic in common.
 - `HeapTableMemory` moved to the metadata module's tests, and the simulator has its own three-method `SmallTableMemory`. Sharing one
   class needs either a test jar, which builds that skip tests lack, or `TableMemory` in `keelfs-core`, which has no use for it.
+
+## Final runs
+
+Later seeds found two more bugs, one of which lost a committed record ([0211](0211-a-stale-report-in-an-election.md)). All runs were on
+separate virtual machines.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| 5b80c52 | 180,000 new seeds: 11.9 billion steps, 3.2 million faults | All pass |
+| 5b80c52 | `plant-bugs` | 26 of 26 caught, the rarest after 3,820 seeds |
+| 5b80c52 | 30,000 new seeds of the journal simulation | All pass |
+| 5b80c52 without the fix for stale marks | 60,000 seeds with a temporary edit: the failover profile, 48 faults, five journal nodes in half | All pass |
+| 5f5b24f | `bin/test` on 2 cores and 24 GiB, without Chromium and rclone | Passes in 20 minutes |
+| 5b80c52 | The same on a slower machine, 33 minutes | `RollingRestartIT` fails ([0212](0212-a-handover-that-loses-its-election.md)) |
+| 6091196 | The same for the static checks, the command's unit tests, `RollingRestartIT`, `OperatorCommandsIT` and `BlackBoxIT` | Passes |
+
+SPIN was not run again, because the models have not changed.

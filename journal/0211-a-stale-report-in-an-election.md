@@ -25,14 +25,15 @@ The model did not show it. It has one disk fault in a run, and this needs two in
 | Ask the node again after the promises (chosen) | One more round, only for a node that does not vote. No new message. |
 
 The candidate sends its confirmation to the non-voting nodes too. They refuse it, and a report that follows the refusal on the same
-connection is newer than every promise. The voters then confirm on the connections on which they promised, so their disks are those
-that the report vouches for.
+connection is newer than every promise. A voter with an old disk cannot have caught up by then, because its promise
+shuts out every earlier writer, so the report vouches for the disks that promised.
 
 With five nodes, two could report at different times: the first recovers, and only then the second loses its disk. We found that by
 reading, and first excused two nodes only if neither log ended after the adopted one. That stopped elections for good when one had
 an uncommitted record, in about 1 of 3,000 seeds aimed at the journal. Now all non-voting
 nodes are asked at one moment, and each must report no vote both before and after it, on one connection. A node closes its
-connections when it starts a recovery, so none was voting at that moment.
+connections when it starts a recovery, so none was voting at that moment. A node that repairs one damaged record and finds another during the
+same election escapes this argument; its disk was then damaged throughout, unless the second damage is new.
 
 `WitnessTest` scripts the four steps, and fails without the fix. The model is unchanged, and does not cover this rule.
 

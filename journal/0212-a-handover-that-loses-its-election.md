@@ -3,7 +3,7 @@
 ## Problem
 
 `RollingRestartIT` failed once in two runs of `bin/test` on 2 cores: `admin failover` timed out waiting for the successor. The run's
-logs were not kept. Stopping the successor for 1.2 s at the handover gave the same error in 5 of 5 attempts. The journal nodes
+logs were not kept. Stopping the successor for 1.2 s at the handover gave the same error in 6 of 6 attempts. The journal nodes
 prefer a successor only while it has been silent for less than half an election timeout, so the server that had resigned won again
 after 250 ms, and the command waited for an election that nobody would start.
 
@@ -13,3 +13,5 @@ after 250 ms, and the command waited for an election that nobody would start.
 | --- | --- |
 | The journal nodes wait longer for the successor | Lengthens the outage whenever the successor has died |
 | The command asks again (chosen) | No change to a server. It first checks that the successor still answers, and makes three attempts at most. |
+
+With the fix, the same experiment succeeds in 6 of 6 runs, each at its second attempt.
