@@ -37,7 +37,7 @@ The fault counts leave out clock jumps and the rolling restart, which ended ever
 | 8 | `2274d01` | Operator, 2 extended | 20 | 178 | 1.15 million | 3.3 ms | **Failed**: 3 needless copies, 237 failed calls, and a safe mode without reads |
 | 9 | `f5b6f18` | Plain, operator, plain; replication 1 to 3, no destroyed storage disk | 20 | 122 | 955,000 | 3.3 ms | 18 findings, all allowed; see below |
 | 10 | `907a0b3` | 1 extended | 9 | 69 | 408,000 | 2.3 ms | **Failed**: 10 failed calls |
-| 11 | `5b80c52`, the final product code | Plain, extended, plain, extended, operator | 35 | 320 | 1.39 million | 2.7 ms | **No violation** |
+| 11 | `5b80c52`, the final server code | Plain, extended, plain, extended, operator | 35 | 320 | 1.39 million | 2.7 ms | **No violation** |
 
 No run lost saved bytes, read a wrong byte or broke linearizability.
 
@@ -100,4 +100,5 @@ in either test. The checker judged neither, since it needs the whole history and
   beyond its timeout, and lease expiry.
 - One full volume beside others with space, and blocks above 64 KiB.
 - Replication below 3 on the final code, or with destroyed disks.
+- The retry in `admin failover`, which was added to the command after run 11.
 - The checker's blind spots in docs/testing.md. One of them can hide needless copies of the kind that run 8 found.
