@@ -94,11 +94,25 @@ ended 27 s after the pause, against a stated time of about 31 s. The limit for s
 We then moved three storage nodes' clocks 30 days ahead for 20 s, and 30 days behind for 20 s. No client that retries got an error
 in either test. The checker judged neither, since it needs the whole history and the storage nodes' clocks.
 
+## Run 12: the retry in `admin failover`
+
+The command [began to repeat its request](0212-a-handover-that-loses-its-election.md) after run 11, so we ran one plain cycle with
+extra planned failovers, and the rolling restart, on `ab523f7`. The unchanged checker found **no violation** in 10 minutes, with
+452,000 calls and 79 faults. Clock offsets were at most 3.4 ms. Nine faults were power losses; two of those reached every server,
+within 1.6 s.
+
+Eleven planned failovers completed, and one more in the rolling restart. In seven we paused the successor. In six of those, the
+audit log shows a second request, and the successor then became active. The pauses count as faults, so the checker would have
+excused a failed call near them.
+
+Six other commands exited with 1. Five found no ready standby during a fault. In the sixth, the paused successor won an election
+while the command ran, before any handover was logged. The command printed `the successor must be another metadata server`,
+although the requested server was active. That misleading error is not fixed.
+
 ## Not tested
 
 - By this check: backups, rollback, `declare-lost`, `trust-journal`, one-way partitions, torn sectors, an absence of a whole rack
   beyond its timeout, and lease expiry.
 - One full volume beside others with space, and blocks above 64 KiB.
 - Replication below 3 on the final code, or with destroyed disks.
-- The retry in `admin failover`, which was added to the command after run 11.
 - The checker's blind spots in docs/testing.md. One of them can hide needless copies of the kind that run 8 found.
