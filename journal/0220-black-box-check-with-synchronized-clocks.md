@@ -1,6 +1,6 @@
 # The black-box check with synchronized clocks
 
-The last run of [0130](0130-second-black-box-check.md) had 10 findings that we blamed on a drifted clock, and it left several
+The last run of [0130](0130-black-box-checks-and-runs.md) had 10 findings that we blamed on a drifted clock, and it left several
 promises untested. This check repeats it with a time daemon, and adds those cases. The checker's author and its reviewer were
 different models, and the author wrote none of the code under test.
 
