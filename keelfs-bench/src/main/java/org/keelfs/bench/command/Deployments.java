@@ -33,8 +33,7 @@ final class Deployments {
                 deployment.startRelays(runDirectory);
             }
             // Every client then fails over once as it starts. Otherwise the first fault would also measure how the
-            // load's
-            // JVMs, which thousands of clients share, recompile their code.
+            // load's JVMs, which thousands of clients share, recompile their code.
             deployment.startAll(1);
         });
     }

@@ -103,12 +103,18 @@ final class ServerOperations {
                         context.configuration()
                                 .get(ClusterSettings.METADATA_SERVERS)
                                 .size())
-                .filter(index ->
-                        index != context.serverIndex() && getServerName(index).equals(successor))
+                .filter(index -> getServerName(index).equals(successor))
                 .findFirst()
                 .orElseThrow(() -> new ClientException(
                         ErrorKind.INVALID_ARGUMENT,
-                        "the successor must be another metadata server, got '" + successor + "'"));
+                        "the successor must be a metadata server, got '" + successor + "'"));
+        if (successorIndex == context.serverIndex()) {
+            // The successor won an election after the caller had chosen it.
+            reply.succeed(ActionResult.newBuilder()
+                    .setSummary(successor + " is already active")
+                    .build());
+            return;
+        }
         recordAction(editLog, operator, "failover to " + successor);
         reply.succeed(ActionResult.newBuilder()
                 .setSummary("Handing over to " + successor)
