@@ -25,6 +25,11 @@ public record ClusterParameters(int rackCount, Duration absenceTimeout, long rep
         return absenceTimeout.plus(REACTION_TIME).plusMillis((long) (1000 * copySeconds));
     }
 
+    /** Returns the parameters that apply to a node that an operator has declared lost. */
+    ClusterParameters withoutAbsenceTimeout() {
+        return new ClusterParameters(rackCount, Duration.ZERO, repairBytesPerSecond);
+    }
+
     int getRack(String node) {
         return Integer.parseInt(node.substring(node.lastIndexOf('-') + 1)) % rackCount;
     }

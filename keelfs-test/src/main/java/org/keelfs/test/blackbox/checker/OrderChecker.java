@@ -87,7 +87,9 @@ final class OrderChecker {
             }
         }
         long lastHeartbeatMicros = absence.startMicros() - HEARTBEAT_INTERVAL_MICROS;
-        long lossMicros = lastHeartbeatMicros + parameters.getAbsenceTimeoutMicros() - CLOCK_SKEW_MICROS;
+        long lossMicros = absence.kind() == Fault.Kind.DECLARED_LOST
+                ? absence.startMicros()
+                : lastHeartbeatMicros + parameters.getAbsenceTimeoutMicros() - CLOCK_SKEW_MICROS;
         if (lossMicros < returnMicros) {
             possibleLosses.add(new PossibleLoss(node, lossMicros, returnMicros));
         }

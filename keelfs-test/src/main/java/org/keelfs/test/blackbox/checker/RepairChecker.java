@@ -10,7 +10,7 @@ import org.keelfs.test.blackbox.checker.ReplicaTimeline.Replica;
 import org.keelfs.test.blackbox.history.Fault;
 
 /**
- * Checks P5 in every period in which no fault starts or ends and at most one storage node is down:
+ * Checks P5 in every period in which no fault starts or ends and only storage nodes of one rack are down:
  * after the stated time, each block has its target on the nodes that are up.
  */
 record RepairChecker(
@@ -51,24 +51,36 @@ record RepairChecker(
                     .toList();
             Set<String> downNodes =
                     ongoing.stream().flatMap(fault -> fault.nodes().stream()).collect(Collectors.toSet());
-            if (downNodes.size() <= 1
+            boolean areAllDeclaredLost = !downNodes.isEmpty()
                     && ongoing.stream()
+                            .filter(fault -> fault.kind() == Fault.Kind.DECLARED_LOST)
+                            .flatMap(fault -> fault.nodes().stream())
+                            .toList()
+                            .containsAll(downNodes);
+            ClusterParameters periodParameters = areAllDeclaredLost ? parameters.withoutAbsenceTimeout() : parameters;
+            if (ongoing.stream()
                             .allMatch(fault ->
                                     fault.affectsOnlyStorage() && !KINDS_WITHOUT_DEADLINE.contains(fault.kind()))
-                    && endMicros - startMicros > parameters.getAbsenceTimeoutMicros()) {
-                checkPeriod(startMicros, endMicros, downNodes, storageNodeCount, findings);
+                    && downNodes.stream().map(parameters::getRack).distinct().count() <= 1
+                    && endMicros - startMicros > periodParameters.getAbsenceTimeoutMicros()) {
+                checkPeriod(periodParameters, startMicros, endMicros, downNodes, storageNodeCount, findings);
             }
         }
     }
 
     private void checkPeriod(
-            long startMicros, long endMicros, Set<String> downNodes, int storageNodeCount, Findings findings) {
+            ClusterParameters periodParameters,
+            long startMicros,
+            long endMicros,
+            Set<String> downNodes,
+            int storageNodeCount,
+            Findings findings) {
         long missingBytes = blocks.stream()
                 .filter(current -> current.contains(startMicros))
                 .mapToLong(current ->
                         current.block().length() * countMissing(current, startMicros, startMicros, downNodes))
                 .sum();
-        Duration statedTime = parameters.computeRepairTime(missingBytes, storageNodeCount - downNodes.size());
+        Duration statedTime = periodParameters.computeRepairTime(missingBytes, storageNodeCount - downNodes.size());
         long statedMicros = statedTime.toNanos() / 1000;
         for (CurrentBlock current : blocks) {
             long sinceMicros = Math.max(startMicros, current.fromMicros());

@@ -33,6 +33,8 @@ public record Fault(Kind kind, List<String> nodes, long startMicros, long endMic
         DRAINING,
         /** Within {@link #DRAINING}: from after {@code admin nodes} showed this state. The node may be stopped. */
         DECOMMISSIONED,
+        /** Within a {@link #KILL}: from before {@code admin declare-lost} until the node is started again. */
+        DECLARED_LOST,
         /** One step of a rolling restart: from before the node stops until the cluster is healthy. */
         ROLLING_RESTART,
         PLANNED_FAILOVER,
@@ -46,7 +48,13 @@ public record Fault(Kind kind, List<String> nodes, long startMicros, long endMic
     /** Returns whether the fault or the recovery from it overlaps the interval. Planned actions must disturb nothing. */
     public boolean mayDisturb(long fromMicros, long untilMicros) {
         boolean isPlanned = switch (kind) {
-            case MAINTENANCE, DRAINING, DECOMMISSIONED, ROLLING_RESTART, PLANNED_FAILOVER, MANUAL_SAFE_MODE -> true;
+            case MAINTENANCE,
+                    DRAINING,
+                    DECOMMISSIONED,
+                    DECLARED_LOST,
+                    ROLLING_RESTART,
+                    PLANNED_FAILOVER,
+                    MANUAL_SAFE_MODE -> true;
             case KILL, PAUSE, POWER_LOSS, PARTITION, SLOW_DISK, REPLACE, CORRUPTION, FULL_DISK -> false;
         };
         return !isPlanned && overlaps(fromMicros - RECOVERY_MICROS, untilMicros);

@@ -8,10 +8,14 @@ import static org.keelfs.test.blackbox.checker.Findings.Promise.DELETES_ARE_JUST
 import static org.keelfs.test.blackbox.checker.Findings.Promise.REPAIR_IS_ON_TIME;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.keelfs.test.blackbox.checker.Findings.Promise;
 import org.keelfs.test.blackbox.history.Fault;
 import org.keelfs.test.blackbox.history.Reply;
 import org.keelfs.test.blackbox.history.Request;
@@ -87,6 +91,23 @@ class OrderCheckerTest {
         run.addFault(10, 100, Fault.Kind.KILL, "storage-0");
         addCopy(41, 3);
         assertThat(run.findViolatedPromises()).containsExactly(REPAIR_IS_ON_TIME);
+    }
+
+    @Test
+    void detectsLateRepairOfRack() {
+        run.addFault(10, 100, Fault.Kind.KILL, "storage-0", "storage-3");
+        addCopy(41, 4);
+        assertThat(run.findViolatedPromises()).containsExactly(REPAIR_IS_ON_TIME);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"11, COPIES_ARE_JUSTIFIED", "13,", "23, REPAIR_IS_ON_TIME"})
+    void startsRepairPeriodWhenNodeIsDeclaredLost(int copyTime, @Nullable Promise expected) {
+        run.addFault(10, 28, Fault.Kind.KILL, "storage-0");
+        run.addFault(12, 28, Fault.Kind.DECLARED_LOST, "storage-0");
+        addCopy(copyTime, 3);
+        assertThat(run.findViolatedPromises())
+                .containsExactlyElementsOf(Stream.ofNullable(expected).toList());
     }
 
     @Test
