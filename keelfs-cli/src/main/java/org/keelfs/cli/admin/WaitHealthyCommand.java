@@ -52,16 +52,24 @@ final class WaitHealthyCommand extends AdminSubcommand {
                         .filter(node -> !node.getState().equals("VOTING"))
                         .forEach(node ->
                                 waitReasons.add(node.getName() + " is " + StatusText.formatName(node.getState())));
-                if (status.getUnderReplicatedBlocks() > 0) {
-                    waitReasons.add(
-                            Text.formatCount(status.getUnderReplicatedBlocks()) + " blocks are under-replicated");
-                }
+                findRepairWaitReason(status).ifPresent(waitReasons::add);
             }
         }
         if (!activeFound) {
             waitReasons.add("no server is active");
         }
         return waitReasons.isEmpty() ? Optional.empty() : Optional.of(String.join("; ", waitReasons));
+    }
+
+    private static Optional<String> findRepairWaitReason(ServerStatus active) {
+        long blockCount =
+                Math.max(active.getUnderReplicatedBlocks(), active.getRepair().getHeldBlocks());
+        if (blockCount > 0) {
+            return Optional.of(Text.formatCount(blockCount) + " blocks are under-replicated");
+        }
+        return active.getRepair().getCensusOutdated()
+                ? Optional.of(active.getServer() + " has not counted the replicas yet")
+                : Optional.empty();
     }
 
     private static boolean isPending(StorageNodeStatus node) {

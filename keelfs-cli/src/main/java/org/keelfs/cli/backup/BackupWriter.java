@@ -1,5 +1,7 @@
 package org.keelfs.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -9,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.keelfs.cli.support.Polling;
 import org.keelfs.cli.support.WaitTimeoutException;
 import org.keelfs.core.config.ClusterSettings;
@@ -44,12 +47,14 @@ final class BackupWriter implements AutoCloseable {
     }
 
     BackupManifest write(Path path) throws IOException {
-        awaitAnswer(log.findEnd());
+        // Nodes with empty disks can be a majority, and a backup of them would hold no file system.
+        long minEndId = awaitEnd(1).getTransactionId();
         BackupDirectory backup = new BackupDirectory(runtime.getDisk(), path);
         CheckpointDirectory store = backup.create();
         for (int attempt = 1; ; attempt++) {
             try {
-                BackupManifest manifest = downloadLog(backup, downloadCheckpoint(store));
+                long checkpointId = downloadCheckpoint(store);
+                BackupManifest manifest = downloadLog(backup, checkpointId, awaitEnd(Math.max(minEndId, checkpointId)));
                 backup.writeManifest(manifest);
                 return manifest;
             } catch (IOException e) {
@@ -76,13 +81,21 @@ final class BackupWriter implements AutoCloseable {
         return listed.getFirst().transactionId();
     }
 
-    private BackupManifest downloadLog(BackupDirectory backup, long checkpointId) throws IOException {
+    /** Returns the end of the committed log, once a reachable node has {@code minTransactionId}. */
+    private Position awaitEnd(long minTransactionId) throws IOException {
+        AtomicReference<Position> end = new AtomicReference<>(Positions.ORIGIN);
         Polling.waitUntil(
                 timeout,
                 Duration.ofMillis(50),
-                "the journal nodes to learn that transaction " + checkpointId + " is committed",
-                () -> awaitAnswer(log.findEnd()).getTransactionId() >= checkpointId);
-        Position end = awaitAnswer(log.findEnd());
+                "a journal node on which transaction " + minTransactionId + " is committed",
+                () -> {
+                    end.set(awaitAnswer(log.findEnd()));
+                    return requireNonNull(end.get()).getTransactionId() >= minTransactionId;
+                });
+        return requireNonNull(end.get());
+    }
+
+    private BackupManifest downloadLog(BackupDirectory backup, long checkpointId, Position end) throws IOException {
         BackupManifest.Builder manifest = BackupManifest.newBuilder()
                 .setClusterId(clusterId)
                 .setCreatedMillis(runtime.getClock().wallTimeMillis())

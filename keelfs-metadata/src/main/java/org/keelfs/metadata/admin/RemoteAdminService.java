@@ -42,7 +42,7 @@ public final class RemoteAdminService implements AdminService {
                 .setUser(operator.user())
                 .setReason(operator.reason())
                 .build();
-        eventLoop.execute(() -> new Exchange(AdminHandlers.decodeResult(operation, reply)).connection.send(call));
+        eventLoop.execute(() -> new Exchange(call, AdminHandlers.decodeResult(operation, reply)).connection.send(call));
     }
 
     /** One call on its own connection. */
@@ -50,9 +50,11 @@ public final class RemoteAdminService implements AdminService {
         private final Reply<ByteString> reply;
         private final Connection<AdminCall> connection;
         private final Cancellable timer;
+        private final boolean isStatusCall;
         private boolean connected;
 
-        Exchange(Reply<ByteString> reply) {
+        Exchange(AdminCall call, Reply<ByteString> reply) {
+            isStatusCall = call.getOperation().equals(AdminOperation.STATUS.name());
             this.reply = reply;
             connection = runtime.getNetwork().connect(address, AdminOperation.PROTOCOL, eventLoop, this);
             timer = eventLoop.schedule(timeout, () -> onClosed("no answer within " + timeout.toMillis() + " ms"));
@@ -80,7 +82,11 @@ public final class RemoteAdminService implements AdminService {
         @Override
         public void onClosed(String reason) {
             close();
-            reply.fail(new ClientException(connected ? ErrorKind.IO : ErrorKind.RETRIABLE, address + ": " + reason));
+            String message = address + ": " + reason;
+            if (connected && !isStatusCall) {
+                message += "; an action may have taken effect, which 'keelfs admin audit' shows";
+            }
+            reply.fail(new ClientException(connected ? ErrorKind.IO : ErrorKind.RETRIABLE, message));
         }
 
         private void close() {

@@ -54,6 +54,7 @@ public final class RepairReports {
     public void fillStatus(ServerStatus.Builder status) {
         BlockCensus census = repair.getLastCensus();
         RepairProgress.Builder progress = RepairProgress.newBuilder()
+                .setCensusOutdated(repair.isCensusOutdated())
                 .setActiveCopyCount(repair.getActiveCopyCount())
                 .setMissingBytes(census.getMissingBytes())
                 .setHeldBlocks(census.getHeldBlockCount())

@@ -1,12 +1,16 @@
 package org.keelfs.metadata.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Map;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.RestoreOrder;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
@@ -70,18 +74,27 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders, 
             throw new ClientException(ErrorKind.IO, "no storage node is reachable");
         }
         editLog.append(RepairOperations.createRecord(cluster, operator, "trash restore on " + nodes.size() + " nodes"));
-        RestoreOrder order = RestoreOrder.newBuilder()
-                .addAllBlockIds(request.getBlockIdsList())
-                .build();
-        AtomicLong restoredCount = new AtomicLong();
+        RestoreOrder.Builder order = RestoreOrder.newBuilder().addAllBlockIds(request.getBlockIdsList());
+        if (request.getBlockIdsCount() == 0) {
+            // A replica with any other stamp would be neither counted nor ever deleted again.
+            order.addAllStampRanges(cluster.blocks().getStampCounter().getIssuedRanges());
+        }
+        sendRestoreOrders(nodes, order.build(), reply);
+    }
+
+    private void sendRestoreOrders(List<RosterNode> nodes, RestoreOrder order, Reply<ActionResult> reply) {
+        Map<Integer, OrderResult> resultsByNode = new HashMap<>();
         OrderGroup.sendToAll(
                 nodes.stream().mapToInt(RosterNode::index).toArray(),
                 (nodeIndex, onResult) ->
                         orders.sendOrder(nodeIndex, Order.newBuilder().setRestore(order), result -> {
-                            restoredCount.addAndGet(result.getReplicaCount());
+                            resultsByNode.put(nodeIndex, result);
                             onResult.accept(result);
                         }),
                 succeededNodes -> {
+                    long restoredCount = resultsByNode.values().stream()
+                            .mapToLong(OrderResult::getReplicaCount)
+                            .sum();
                     String summary = "Restored " + restoredCount + " replicas on " + succeededNodes.length + " nodes";
                     List<RosterNode> failedNodes = nodes.stream()
                             .filter(node -> !IntList.of(succeededNodes).contains(node.index()))
@@ -89,8 +102,13 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders, 
                     if (failedNodes.isEmpty()) {
                         reply.succeed(RepairOperations.createResult(summary));
                     } else {
+                        String detail = requireNonNull(
+                                        resultsByNode.get(failedNodes.getFirst().index()))
+                                .getDetail();
                         reply.fail(new ClientException(
-                                ErrorKind.IO, summary + ", but failed on " + NodeSelections.formatNames(failedNodes)));
+                                ErrorKind.IO,
+                                summary + ", but failed on " + NodeSelections.formatNames(failedNodes)
+                                        + ". The first error: " + detail));
                     }
                 });
     }

@@ -106,6 +106,11 @@ public final class BlockTable implements DurableState {
         return rows.getState(BlockId.getSlot(blockId)) == BlockRows.OPEN;
     }
 
+    /** Returns whether the block is closed, and no operator has declared it lost. */
+    public boolean isExpected(long blockId) {
+        return rows.isExpected(BlockId.getSlot(blockId));
+    }
+
     /** Returns the committed stamp. */
     public long getStamp(long blockId) {
         return rows.getStamp(BlockId.getSlot(blockId));

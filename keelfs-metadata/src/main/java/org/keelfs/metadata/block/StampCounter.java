@@ -3,6 +3,7 @@ package org.keelfs.metadata.block;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.keelfs.core.order.proto.RestoreOrder.StampRange;
 
 /**
  * Issues generation stamps, whose bits above 48 are the incarnation. Each accepted restore of old metadata starts a new
@@ -44,6 +45,16 @@ public final class StampCounter {
                         <= (incarnation < currentFinalStamps.length
                                 ? currentFinalStamps[incarnation]
                                 : currentLastStamp);
+    }
+
+    /** Returns the stamps for which {@link #isIssued} holds, as one possibly empty range for each incarnation. */
+    public List<StampRange> getIssuedRanges() {
+        return save().stream()
+                .map(stamp -> StampRange.newBuilder()
+                        .setFirst(((long) getIncarnation(stamp) << INCARNATION_SHIFT) + 1)
+                        .setLast(stamp)
+                        .build())
+                .toList();
     }
 
     /** Ends the current incarnation at its last stamp. Called while an edit record is applied. */

@@ -7,6 +7,7 @@ import com.google.protobuf.TextFormat;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 import java.util.function.Function;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.metadata.api.ClientException;
@@ -51,6 +52,8 @@ final class LeaseManager {
 
     /** The blocks that have had an attempt, until they are closed or deleted, which can happen between two attempts. */
     private final LongSet attemptedBlockIds = new LongLinkedOpenHashSet();
+
+    private int firstDueIndex;
 
     LeaseManager(CallSupport support, Clock clock) {
         this.tree = support.state().getTree();
@@ -133,12 +136,18 @@ final class LeaseManager {
                 cluster.cancelRecovery(blockId);
             }
         }
-        leases.getLeases().stream()
+        List<Lease> dueLeases = leases.getLeases().stream()
                 .filter(lease -> lease.getRecovering() || renewals.isPastHardLimit(lease))
                 .filter(lease -> tree.isWithin(lease.getInode(), DirectoryTree.ROOT))
                 .filter(lease -> !recoveringBlockIds.contains(blocks.getLastBlock(lease.getInode())))
-                .limit(MAX_RECOVERIES_PER_CHECK)
-                .forEach(lease -> recoverFile(lease, edits::appendServerEdit));
+                .toList();
+        // Successive checks start at different leases, so that recoveries that keep failing cannot starve the others.
+        firstDueIndex = dueLeases.size() > MAX_RECOVERIES_PER_CHECK
+                ? (firstDueIndex + MAX_RECOVERIES_PER_CHECK) % dueLeases.size()
+                : 0;
+        for (int offset = 0; offset < Math.min(dueLeases.size(), MAX_RECOVERIES_PER_CHECK); offset++) {
+            recoverFile(dueLeases.get((firstDueIndex + offset) % dueLeases.size()), edits::appendServerEdit);
+        }
     }
 
     /** Returns whether the file is closed already, which it is unless it has an open block to recover. */

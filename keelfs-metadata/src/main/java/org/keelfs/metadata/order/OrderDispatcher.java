@@ -41,6 +41,9 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
     /** A copy shares its bandwidth with others, so it gets this multiple of the time that it would take alone. */
     private static final int TRANSFER_TIMEOUT_FACTOR = 16;
 
+    /** A restore syncs two directories for each replica, and the server does not know how many a trash holds. */
+    private static final Duration RESTORE_TIMEOUT = Duration.ofDays(1);
+
     private record OutstandingOrder(long deadlineNanos, Consumer<OrderResult> callback) {}
 
     private final NodeRuntime runtime;
@@ -138,6 +141,9 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
     }
 
     private long computeTimeoutNanos(Order order) {
+        if (order.hasRestore()) {
+            return RESTORE_TIMEOUT.toNanos();
+        }
         long byteCount = order.getCopy().getReplica().getLength()
                 + order.getConfirm().getReplica().getLength()
                 + order.getCopyPrefix().getTarget().getLength();

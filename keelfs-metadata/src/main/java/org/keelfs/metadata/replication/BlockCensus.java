@@ -29,6 +29,7 @@ public final class BlockCensus {
     private long cleanupBlockCount;
     private long unreadableBlockCount;
     private long lostBlockCount;
+    private boolean hasExpectedUnreadableBlock;
 
     BlockCensus(int maxCandidateCount, int maxUnreadableCount) {
         this.maxCandidateCount = maxCandidateCount;
@@ -91,6 +92,11 @@ public final class BlockCensus {
         return neededLeavingNodes.get(nodeIndex);
     }
 
+    /** Returns whether a block is unreadable, and no operator has declared it lost. */
+    boolean hasExpectedUnreadableBlock() {
+        return hasExpectedUnreadableBlock;
+    }
+
     boolean hasFindings() {
         return underReplicatedBlockCount + heldBlockCount + cleanupBlockCount + unreadableBlockCount > 0;
     }
@@ -123,8 +129,11 @@ public final class BlockCensus {
             heldBlockCount += shortfallIfAbsentAreLost > deficit ? 1 : 0;
             heldBytes += (shortfallIfAbsentAreLost - deficit) * length;
         }
-        if (block.getReplicaCount() == block.getAbsentCount() && unreadableBlockCount++ < maxUnreadableCount) {
-            unreadableBlockIds.add(block.getBlockId());
+        if (block.getReplicaCount() == block.getAbsentCount()) {
+            hasExpectedUnreadableBlock |= blocks.isExpected(block.getBlockId());
+            if (unreadableBlockCount++ < maxUnreadableCount) {
+                unreadableBlockIds.add(block.getBlockId());
+            }
         }
     }
 
@@ -143,6 +152,7 @@ public final class BlockCensus {
         cleanupBlockCount += part.cleanupBlockCount;
         unreadableBlockCount += part.unreadableBlockCount;
         lostBlockCount += part.lostBlockCount;
+        hasExpectedUnreadableBlock |= part.hasExpectedUnreadableBlock;
     }
 
     private void addCandidate(BlockAssessment block, NodeCounts counts, Urgency urgency) {

@@ -3,6 +3,7 @@ package org.keelfs.metadata.replication;
 import java.util.List;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.ServiceState;
 import org.slf4j.Logger;
@@ -34,7 +35,7 @@ final class DrainMonitor {
     /** {@code drainingNodes} is the result of {@link #findDrainingNodes} when the census began. */
     void applyCensus(BlockCensus census, List<RosterNode> drainingNodes) {
         List<RosterNode> unneededNodes = drainingNodes.stream()
-                .filter(node -> !census.isNeeded(node.index())
+                .filter(node -> !mayBeNeeded(census, node)
                         && cluster.roster().getNode(node.index()).equals(node))
                 .toList();
         List<RosterNode> drainedNodes =
@@ -45,5 +46,11 @@ final class DrainMonitor {
             editLog.append(EditRecord.newBuilder()
                     .setRoster(cluster.roster().createServiceStateEdit(drainedNodes, ServiceState.DECOMMISSIONED, 0)));
         }
+    }
+
+    /** The census does not see the replicas of a lost volume, which can be the only ones of an unreadable block. */
+    private boolean mayBeNeeded(BlockCensus census, RosterNode node) {
+        return census.isNeeded(node.index())
+                || (census.hasExpectedUnreadableBlock() && cluster.roster().hasVolume(node, RosterVolume::isLost));
     }
 }

@@ -64,6 +64,7 @@ public final class RepairManager implements AutoCloseable {
     private long censusDurationNanos;
     private boolean censusRunning;
     private boolean censusNeeded = true;
+    private boolean neededCensusRunning;
     private boolean closed;
 
     public RepairManager(
@@ -99,6 +100,11 @@ public final class RepairManager implements AutoCloseable {
     /** Returns the number of blocks for which the gate allows a copy, including those nominated since the last census. */
     public long getUnderReplicatedBlockCount() {
         return Math.max(lastCensus.getUnderReplicatedBlockCount(), queue.getUnderReplicatedCount());
+    }
+
+    /** Returns whether the latest census predates an event that can affect many blocks. */
+    public boolean isCensusOutdated() {
+        return censusNeeded || neededCensusRunning;
     }
 
     public int getActiveCopyCount() {
@@ -177,11 +183,13 @@ public final class RepairManager implements AutoCloseable {
     }
 
     private void startCensus(List<RosterNode> drainingNodes) {
+        neededCensusRunning = censusNeeded;
         censusNeeded = false;
         censusRunning = true;
         long startNanos = cluster.nowNanos();
         takeCensus(new BitSet(0), 0, census -> {
             censusRunning = false;
+            neededCensusRunning = false;
             censusEndNanos = cluster.nowNanos();
             censusDurationNanos = Math.min(censusEndNanos - startNanos, MAX_CHARGED_CENSUS_NANOS);
             lastCensus = census;

@@ -151,6 +151,20 @@ class AdminCallTest {
     }
 
     @Test
+    void saysThatActionMayHaveTakenEffectWhenServerDiesBeforeItsReply() {
+        servers.get(0).loseQuorumDuringAction = true;
+        servers.get(0).promote();
+        CompletableFuture<String> outcome = submitAction("why");
+        simulation.runUntil(() -> servers.get(0).actionCount == 1);
+
+        simulation.getNode("metadata-0").crash();
+        servers.get(1).promote();
+
+        assertThat(awaitOutcome(outcome)).startsWith("IO").contains("may have taken effect");
+        assertThat(servers.get(1).actionCount).isZero();
+    }
+
+    @Test
     void refusesActionBetweenDemotionAndEndOfEpoch() {
         Server demoted = servers.get(0);
         demoted.promote();

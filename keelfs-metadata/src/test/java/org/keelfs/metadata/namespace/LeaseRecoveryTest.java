@@ -6,6 +6,8 @@ import static org.keelfs.metadata.api.ErrorKind.LEASE_EXPIRED;
 import static org.keelfs.metadata.api.ErrorKind.RECOVERY_IN_PROGRESS;
 
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.keelfs.metadata.api.BlockVersion;
@@ -105,6 +107,26 @@ class LeaseRecoveryTest extends NamespaceFixture {
         cluster.recoveries.remove().callback().accept(new RecoveryOutcome.Empty());
         assertThat(call(new RecoverLease("/f", "other"))).isTrue();
         assertThat(getBlocks("/f")).isEmpty();
+    }
+
+    @Test
+    void filesThatCannotBeRecoveredDoNotStarveOthers() {
+        Set<Long> unattemptedBlockIds = new HashSet<>();
+        for (int index = 0; index < 600; index++) {
+            unattemptedBlockIds.add(startFile("/f" + index).blockId());
+        }
+        simulation.runUntil(() -> !cluster.recoveries.isEmpty(), Duration.ofMinutes(21));
+
+        for (int checkCount = 0; checkCount < 5; checkCount++) {
+            while (!cluster.recoveries.isEmpty()) {
+                FakeStorageCluster.Recovery recovery = cluster.recoveries.remove();
+                unattemptedBlockIds.remove(recovery.request().blockId());
+                recovery.callback().accept(new RecoveryOutcome.Failed("testing"));
+            }
+            simulation.runUntil(() -> !cluster.recoveries.isEmpty());
+        }
+
+        assertThat(unattemptedBlockIds).isEmpty();
     }
 
     @Test

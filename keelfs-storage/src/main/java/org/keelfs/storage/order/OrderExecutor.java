@@ -168,10 +168,13 @@ public final class OrderExecutor {
         return DONE;
     }
 
+    /** Tries every selected replica. The outcome is that of the last failure, if there is one. */
     private OrderResult restoreReplicas(RestoreOrder order) throws IOException {
+        OrderResult result = DONE;
         LongSet requestedBlockIds = new LongOpenHashSet(order.getBlockIdsList());
         int restoredCount = 0;
         List<TrashedReplica> newestFirst = store.listTrash().stream()
+                .filter(trashed -> isStampSelected(order, trashed.replica().generationStamp()))
                 .sorted(Comparator.comparingLong(
                                 (TrashedReplica trashed) -> trashed.replica().generationStamp())
                         .thenComparingLong(TrashedReplica::deletedAtMillis)
@@ -181,11 +184,22 @@ public final class OrderExecutor {
             long blockId = trashed.replica().blockId();
             if ((requestedBlockIds.isEmpty() || requestedBlockIds.contains(blockId))
                     && store.findReplica(blockId) == null) {
-                store.restoreReplica(trashed);
-                restoredCount++;
+                try {
+                    store.restoreReplica(trashed);
+                    restoredCount++;
+                } catch (IOException e) {
+                    // A concurrent order or copy may have supplied the replica.
+                    result = store.findReplica(blockId) == null ? describeFailure(e) : result;
+                }
             }
         }
-        return DONE.toBuilder().setReplicaCount(restoredCount).build();
+        return result.toBuilder().setReplicaCount(restoredCount).build();
+    }
+
+    private static boolean isStampSelected(RestoreOrder order, long stamp) {
+        return order.getStampRangesCount() == 0
+                || order.getStampRangesList().stream()
+                        .anyMatch(range -> stamp >= range.getFirst() && stamp <= range.getLast());
     }
 
     private void runTask(Executor workers, StoreTask task, Consumer<OrderResult> callback) {

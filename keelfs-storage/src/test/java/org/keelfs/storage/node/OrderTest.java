@@ -17,6 +17,7 @@ import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.order.proto.RestoreOrder;
+import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.Simulation;
 import org.keelfs.storage.replica.ReplicaState;
 
@@ -126,6 +127,24 @@ class OrderTest {
         assertThat(client.runOrder(client.createOrder(1).setRestore(RestoreOrder.getDefaultInstance())))
                 .isEqualTo(Outcome.OUTCOME_DONE);
         assertThat(storage.readReplica(1)).isEqualTo(SimulatedStorageNode.createContents(1, 2000));
+    }
+
+    @Test
+    void restoresTheOtherReplicasIfOneFails() throws IOException {
+        storage.writeReplica(2, 11, 2000);
+        storage.store.deleteReplica(1, 10);
+        storage.store.deleteReplica(2, 11);
+        SimulatedDisk disk = storage.machine.getDisk();
+        disk.findFiles(SimulatedStorageNode.VOLUME).stream()
+                .filter(file -> file.getFileName().toString().contains("-2_11_"))
+                .forEach(disk::failOperations);
+
+        OrderResult result = simulation.awaitResult(
+                client.sendOrder(client.createOrder(1).setRestore(RestoreOrder.getDefaultInstance())));
+
+        assertThat(result.getOutcome()).isEqualTo(Outcome.OUTCOME_FAILED);
+        assertThat(result.getReplicaCount()).isEqualTo(1);
+        assertThat(storage.store.findReplica(1)).isNotNull();
     }
 
     @Test

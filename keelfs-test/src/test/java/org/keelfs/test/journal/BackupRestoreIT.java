@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelfs.cli.cluster.NodeProcess;
 import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.support.ExitCode;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.test.journal.JournalCluster.CommandResult;
 
@@ -81,7 +82,11 @@ class BackupRestoreIT {
         cluster.runSuccessfully("backup", "create", directory.resolve("earlier").toString());
         cluster.nodes.kill("metadata-0", "metadata-1");
         replaceJournalDisks("journal-0", "journal-1");
+        cluster.nodes.pause("journal-2");
         cluster.nodes.restart("journal-0", "journal-1");
+        CommandResult withoutSurvivor = cluster.runCommand("backup", "create", backup, "--timeout", "5s");
+        assertThat(withoutSurvivor.exitCode()).as(withoutSurvivor.output()).isEqualTo(ExitCode.UNAVAILABLE);
+        cluster.nodes.resume("journal-2");
 
         cluster.runSuccessfully("backup", "create", backup);
         cluster.nodes.stop();

@@ -3,6 +3,7 @@ package org.keelfs.test.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
+import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.RepairProgress;
+import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.replication.RepairManager;
 import org.keelfs.sim.SimulatedNode;
@@ -209,6 +211,65 @@ class RepairSchedulerTest {
         cluster.assertOrderCounts(2, 0);
         cluster.assertReplicas(singleBlockId, 1, BLOCK_LENGTH);
         cluster.assertReplicas(lateBlockId, 3, BLOCK_LENGTH);
+    }
+
+    @Test
+    void doesNotDecommissionALostNodeThatMayHoldTheOnlyReplica() throws IOException {
+        SimulatedNode node = cluster.getStorageNode(0);
+        long blockId = cluster.writeFile("/single", 1, 0);
+        cluster.killAndDeclareLost(node);
+
+        cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, node);
+        cluster.runSeconds(20);
+        assertThat(getState(node)).isEqualTo(StorageNodeStatus.State.LOST);
+
+        cluster.nodes.startNode(node);
+        cluster.runSeconds(20);
+        assertThat(getState(node)).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
+        node.crash();
+        cluster.assertReplicas(blockId, 1, BLOCK_LENGTH);
+    }
+
+    @Test
+    void decommissionsALostNodeOnceItsBlocksAreDeclaredLost() throws IOException {
+        SimulatedNode node = cluster.getStorageNode(0);
+        cluster.writeFile("/single", 1, 0);
+        cluster.killAndDeclareLost(node);
+        cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, node);
+        cluster.runSeconds(5);
+
+        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.runSeconds(5);
+
+        assertThat(getState(node)).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
+    }
+
+    /** {@code admin wait-healthy} would return on any status that this test rejects. */
+    @Test
+    void statusNeverClaimsFullReplicationDuringARepair() throws IOException {
+        OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
+        cluster.finishFile(file, file.members(), LARGE_LENGTH);
+
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        assertRepairIsShownForOneSecond();
+        cluster.failOver();
+        assertRepairIsShownForOneSecond();
+
+        cluster.runSeconds(30);
+        assertThat(isRepairShown()).isFalse();
+    }
+
+    private void assertRepairIsShownForOneSecond() {
+        for (int index = 0; index < 100; index++) {
+            assertThat(isRepairShown()).isTrue();
+            cluster.simulation.runFor(Duration.ofMillis(10));
+        }
+    }
+
+    private boolean isRepairShown() {
+        ServerStatus status = cluster.getStatus();
+        return status.getUnderReplicatedBlocks() + status.getRepair().getHeldBlocks() > 0
+                || status.getRepair().getCensusOutdated();
     }
 
     private long startSlowCopy() throws IOException {

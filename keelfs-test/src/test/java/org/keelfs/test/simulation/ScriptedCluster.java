@@ -134,6 +134,10 @@ final class ScriptedCluster {
     }
 
     <Q extends Message, R extends Message> R callAdmin(AdminOperation<Q, R> operation, Q request) {
+        return simulation.awaitResult(submitAdmin(operation, request));
+    }
+
+    <Q extends Message, R extends Message> CompletableFuture<R> submitAdmin(AdminOperation<Q, R> operation, Q request) {
         CompletableFuture<R> result = new CompletableFuture<>();
         nodes.findServer(awaitActiveServer())
                 .getAdminService()
@@ -142,7 +146,7 @@ final class ScriptedCluster {
                         operation,
                         request,
                         new CallbackReply<>(result::complete, result::completeExceptionally));
-        return simulation.awaitResult(result);
+        return result;
     }
 
     ServerStatus getStatus() {
