@@ -57,14 +57,8 @@ class CheckpointStorageTest {
 
     @Test
     void standbyBehindTrimmedLogReloads() {
-        cluster.serverMachines.get(1).pause();
-        for (int index = 0; index < 2; index++) {
-            cluster.writeRecords(50);
-            simulation.awaitResult(cluster.getServer(0).writeCheckpoint());
-        }
-        cluster.runPastTimeouts();
+        trimLogWhileStandbyIsPaused();
 
-        cluster.serverMachines.get(1).resume();
         cluster.awaitConvergence();
 
         assertThat(cluster.getServer(1).getReloadCount()).isEqualTo(1);
@@ -87,13 +81,7 @@ class CheckpointStorageTest {
     void postponesReloadForTrimmedLogUntilCheckpointIsLoaded() {
         ModelServer server = restartStandby(Duration.ofMinutes(1));
         simulation.runFor(Duration.ofSeconds(1));
-        cluster.serverMachines.get(1).pause();
-        for (int index = 0; index < 2; index++) {
-            cluster.writeRecords(50);
-            simulation.awaitResult(cluster.getServer(0).writeCheckpoint());
-        }
-        cluster.runPastTimeouts();
-        cluster.serverMachines.get(1).resume();
+        trimLogWhileStandbyIsPaused();
         cluster.runPastTimeouts();
         assertThat(server.getReloadCount()).isZero();
 
@@ -166,6 +154,16 @@ class CheckpointStorageTest {
                 .isThrownBy(() -> writeCheckpoint(1, "../state"))
                 .withMessageContaining("../state");
         assertThatThrownBy(() -> fetchText("../state")).rootCause().hasMessageContaining("must match");
+    }
+
+    private void trimLogWhileStandbyIsPaused() {
+        cluster.serverMachines.get(1).pause();
+        for (int index = 0; index < 2; index++) {
+            cluster.writeRecords(50);
+            simulation.awaitResult(cluster.getServer(0).writeCheckpoint());
+        }
+        cluster.runPastTimeouts();
+        cluster.serverMachines.get(1).resume();
     }
 
     private ModelServer restartStandby(Duration loadDuration) {

@@ -50,6 +50,7 @@ public final class SimulatedDisk implements Disk {
     private Consumer<Path> changeListener = _ -> {};
     private int processGeneration;
     private long changeCount;
+    private long listedEntryCount;
     private long trapChangeCount;
     private @Nullable Runnable trap;
 
@@ -103,7 +104,9 @@ public final class SimulatedDisk implements Disk {
     @Override
     public List<String> list(Path directory) throws IOException {
         checkAccess(directory);
-        return List.copyOf(getDirectory(directory).entries.keySet());
+        List<String> names = List.copyOf(getDirectory(directory).entries.keySet());
+        listedEntryCount += names.size();
+        return names;
     }
 
     @Override
@@ -264,6 +267,11 @@ public final class SimulatedDisk implements Disk {
     /** Returns how many changes and syncs were started, which is the unit of {@code crashAfterDiskOperations}. */
     public long getChangeCount() {
         return changeCount;
+    }
+
+    /** Returns how many names all calls of {@link #list} have returned. */
+    public long getListedEntryCount() {
+        return listedEntryCount;
     }
 
     void setTrap(int operationCount, Runnable action) {
