@@ -7,6 +7,7 @@ import static org.keelfs.journal.SimulatedJournal.DIRECTORY;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,9 @@ import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.node.JournalNode;
 import org.keelfs.journal.proto.HighWaterMark;
 import org.keelfs.journal.protocol.LinkObserver;
+import org.keelfs.journal.protocol.LogReader;
 import org.keelfs.journal.protocol.MarkTable;
+import org.keelfs.journal.protocol.NodeLink;
 import org.keelfs.journal.protocol.NodeLinks;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
@@ -92,17 +95,10 @@ class DiskLossTest {
     @Test
     void admittedNodeKeepsVotingWhenItHearsOfAForgottenPromise() {
         cluster.serverMachines.forEach(SimulatedNode::crash);
-        NodeRuntime candidate = cluster.serverMachines.get(1).start();
         MarkTable marks = new MarkTable(cluster.journalMachines.size());
         marks.raise(0, HighWaterMark.newBuilder().setPromisedEpoch(2).build());
 
-        new NodeLinks(
-                        candidate.getNetwork(),
-                        candidate.getEventLoop("journal"),
-                        cluster.configuration,
-                        marks,
-                        new LinkObserver() {})
-                .start();
+        startLinks(cluster.serverMachines.get(1), marks, new LinkObserver() {});
         simulation.runUntil(() -> cluster.getNodeStatus(0).promisedEpoch() >= 2);
 
         assertThat(cluster.getNodeStatus(0).voting()).isTrue();
@@ -205,6 +201,30 @@ class DiskLossTest {
                 .isTrue();
     }
 
+    /** A candidate takes two reports of no vote on one connection to mean that the node had none in between. */
+    @Test
+    void closesConnectionsWhenReadFindsUncommittedDamage() throws IOException {
+        simulation.getNetwork().isolate(cluster.journalMachines.get(1));
+        simulation.getNetwork().isolate(cluster.journalMachines.get(2));
+        var _ = cluster.startWrite(cluster.getServer(0));
+        List<Integer> disconnectedIndexes = new ArrayList<>();
+        NodeLinks links = startLinks(simulation.getNode("reader"), new MarkTable(3), new LinkObserver() {
+            @Override
+            public void onDisconnected(NodeLink link) {
+                disconnectedIndexes.add(link.getIndex());
+            }
+        });
+        NodeLink link = links.getAll().getFirst();
+        simulation.runUntil(
+                () -> link.isVoting() && link.getReport().getDurable().getTransactionId() == 2);
+        cluster.corruptRecord(0, "record 1");
+
+        new LogReader(links).readThrough(2, link.getReport().getDurable(), _ -> {});
+        simulation.runUntil(() -> link.isReachable() && !link.isVoting());
+
+        assertThat(disconnectedIndexes).contains(0);
+    }
+
     @Test
     void refetchesDeletedSegments() throws IOException {
         cluster.writeRecords(60);
@@ -272,5 +292,13 @@ class DiskLossTest {
                 .isThrownBy(() -> JournalNode.format(runtime, cluster.configuration, 0, DIRECTORY))
                 .withMessageContaining("not empty");
         assertThat(disk.getChangeCount()).isEqualTo(changeCount);
+    }
+
+    private NodeLinks startLinks(SimulatedNode machine, MarkTable marks, LinkObserver observer) {
+        NodeRuntime runtime = machine.start();
+        NodeLinks links = new NodeLinks(
+                runtime.getNetwork(), runtime.getEventLoop("journal"), cluster.configuration, marks, observer);
+        links.start();
+        return links;
     }
 }

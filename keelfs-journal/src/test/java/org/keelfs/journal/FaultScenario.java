@@ -21,7 +21,7 @@ import org.keelfs.sim.Simulation;
  */
 final class FaultScenario {
     private static final int FAULT_COUNT = 40;
-    private static final int FAULT_KIND_COUNT = 42;
+    private static final int FAULT_KIND_COUNT = 43;
 
     private final SimulatedJournal cluster;
     private final Simulation simulation;
@@ -134,6 +134,7 @@ final class FaultScenario {
             }
             case 32 -> choose(cluster.serverMachines).getDisk().failOperations(Path.of("/"));
             case 33 -> delayAppendsAcrossElection();
+            case 34 -> corruptRunningNodeBeforeElection(journalIndex);
             default -> repartition();
         }
     }
@@ -206,22 +207,43 @@ final class FaultScenario {
     }
 
     private void corruptFile(int index) {
-        SimulatedDisk disk = cluster.journalMachines.get(index).getDisk();
         tamperWithDisk(index, () -> {
             Path file = choose(cluster.findFiles(index, random.nextInt(4) == 0 ? "state.0" : ".log"));
-            try {
-                if (disk.getSize(file) > 0) {
-                    disk.corrupt(file, random.nextLong(disk.getSize(file)));
-                }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+            corruptTail(index, file, Long.MAX_VALUE);
         });
     }
 
+    /** The next candidate reads the uncommitted tail, and so may find the damage. Otherwise the node's restart does. */
+    private void corruptRunningNodeBeforeElection(int index) {
+        if (mayTamper() && cluster.journalMachines.get(index).isRunning()) {
+            cluster.serverMachines.forEach(SimulatedNode::crash);
+            corruptTail(index, cluster.findFiles(index, ".log").getLast(), 100);
+            removeFaults();
+            simulation.runFor(Duration.ofMillis(random.nextInt(2000)));
+            tamperWithDisk(index, () -> {});
+        }
+    }
+
+    /** Damages one of the last {@code tailBytes} bytes of {@code file}. */
+    private void corruptTail(int index, Path file, long tailBytes) {
+        SimulatedDisk disk = cluster.journalMachines.get(index).getDisk();
+        try {
+            long size = disk.getSize(file);
+            if (size > 0) {
+                disk.corrupt(file, random.nextLong(Math.max(0, size - tailBytes), size));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** An empty, old or damaged disk is safe under any other faults, for a minority of nodes. */
+    private boolean mayTamper() {
+        return tamperedNodes.size() < cluster.journalMachines.size() / 2;
+    }
+
     private void tamperWithDisk(int index, Runnable change) {
-        if (tamperedNodes.size() < cluster.journalMachines.size() / 2) {
+        if (mayTamper()) {
             cluster.journalMachines.get(index).losePower();
             change.run();
             cluster.startJournalNode(index);

@@ -3,6 +3,7 @@ package org.keelfs.journal;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.journal.node.JournalNode;
 import org.keelfs.journal.node.JournalNodeStatus;
 import org.keelfs.sim.ProcessEndedError;
+import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
 
@@ -54,7 +56,12 @@ final class SimulatedJournal {
 
     /** Returns three journal nodes and two servers, with metadata-0 active and every node admitted. */
     static SimulatedJournal startDefault(long seed) {
-        SimulatedJournal cluster = new SimulatedJournal(seed, 3, 2);
+        return start(seed, 3);
+    }
+
+    /** Like {@link #startDefault}, with {@code journalNodeCount} journal nodes. */
+    static SimulatedJournal start(long seed, int journalNodeCount) {
+        SimulatedJournal cluster = new SimulatedJournal(seed, journalNodeCount, 2);
         cluster.startStoppedNodes();
         cluster.simulation.runUntil(() -> cluster.getServer(0).isActive());
         cluster.awaitConvergence();
@@ -163,6 +170,13 @@ final class SimulatedJournal {
         return journalMachines.get(index).getDisk().findFiles(DIRECTORY).stream()
                 .filter(file -> file.toString().endsWith(suffix))
                 .toList();
+    }
+
+    /** Damages the record that contains {@code text}, in the first segment of node {@code index}. */
+    void corruptRecord(int index, String text) throws IOException {
+        SimulatedDisk disk = journalMachines.get(index).getDisk();
+        Path segment = findFiles(index, ".log").getFirst();
+        disk.corrupt(segment, new String(disk.readAllBytes(segment), StandardCharsets.ISO_8859_1).indexOf(text));
     }
 
     /** Runs long enough for every timeout, and for marks and checkpoints to be exchanged and saved. */

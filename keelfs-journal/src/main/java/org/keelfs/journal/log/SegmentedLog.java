@@ -42,6 +42,8 @@ public final class SegmentedLog {
     /** Invalidates the reads and flushes that began before a truncation. */
     private long truncationCount;
 
+    private Consumer<DamagedRange> damageListener = _ -> {};
+
     private SegmentedLog(NodeRuntime runtime, EventLoop eventLoop, Path directory, long frameSalt, long segmentBytes) {
         this.eventLoop = eventLoop;
         this.readerPool = runtime.getWorkerPool("journal-read", 2);
@@ -85,6 +87,11 @@ public final class SegmentedLog {
     /** Returns the queue that orders other durable changes with those of the log. */
     public WriteQueue getWriteQueue() {
         return writeQueue;
+    }
+
+    /** Sets what is told of each damaged range that a {@link #read} finds, before the read's callback. */
+    public void setDamageListener(Consumer<DamagedRange> listener) {
+        damageListener = listener;
     }
 
     /** Returns the position before the first batch. */
@@ -298,6 +305,7 @@ public final class SegmentedLog {
                 range.end().getTransactionId(),
                 files.getPath(segment.getBase()));
         damageByFirstId.put(range.getFirstTransactionId(), range);
+        damageListener.accept(range);
     }
 
     private Segment findSegment(long transactionId) {

@@ -178,7 +178,7 @@ public final class JournalNode implements AutoCloseable {
         }
 
         @Override
-        public void onRecoveryStarted() {
+        public void onVotingStopped() {
             logService.closeSessions();
         }
     }

@@ -27,8 +27,11 @@ final class LogReplica {
     interface Observer {
         void onCommitAdvanced();
 
-        /** Promises and acknowledgements that were sent on the open connections can no longer be relied on. */
-        void onRecoveryStarted();
+        /**
+         * Promises and acknowledgements that were sent on the open connections can no longer be relied on. The connections
+         * must close, because a candidate assumes that a node which lacks its vote twice on one had none in between.
+         */
+        void onVotingStopped();
     }
 
     private final NodeRuntime runtime;
@@ -63,6 +66,7 @@ final class LogReplica {
         this.durablyRecovering = storedState.getRecovering();
         this.clusterCommitted = storedState.getCommitted();
         marks.merge(storedState.getMarks());
+        log.setDamageListener(this::handleDamage);
         if (log.getLast().getTransactionId() < clusterCommitted.getTransactionId()) {
             state.setCommitted(log.getLast());
             markRecovering("its log ends before the committed " + Positions.format(clusterCommitted));
@@ -262,10 +266,16 @@ final class LogReplica {
         startRecovery("the journal was restored from a backup");
     }
 
+    private void handleDamage(DamagedRange range) {
+        if (range.end().getTransactionId() > getCommitted().getTransactionId()) {
+            observer.onVotingStopped();
+        }
+    }
+
     private void startRecovery(String reason) {
         markRecovering(reason);
         saveState();
-        observer.onRecoveryStarted();
+        observer.onVotingStopped();
     }
 
     private void markRecovering(String reason) {
