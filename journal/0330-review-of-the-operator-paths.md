@@ -6,7 +6,7 @@ reviews are [0090](0090-code-review.md) and [0171](0171-second-code-review.md).
 
 ## Fixed
 
-Each test failed before its fix.
+Each test failed before its fix, except those of the command order, which were written with it.
 
 | Finding | Effect | Fix | Test |
 | --- | --- | --- | --- |
@@ -15,6 +15,7 @@ Each test failed before its fix.
 | The status shows the last census, which is empty after a promotion and old after a loss | `wait-healthy` let the operator stop the next node during a repair | The status says when the census is outdated; the command also waits for held blocks | `RepairSchedulerTest`, on the status only |
 | `restore-trash` also restored the replicas that were written and deleted after the backup | They are `UNKNOWN`, so their space was never freed | The order lists the issued stamps | `RestoreTrashTest` |
 | A restore order had the general timeout of 2 minutes, and ended at its first error | A failure was reported while the node carried on; one bad entry hid all later ones | A timeout of a day; every entry is tried | `RestoreTrashTest`, `OrderTest` |
+| Nodes that have seen a later incarnation or epoch refuse every order until the override, but the runbook ran `restore-trash` first | It failed without a reason after a second restore of one backup, also in the black-box check | The override comes first, the server enforces that, and the error has each node's reason | `BackupRestoreIT`, `RestoreTrashTest` |
 | Each lease check took the first 500 due leases | 500 unrecoverable files stopped the expiry of the others | The start rotates | `LeaseRecoveryTest` |
 | An action whose server died gave only the connection's error | It looked as if nothing had happened | The message says that it may have taken effect | `AdminCallTest` |
 
@@ -27,7 +28,6 @@ whose receipts are on their way.
 | --- | --- |
 | File ids have no incarnation, so a restore issues them again. An old stream or `PathHandle` can name another file. | It changes how stored records replay. The runbook now stops the clients first. Not reproduced. |
 | After a restore, a block that was appended to since the backup is lost, although its replicas hold the old bytes as a prefix. | The metadata cannot explain those replicas. They are kept, and the runbook says so. |
-| With a backup that predates an earlier restore, nodes refuse `restore-trash` until the override. | That is the fence between incarnations. The runbook gives the order, and the error now has the node's reason. |
 | The trust that `declare-lost --blocks` gives to single pipeline members ends with the epoch. | It errs towards waiting, and the command can be repeated. |
 | A backup of one surviving journal node that was killed lacks its last second of commits. A first version of the test above met this. | See [0014](0014-backup-and-restore.md). |
 | `LocalCluster.replaceDisk` and three small accessors ship, but only tests and benchmarks call them. | They need those classes' private state. |

@@ -1,16 +1,13 @@
 package org.keelfs.metadata.admin;
 
-import static java.util.Objects.requireNonNull;
-
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.Order;
-import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.RestoreOrder;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
@@ -64,6 +61,12 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders, 
                     "at most " + OrderProtocol.MAX_BLOCKS_PER_ORDER + " blocks can be named, got "
                             + request.getBlockIdsCount());
         }
+        if (cluster.safeMode().getStatus().rollbackEvidence() != null) {
+            throw new ClientException(
+                    ErrorKind.INVALID_ARGUMENT,
+                    "the metadata was rolled back, so storage nodes can refuse this server's orders; run"
+                            + " 'keelfs admin safemode override-rollback' first");
+        }
         List<RosterNode> selectedNodes = NodeSelections.resolveNodes(cluster.roster(), request.getNodes());
         List<RosterNode> nodes = selectedNodes.isEmpty()
                 ? cluster.roster().getNodes().stream()
@@ -83,32 +86,26 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders, 
     }
 
     private void sendRestoreOrders(List<RosterNode> nodes, RestoreOrder order, Reply<ActionResult> reply) {
-        Map<Integer, OrderResult> resultsByNode = new HashMap<>();
+        AtomicLong restoredCount = new AtomicLong();
+        List<String> failures = new ArrayList<>();
         OrderGroup.sendToAll(
                 nodes.stream().mapToInt(RosterNode::index).toArray(),
                 (nodeIndex, onResult) ->
                         orders.sendOrder(nodeIndex, Order.newBuilder().setRestore(order), result -> {
-                            resultsByNode.put(nodeIndex, result);
+                            restoredCount.addAndGet(result.getReplicaCount());
+                            if (result.getOutcome() != Outcome.OUTCOME_DONE) {
+                                failures.add(
+                                        cluster.roster().getNode(nodeIndex).name() + " (" + result.getDetail() + ")");
+                            }
                             onResult.accept(result);
                         }),
                 succeededNodes -> {
-                    long restoredCount = resultsByNode.values().stream()
-                            .mapToLong(OrderResult::getReplicaCount)
-                            .sum();
                     String summary = "Restored " + restoredCount + " replicas on " + succeededNodes.length + " nodes";
-                    List<RosterNode> failedNodes = nodes.stream()
-                            .filter(node -> !IntList.of(succeededNodes).contains(node.index()))
-                            .toList();
-                    if (failedNodes.isEmpty()) {
+                    if (failures.isEmpty()) {
                         reply.succeed(RepairOperations.createResult(summary));
                     } else {
-                        String detail = requireNonNull(
-                                        resultsByNode.get(failedNodes.getFirst().index()))
-                                .getDetail();
                         reply.fail(new ClientException(
-                                ErrorKind.IO,
-                                summary + ", but failed on " + NodeSelections.formatNames(failedNodes)
-                                        + ". The first error: " + detail));
+                                ErrorKind.IO, summary + ", but failed on " + String.join(", ", failures)));
                     }
                 });
     }

@@ -74,6 +74,30 @@ class BackupRestoreIT {
         cluster.verifyClosedFiles();
         assertThat(getStatus().getDeleteOrderCount()).isZero();
         assertThat(cluster.runCommand("admin", "audit").output()).contains("restore drill");
+
+        recoverDeletedFilesBySecondRestore();
+    }
+
+    /** The storage nodes have seen a later incarnation than the backup's. */
+    private void recoverDeletedFilesBySecondRestore() throws IOException {
+        cluster.closedFiles.subList(6, 12).clear();
+        for (var file : cluster.closedFiles) {
+            cluster.fileSystem.delete(file, false);
+        }
+        await().atMost(TIMEOUT)
+                .until(() -> cluster.nodes.getAdminClient().getStatus(true).getNodesList().stream()
+                        .allMatch(node -> node.getReplicaCount() == 10));
+        cluster.nodes.kill("metadata-0", "metadata-1");
+        replaceJournalDisks("journal-0", "journal-1", "journal-2");
+        cluster.runSuccessfully("backup", "restore", backup);
+        cluster.nodes.restart("journal-0", "journal-1", "journal-2", "metadata-0", "metadata-1");
+        await().atMost(TIMEOUT).ignoreExceptions().until(() -> getStatus().getFutureReplicas() == 30);
+
+        assertFails("override-rollback", "admin", "restore-trash");
+        cluster.runSuccessfully("admin", "safemode", "override-rollback", "--yes", "--reason", "second drill");
+        assertThat(cluster.runCommand("admin", "restore-trash").output()).contains("Restored 18 replicas");
+        cluster.nodes.waitUntilWritable();
+        cluster.verifyClosedFiles();
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.keelfs.test.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import java.io.IOException;
@@ -9,8 +10,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
@@ -34,18 +33,18 @@ class RestoreTrashTest {
     }
 
     /** No server ever deletes a replica that it cannot explain, so restoring one would take its space for good. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void leavesReplicasNewerThanTheMetadataInTheTrashUnlessNamed(boolean overridesFirst) throws IOException {
+    @Test
+    void leavesReplicasNewerThanTheMetadataInTheTrashUnlessNamed() throws IOException {
         BlockVersion laterBlock = new BlockVersion(blockId + 1, 1000, 0);
         try (ReplicaWriter writer = cluster.writeReplica(node, laterBlock, BLOCK_LENGTH)) {
             writer.finalizeReplica();
         }
         cluster.runSeconds(1);
         store.deleteReplica(laterBlock.blockId(), laterBlock.generation());
-        if (overridesFirst) {
-            cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
-        }
+        assertThatThrownBy(() ->
+                        cluster.callAdmin(RepairOperations.RESTORE_TRASH, RestoreTrashRequest.getDefaultInstance()))
+                .hasMessageContaining("override-rollback");
+        cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
 
         cluster.callAdmin(RepairOperations.RESTORE_TRASH, RestoreTrashRequest.getDefaultInstance());
 
