@@ -2,16 +2,16 @@
  * An election that needs the answer of every journal node, and excuses those that do not vote (Election.excused).
  *
  * The writer of epoch 1 commits one record, and a candidate tries to win epoch 2. The candidate trusts no node's disk and
- * has no witness. Disks fail any number of times, on a minority of the NODE_COUNT nodes at a time.
+ * has no witness. Disks fail any number of times, on a minority of the nodes at a time. -DJOURNAL_NODES is 3 or 5.
  *
  * As in journal.pml, a request and its reply are one step, which a server may take at any time or never. Each -DBUG_*
  * removes one rule.
  */
 
-#ifndef NODE_COUNT
-#define NODE_COUNT 3
+#ifndef JOURNAL_NODES
+#define JOURNAL_NODES 3
 #endif
-#define MAJORITY (NODE_COUNT / 2 + 1)
+#define MAJORITY (JOURNAL_NODES / 2 + 1)
 
 /* A node's disk */
 #define INTACT 0
@@ -40,7 +40,7 @@ typedef Node {
     bit admission_sent
 }
 
-Node node[NODE_COUNT];
+Node node[JOURNAL_NODES];
 byte phase;
 bit adopted; /* a node had the record when it promised */
 
@@ -51,7 +51,7 @@ hidden byte swapped;
 #define N node[n]
 #define IS_VOTING (N.disk == INTACT || N.disk == OLD)
 
-#if NODE_COUNT == 3
+#if JOURNAL_NODES == 3
 #define COUNT(predicate) (predicate(0) + predicate(1) + predicate(2))
 #else
 #define COUNT(predicate) (predicate(0) + predicate(1) + predicate(2) + predicate(3) + predicate(4))
@@ -71,7 +71,7 @@ hidden byte swapped;
 #endif
 
 /* Election.isQuorum, without verified nodes */
-#define IS_QUORUM(answered, exempt) (COUNT(answered) >= MAJORITY && COUNT(answered) + COUNT(exempt) == NODE_COUNT)
+#define IS_QUORUM(answered, exempt) (COUNT(answered) >= MAJORITY && COUNT(answered) + COUNT(exempt) == JOURNAL_NODES)
 
 #define MAY_FAIL (N.disk != INTACT || COUNT(HAS_FAILED) < MAJORITY - 1)
 
@@ -82,7 +82,7 @@ hidden byte swapped;
 
 /* The nodes are interchangeable, so states that differ only in their order are stored once. */
 inline sort_nodes() {
-    for (i : 1 .. NODE_COUNT - 1) {
+    for (i : 1 .. JOURNAL_NODES - 1) {
         j = i;
         do
         :: j > 0 && SORT_KEY(j - 1) > SORT_KEY(j) ->
@@ -161,7 +161,7 @@ end:
     :: d_step { /* Election.queryNonVoters */
         phase == PREPARING && IS_QUORUM(HAS_PROMISED, IS_NOT_VOTING) ->
         phase = CONFIRMING;
-        for (i : 0 .. NODE_COUNT - 1) {
+        for (i : 0 .. JOURNAL_NODES - 1) {
             node[i].view = (IS_NOT_VOTING(i) -> QUERIED : node[i].view)
         }
         finish_step()
@@ -173,7 +173,7 @@ end:
 init {
     atomic {
         run Candidate();
-        for (i : 0 .. NODE_COUNT - 1) {
+        for (i : 0 .. JOURNAL_NODES - 1) {
             run JournalNode(i)
         }
     }
