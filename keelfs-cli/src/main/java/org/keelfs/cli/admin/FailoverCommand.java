@@ -101,7 +101,9 @@ final class FailoverCommand extends AdminSubcommand {
             try {
                 ServerStatus status = client.getServerStatus(index, false);
                 // A manual safe mode is on every server, and is no reason to refuse.
-                if (status.getRole() != ServerStatus.Role.LOADING && (!status.getSafeMode() || active.getSafeMode())) {
+                if (status.getRole() != ServerStatus.Role.LOADING
+                        && status.getRole() != ServerStatus.Role.NO_MAJORITY
+                        && (!status.getSafeMode() || active.getSafeMode())) {
                     return name;
                 }
                 refusalReasons.add(StatusText.formatProgress(status));

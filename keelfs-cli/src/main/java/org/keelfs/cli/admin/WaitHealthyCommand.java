@@ -39,6 +39,9 @@ final class WaitHealthyCommand extends AdminSubcommand {
             if (status.getSafeMode()) {
                 waitReasons.add(StatusText.formatProgress(status));
             }
+            if (status.getRole() == ServerStatus.Role.NO_MAJORITY) {
+                waitReasons.add(status.getServer() + " has no journal majority");
+            }
             List<String> pendingNames = status.getNodesList().stream()
                     .filter(WaitHealthyCommand::isPending)
                     .map(StorageNodeStatus::getName)

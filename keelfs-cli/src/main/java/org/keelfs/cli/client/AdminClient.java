@@ -79,7 +79,8 @@ public final class AdminClient implements AutoCloseable {
         return queries.stream()
                 .filter(query -> query.state() == Future.State.SUCCESS)
                 .map(CompletableFuture::resultNow)
-                .max(Comparator.comparingInt(ServerStatus::getRoleValue)
+                .max(Comparator.comparing((ServerStatus status) -> status.getRole() == ServerStatus.Role.ACTIVE)
+                        .thenComparingInt(ServerStatus::getRoleValue)
                         .thenComparingLong(ServerStatus::getAppliedTransactionId))
                 .orElseThrow(() -> new AdminException(new ClientException(
                         ErrorKind.RETRIABLE,

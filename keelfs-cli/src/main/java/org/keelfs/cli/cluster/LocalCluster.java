@@ -354,7 +354,7 @@ public final class LocalCluster implements AutoCloseable {
                 .filter(node -> node.getLive() && node.getState() != StorageNodeStatus.State.REPORTING)
                 .map(StorageNodeStatus::getName)
                 .collect(Collectors.toSet());
-        return status.getRole() != ServerStatus.Role.LOADING
+        return (status.getRole() == ServerStatus.Role.ACTIVE || status.getRole() == ServerStatus.Role.STANDBY)
                 && !status.getSafeMode()
                 && reportedNames.containsAll(storageNames);
     }

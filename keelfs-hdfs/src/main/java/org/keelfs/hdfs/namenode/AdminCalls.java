@@ -188,7 +188,7 @@ final class AdminCalls {
     private static HAServiceStateProto encodeRole(ServerStatus status) {
         return switch (status.getRole()) {
             case ACTIVE -> HAServiceStateProto.ACTIVE;
-            case STANDBY -> HAServiceStateProto.STANDBY;
+            case STANDBY, NO_MAJORITY -> HAServiceStateProto.STANDBY;
             case LOADING, UNRECOGNIZED -> HAServiceStateProto.INITIALIZING;
         };
     }

@@ -15,15 +15,19 @@ import org.keelfs.metadata.editlog.EditLog;
 
 /**
  * Runs this server's operator calls on the apply thread, and releases the active server's replies only after a journal
- * round (I1). It lives as long as the process. Apart from {@code submit}, call it on the apply thread.
+ * round (I1). Without a majority no round finishes, so it then answers the calls for any role as a standby does. It lives as
+ * long as the process. Apart from {@code submit}, call it on the apply thread.
  */
 public final class AdminDispatcher implements AdminService {
     private record ActiveEpoch(EditLog editLog, AdminHandlers handlers) {}
 
+    private record Call(Operator operator, String operationName, ByteString request, Reply<ByteString> reply) {}
+
     private final EventLoop applyLoop;
     private final AdminHandlers anyRoleHandlers;
-    private final Set<Reply<ByteString>> pendingReplies = new LinkedHashSet<>();
+    private final Set<Call> pendingCalls = new LinkedHashSet<>();
     private @Nullable ActiveEpoch activeEpoch;
+    private boolean hasQuorum;
 
     /** {@code anyRoleHandlers} answer on a loading server and on a standby too. */
     public AdminDispatcher(EventLoop applyLoop, AdminHandlers anyRoleHandlers) {
@@ -34,6 +38,18 @@ public final class AdminDispatcher implements AdminService {
     /** Starts serving {@code activeHandlers}, on promotion. */
     public void activate(EditLog editLog, AdminHandlers activeHandlers) {
         activeEpoch = new ActiveEpoch(editLog, activeHandlers);
+        hasQuorum = true;
+    }
+
+    /** Called when the active server loses or regains its journal majority. */
+    public void onQuorumChanged(boolean quorumReached) {
+        hasQuorum = quorumReached;
+        for (Call call : List.copyOf(pendingCalls)) {
+            if (!needsRound(call)) {
+                pendingCalls.remove(call);
+                runCall(call);
+            }
+        }
     }
 
     /** Refuses new calls, on demotion. Replies that already wait for a journal round can still be released. */
@@ -43,11 +59,14 @@ public final class AdminDispatcher implements AdminService {
 
     /** Fails the calls in progress, once no further journal round of the epoch will finish. */
     public void failPendingCalls() {
-        List<Reply<ByteString>> replies = List.copyOf(pendingReplies);
-        pendingReplies.clear();
-        replies.forEach(reply -> reply.fail(new ClientException(
-                ErrorKind.IO,
-                "the server was deposed during the call; 'keelfs admin audit' shows whether an action took effect")));
+        List<Call> calls = List.copyOf(pendingCalls);
+        pendingCalls.clear();
+        calls.forEach(
+                call -> call.reply()
+                        .fail(
+                                new ClientException(
+                                        ErrorKind.IO,
+                                        "the server was deposed during the call; 'keelfs admin audit' shows whether an action took effect")));
     }
 
     @Override
@@ -57,15 +76,21 @@ public final class AdminDispatcher implements AdminService {
     }
 
     void submit(Operator operator, String operationName, ByteString request, Reply<ByteString> reply) {
-        applyLoop.execute(() -> {
-            Reply<ByteString> gatedReply = activeEpoch == null ? reply : gateReply(activeEpoch, reply);
-            try {
-                validateOperator(operator);
-                getHandler(operationName).handle(operator, request, gatedReply);
-            } catch (ClientException e) {
-                gatedReply.fail(e);
-            }
-        });
+        applyLoop.execute(() -> runCall(new Call(operator, operationName, request, reply)));
+    }
+
+    private void runCall(Call call) {
+        Reply<ByteString> reply = activeEpoch != null && needsRound(call) ? gateReply(activeEpoch, call) : call.reply();
+        try {
+            validateOperator(call.operator());
+            getHandler(call.operationName()).handle(call.operator(), call.request(), reply);
+        } catch (ClientException e) {
+            reply.fail(e);
+        }
+    }
+
+    private boolean needsRound(Call call) {
+        return hasQuorum || anyRoleHandlers.find(call.operationName()) == null;
     }
 
     private static void validateOperator(Operator operator) throws ClientException {
@@ -92,12 +117,13 @@ public final class AdminDispatcher implements AdminService {
         return handler;
     }
 
-    private Reply<ByteString> gateReply(ActiveEpoch callEpoch, Reply<ByteString> reply) {
-        pendingReplies.add(reply);
+    private Reply<ByteString> gateReply(ActiveEpoch callEpoch, Call call) {
+        Reply<ByteString> reply = call.reply();
+        pendingCalls.add(call);
         Consumer<Runnable> release = outcome -> {
             if (activeEpoch == callEpoch) {
                 callEpoch.editLog().runWhenCommitted(() -> {
-                    if (pendingReplies.remove(reply)) {
+                    if (pendingCalls.remove(call)) {
                         outcome.run();
                     }
                 });

@@ -180,6 +180,13 @@ public final class MetadataServer implements AutoCloseable {
         callDispatcher.scheduleDrain();
     }
 
+    void handleQuorumChange(boolean hasQuorum) {
+        adminDispatcher.onQuorumChanged(hasQuorum);
+        if (!hasQuorum) {
+            disconnectClients();
+        }
+    }
+
     void handleDemotion() {
         adminDispatcher.deactivate();
         callDispatcher.scheduleDrain();

@@ -96,6 +96,11 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         return activeServices;
     }
 
+    /** Returns whether this server had a journal majority when it was last active. */
+    boolean hasQuorum() {
+        return hasQuorum;
+    }
+
     ClusterStatus getClusterStatus() {
         return clusterStatus;
     }
@@ -162,9 +167,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     public void onQuorumChanged(boolean quorumReached) {
         LOG.warn("The journal majority is {}", quorumReached ? "reachable again" : "unreachable");
         hasQuorum = quorumReached;
-        if (!quorumReached) {
-            server.disconnectClients();
-        }
+        server.handleQuorumChange(quorumReached);
     }
 
     @Override

@@ -60,8 +60,7 @@ final class ServerOperations {
                 .setInodeCount(instance.getState().namespace().getInodes().getInodeCount())
                 .setOpenFileCount(instance.getState().namespace().getOpenFileCount());
         if (checkpoints != null) {
-            status.setRole(instance.isActive() ? ServerStatus.Role.ACTIVE : ServerStatus.Role.STANDBY)
-                    .setCheckpointTransactionId(checkpoints.getNewestTransactionId());
+            status.setRole(getLoadedRole(instance)).setCheckpointTransactionId(checkpoints.getNewestTransactionId());
         }
         fillJournal(status, instance.getJournal().getStatus());
         server.getTimeline().getMilestones().entrySet().stream()
@@ -77,13 +76,20 @@ final class ServerOperations {
         return status.build();
     }
 
+    private static ServerStatus.Role getLoadedRole(ServerInstance instance) {
+        if (!instance.isActive()) {
+            return ServerStatus.Role.STANDBY;
+        }
+        return instance.hasQuorum() ? ServerStatus.Role.ACTIVE : ServerStatus.Role.NO_MAJORITY;
+    }
+
     private static void fillJournal(ServerStatus.Builder status, JournalStatus journal) {
         status.setEpoch(journal.epoch())
                 .setAppliedTransactionId(journal.appliedTransactionId())
                 .setCommittedTransactionId(journal.committedTransactionId());
         if (status.getRole() == ServerStatus.Role.ACTIVE) {
             status.setActive(status.getServer());
-        } else {
+        } else if (status.getRole() != ServerStatus.Role.NO_MAJORITY) {
             journal.activeServerIndex().ifPresent(index -> status.setActive(getServerName(index)));
         }
         for (JournalStatus.NodeStatus node : journal.nodes()) {

@@ -15,6 +15,7 @@ import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.FailoverRequest;
 import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.admin.proto.StatusRequest;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.sim.Simulation;
@@ -162,6 +163,30 @@ class AdminCallTest {
 
         assertThat(awaitOutcome(outcome)).startsWith("IO").contains("may have taken effect");
         assertThat(servers.get(1).actionCount).isZero();
+    }
+
+    @Test
+    void answersStatusButHoldsActionWithoutMajority() {
+        Server server = servers.get(0);
+        server.loseQuorumDuringAction = true;
+        server.promote();
+        CompletableFuture<String> action = submitAction("why");
+        simulation.runUntil(() -> server.actionCount == 1);
+        CompletableFuture<ServerStatus> status = new CompletableFuture<>();
+        server.dispatcher.submit(
+                Operator.OBSERVER,
+                AdminOperation.STATUS,
+                StatusRequest.getDefaultInstance(),
+                new CallbackReply<>(status::complete, status::completeExceptionally));
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(status).isNotDone();
+
+        server.dispatcher.onQuorumChanged(false);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(status).isCompleted();
+        assertThat(action).isNotDone();
+        assertThat(server.actionCount).isEqualTo(1);
     }
 
     @Test

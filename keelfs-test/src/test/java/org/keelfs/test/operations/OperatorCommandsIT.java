@@ -196,6 +196,24 @@ class OperatorCommandsIT {
     }
 
     @Test
+    void activeServerWithoutJournalMajorityStillAnswersStatusAndHttp() throws IOException {
+        String active = cluster.getActiveServerName();
+        cluster.kill(active.equals("metadata-0") ? "metadata-1" : "metadata-0", "journal-1", "journal-2");
+
+        // This request can arrive before the server has noticed the loss.
+        assertThat(fetch(active, "/ready").statusCode()).isEqualTo(503);
+
+        assertThat(fetch(active, "/metrics").body()).containsPattern("(?m)^keelfs_active 0");
+        assertThat(fetch(active, "/").body()).contains("no majority");
+        assertThat(runSuccessfully(cluster, "admin", "status").output())
+                .contains("no majority", "journal-1 unreachable")
+                .containsPattern("Active server +none");
+        assertThat(cluster.getAdminClient().findActiveStatus()).isEmpty();
+
+        cluster.startAll();
+    }
+
+    @Test
     void failoverIsRefusedWithoutReadyStandby() throws IOException {
         String active = cluster.getActiveServerName();
         cluster.kill(active.equals("metadata-0") ? "metadata-1" : "metadata-0");
