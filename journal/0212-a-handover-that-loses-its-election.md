@@ -15,3 +15,9 @@ after 250 ms, and the command waited for an election that nobody would start.
 | The command asks again (chosen) | No change to a server. It first checks that the successor still answers, and makes three attempts at most. |
 
 With the fix, the same experiment succeeds in 6 of 6 runs, each at its second attempt.
+
+## A successor that wins by itself
+
+A black-box run then found the opposite case: the successor won an election between the command's check and its request, refused to
+hand over to itself, and the command exited with 1. The active server now answers such a request with success, and does nothing
+(`HandoverTest`). Checking in the command would have left the same race.

@@ -27,7 +27,7 @@ whose receipts are on their way.
 | Finding | Reason |
 | --- | --- |
 | File ids have no incarnation, so a restore issues them again. An old stream or `PathHandle` can name another file. | It changes how stored records replay. The runbook now stops the clients first. Not reproduced. |
-| After a restore, a block that was appended to since the backup is lost, although its replicas hold the old bytes as a prefix. | The metadata cannot explain those replicas. They are kept, and the runbook says so. |
+| After a restore, a block that was appended to since the backup is lost, although its replicas hold the old bytes as a prefix. | Fixed afterwards: [0300](0300-blocks-appended-after-a-backup.md). |
 | The trust that `declare-lost --blocks` gives to single pipeline members ends with the epoch. | It errs towards waiting, and the command can be repeated. |
 | A backup of one surviving journal node that was killed lacks its last second of commits. A first version of the test above met this. | See [0014](0014-backup-and-restore.md). |
 | `LocalCluster.replaceDisk` and three small accessors ship, but only tests and benchmarks call them. | They need those classes' private state. |

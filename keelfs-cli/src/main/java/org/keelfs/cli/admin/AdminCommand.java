@@ -20,6 +20,7 @@ import picocli.CommandLine.Command;
             DecommissionCommand.class,
             DeclareLostCommand.class,
             RestoreTrashCommand.class,
+            RestoreAppendedCommand.class,
             TrustJournalCommand.class,
         })
 public final class AdminCommand {}

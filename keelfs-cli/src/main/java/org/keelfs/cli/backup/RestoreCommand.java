@@ -93,7 +93,7 @@ final class RestoreCommand implements Callable<Integer> {
         output.print(summary, _ -> """
                 Restored %s from the %s.
                 When all journal nodes are restored, start the cluster, wait for the storage nodes to report, and run
-                'keelfs admin safemode override-rollback' and then 'keelfs admin restore-trash'.""".formatted(
+                'keelfs admin safemode override-rollback', 'keelfs admin restore-trash' and 'keelfs admin restore-appended'.""".formatted(
                 nodeIndexes.stream().map(NodeKind.JOURNAL_NODE::getNodeName).toList(), summary.describe()));
     }
 

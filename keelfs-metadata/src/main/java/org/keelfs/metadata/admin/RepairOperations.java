@@ -9,6 +9,7 @@ import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
 import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.namespace.BlockReplacer;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.recovery.BlockRecovery;
@@ -31,6 +32,10 @@ public final class RepairOperations {
     public static final AdminOperation<RestoreTrashRequest, ActionResult> RESTORE_TRASH =
             new AdminOperation<>("restore-trash", RestoreTrashRequest.parser(), ActionResult.parser());
 
+    /** Recovers the blocks that were appended to in the history that a restore has discarded. */
+    public static final AdminOperation<Empty, ActionResult> RESTORE_APPENDED =
+            new AdminOperation<>("restore-appended", Empty.parser(), ActionResult.parser());
+
     public static final AdminOperation<FsckRequest, FsckReport> FSCK =
             new AdminOperation<>("fsck", FsckRequest.parser(), FsckReport.parser());
 
@@ -46,6 +51,7 @@ public final class RepairOperations {
             EditLog editLog,
             OrderSender orders,
             BlockRecovery recovery,
+            BlockReplacer replacer,
             RepairManager repair,
             RepairReports reports) {
         ReplicaActions replicaActions = new ReplicaActions(cluster, editLog, orders, recovery);
@@ -53,6 +59,10 @@ public final class RepairOperations {
                 .add(DECLARE_BLOCKS_LOST, (operator, _, reply) -> replicaActions.declareBlocksLost(operator, reply))
                 .add(PREVIEW_BLOCK_LOSS, (_, _, reply) -> reply.succeed(replicaActions.describeBlockLoss()))
                 .add(RESTORE_TRASH, replicaActions::restoreTrash)
+                .add(
+                        RESTORE_APPENDED,
+                        (operator, _, reply) ->
+                                new AppendedBlockRestore(cluster, editLog, replacer, reply).start(operator))
                 .add(FSCK, (_, request, reply) -> reports.checkBlocks(request, reply))
                 .add(EXPLAIN_BLOCK, (_, request, reply) -> reply.succeed(reports.explainBlock(request.getBlockId())));
     }

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -93,6 +94,27 @@ public final class ReplicaScanner {
             }
         }
         return blockIds;
+    }
+
+    /** Returns the replicas that may start with a closed block's bytes, because a discarded history appended to it. */
+    public List<JudgedReplica> findAppendedReplicas() {
+        List<JudgedReplica> replicas = new ArrayList<>();
+        visitReplicasNotCurrent(judged -> {
+            if (mayBeAppended(judged.replica())) {
+                replicas.add(judged);
+            }
+        });
+        return replicas;
+    }
+
+    /** Some clients append without a new stamp. The node checks the length, which a report can understate. */
+    private boolean mayBeAppended(Replica replica) {
+        BlockRows rows = blocks.getRows();
+        int slot = locations.getMapSlot(replica.blockId());
+        return rows.getState(slot) == BlockRows.CLOSED
+                && rows.getBlockId(slot) == replica.blockId()
+                && replica.stamp() >= rows.getStamp(slot)
+                && blocks.getStampCounter().isOfEndedIncarnation(replica.stamp());
     }
 
     /** Returns the slot count from which it visited. */

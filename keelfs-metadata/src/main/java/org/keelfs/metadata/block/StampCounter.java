@@ -47,6 +47,17 @@ public final class StampCounter {
                                 : currentLastStamp);
     }
 
+    /**
+     * Returns whether {@code stamp} is of an incarnation that this history has ended. Such a stamp was issued in this
+     * history, or in a discarded continuation of it. A skipped incarnation may have started from any other backup.
+     */
+    boolean isOfEndedIncarnation(long stamp) {
+        long[] currentFinalStamps = finalStamps;
+        int incarnation = getIncarnation(stamp);
+        return incarnation < currentFinalStamps.length
+                && getIncarnation(currentFinalStamps[incarnation]) == incarnation;
+    }
+
     /** Returns the stamps for which {@link #isIssued} holds, as one possibly empty range for each incarnation. */
     public List<StampRange> getIssuedRanges() {
         return save().stream()

@@ -183,13 +183,29 @@ public final class FileBlocks {
         deleteBlocksBeyond(file, newLength);
         if (reservedBlockId != NO_BLOCK) {
             long prefixLength = newLength - inodes.getLength(file);
-            long generation = blocks.getStamp(reservedBlockId);
-            reservedBlockIds.rem(reservedBlockId);
-            adoptChain(file, reservedBlockId);
-            blocks.commitPipeline(reservedBlockId, generation, prefixLength, holders);
-            blocks.close(reservedBlockId, generation, prefixLength);
+            closeReservedBlock(file, reservedBlockId, prefixLength, holders);
             appendChain(file, reservedBlockId, reservedBlockId, 1, prefixLength);
         }
+    }
+
+    /** Replaces a closed block with the reserved block on {@code holders}, which has the same bytes. */
+    void replaceBlock(long blockId, long reservedBlockId, int[] holders) {
+        int file = blocks.getOwner(blockId);
+        closeReservedBlock(file, reservedBlockId, getLength(blockId), holders);
+        blocks.link(reservedBlockId, blocks.getNext(blockId));
+        long firstBlockId = getFirstBlock(file);
+        if (firstBlockId == blockId) {
+            firstBlockId = reservedBlockId;
+        } else {
+            long previousBlockId = firstBlockId;
+            while (blocks.getNext(previousBlockId) != blockId) {
+                previousBlockId = blocks.getNext(previousBlockId);
+            }
+            blocks.link(previousBlockId, reservedBlockId);
+        }
+        long lastBlockId = getLastBlock(file) == blockId ? reservedBlockId : getLastBlock(file);
+        inodes.setBlocks(file, inodes.getBlockCount(file), BlockId.getSlot(firstBlockId), BlockId.getSlot(lastBlockId));
+        blocks.delete(blockId);
     }
 
     /** Moves all blocks of {@code source}, which has some, to the end of {@code target}. */
@@ -217,6 +233,14 @@ public final class FileBlocks {
         blocks.delete(blockId);
         int lastSlot = nextBlockId == NO_BLOCK ? 0 : inodes.getLastBlockSlot(file);
         inodes.setBlocks(file, inodes.getBlockCount(file) - 1, BlockId.getSlot(nextBlockId), lastSlot);
+    }
+
+    private void closeReservedBlock(int file, long reservedBlockId, long length, int[] holders) {
+        long generation = blocks.getStamp(reservedBlockId);
+        reservedBlockIds.rem(reservedBlockId);
+        adoptChain(file, reservedBlockId);
+        blocks.commitPipeline(reservedBlockId, generation, length, holders);
+        blocks.close(reservedBlockId, generation, length);
     }
 
     /** Keeps only the closed blocks that end at or before {@code maxLength}. */

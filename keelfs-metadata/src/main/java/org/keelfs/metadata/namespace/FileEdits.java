@@ -15,6 +15,7 @@ import org.keelfs.metadata.namespace.proto.ConcatEdit;
 import org.keelfs.metadata.namespace.proto.CreateEdit;
 import org.keelfs.metadata.namespace.proto.FinishRecoveryEdit;
 import org.keelfs.metadata.namespace.proto.FsyncEdit;
+import org.keelfs.metadata.namespace.proto.ReplaceBlockEdit;
 import org.keelfs.metadata.namespace.proto.ReserveBlockEdit;
 import org.keelfs.metadata.namespace.proto.SetReplicationEdit;
 import org.keelfs.metadata.namespace.proto.TruncateEdit;
@@ -126,6 +127,10 @@ final class FileEdits {
                 () -> blocks.truncateFile(
                         file, edit.getNewLength(), edit.getReservedBlockId(), toArray(edit.getMembersList())));
         inodes.setModificationTime(file, timeMillis);
+    }
+
+    void replaceBlock(ReplaceBlockEdit edit) {
+        blocks.replaceBlock(edit.getBlockId(), edit.getReservedBlockId(), toArray(edit.getMembersList()));
     }
 
     void concat(ConcatEdit edit, long timeMillis) {

@@ -83,7 +83,9 @@ public final class NamespaceService implements AutoCloseable {
     private final OpenFileCalls openFiles;
     private final PipelineCalls pipelines;
     private final CompleteCalls completions;
+    private final PrefixCopies prefixCopies;
     private final TruncateCalls truncations;
+    private final BlockReplacer blockReplacer;
     private final ConcatCalls concatenations;
     private final Cancellable maintenanceTask;
     private boolean reclaimScheduled;
@@ -118,7 +120,9 @@ public final class NamespaceService implements AutoCloseable {
         openFiles = new OpenFileCalls(support, leaseManager);
         pipelines = new PipelineCalls(support, leaseManager);
         completions = new CompleteCalls(support, leaseManager, loop, clock);
-        truncations = new TruncateCalls(support, leaseManager);
+        prefixCopies = new PrefixCopies(support);
+        truncations = new TruncateCalls(support, leaseManager, prefixCopies);
+        blockReplacer = new BlockReplacer(support, prefixCopies);
         concatenations = new ConcatCalls(support);
         state.setAccessChangeListener(subtreeChecks::noteAccessChange);
         if (state.getInodes().getInodeCount() == 0) {
@@ -150,6 +154,10 @@ public final class NamespaceService implements AutoCloseable {
     /** Returns the last record that {@link QueryResult#transactionId} does not account for. */
     public long getLastUnmarkedTransactionId() {
         return edits.getLastUnmarkedTransactionId();
+    }
+
+    public BlockReplacer getBlockReplacer() {
+        return blockReplacer;
     }
 
     /** Resumes the closes that wait for a replica of {@code blockId}. It may append edits. */
@@ -288,7 +296,7 @@ public final class NamespaceService implements AutoCloseable {
     private void runMaintenance() {
         if (cluster.findSafeModeReason() == null) {
             leaseManager.checkLeases();
-            truncations.releaseUnusedBlocks();
+            prefixCopies.releaseUnusedBlocks();
             scheduleReclaim();
         }
     }

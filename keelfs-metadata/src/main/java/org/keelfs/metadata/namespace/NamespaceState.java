@@ -193,6 +193,7 @@ public final class NamespaceState implements DurableState {
             case RELEASE_BLOCK ->
                 fileBlocks.releaseReservedBlock(edit.getReleaseBlock().getBlockId());
             case TRUNCATE -> fileEdits.truncate(edit.getTruncate(), timeMillis);
+            case REPLACE_BLOCK -> fileEdits.replaceBlock(edit.getReplaceBlock());
             case CONCAT -> fileEdits.concat(edit.getConcat(), timeMillis);
             case SET_REPLICATION -> fileEdits.setReplication(edit.getSetReplication());
             case DELETE -> treeEdits.deleteInode(edit.getDelete().getInode(), timeMillis);

@@ -14,8 +14,6 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
-import org.keelfs.metadata.namespace.proto.ReleaseBlockEdit;
-import org.keelfs.metadata.namespace.proto.ReserveBlockEdit;
 import org.keelfs.metadata.namespace.proto.TruncateEdit;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 
@@ -29,14 +27,9 @@ final class TruncateCalls {
     private record Prefix(long blockId, long length) {}
 
     /** A copy of a prefix, shared by every call that needs it. */
-    private static final class PrefixCopy {
-        final long reservedBlockId;
+    private static final class SharedCopy {
         final List<Call> heldCalls = new ArrayList<>();
-        int @Nullable [] holders;
-
-        PrefixCopy(long reservedBlockId) {
-            this.reservedBlockId = reservedBlockId;
-        }
+        PrefixCopies.@Nullable Copy result;
     }
 
     private final InodeTable inodes;
@@ -46,9 +39,10 @@ final class TruncateCalls {
     private final BlockLocator locator;
     private final LeaseManager leaseManager;
     private final EditWriter edits;
-    private final Map<Prefix, PrefixCopy> copiesByPrefix = new HashMap<>();
+    private final PrefixCopies copies;
+    private final Map<Prefix, SharedCopy> copiesByPrefix = new HashMap<>();
 
-    TruncateCalls(CallSupport support, LeaseManager leaseManager) {
+    TruncateCalls(CallSupport support, LeaseManager leaseManager, PrefixCopies copies) {
         this.inodes = support.state().getInodes();
         this.blocks = support.state().getFileBlocks();
         this.cluster = support.cluster();
@@ -56,6 +50,7 @@ final class TruncateCalls {
         this.locator = support.locator();
         this.leaseManager = leaseManager;
         this.edits = support.edits();
+        this.copies = copies;
     }
 
     /** Returns null while the call is held. */
@@ -72,35 +67,26 @@ final class TruncateCalls {
         TruncateEdit.Builder edit = TruncateEdit.newBuilder().setInode(file).setNewLength(newLength);
         Prefix prefix = findPrefix(file, newLength);
         if (prefix.length() > 0) {
-            PrefixCopy copy = copiesByPrefix.get(prefix);
-            if (copy == null) {
-                copy = startCopy(file, prefix);
+            SharedCopy shared = copiesByPrefix.get(prefix);
+            if (shared == null) {
+                shared = startCopy(file, prefix);
             }
-            if (copy.holders == null) {
-                copy.heldCalls.add(call);
+            PrefixCopies.Copy copy = shared.result;
+            if (copy == null) {
+                shared.heldCalls.add(call);
                 return null;
             }
-            if (copy.holders.length < blocks.getMinReplicaCount(file)) {
+            if (copy.holders().length < blocks.getMinReplicaCount(file)) {
                 checkHoldersResponsive(file, cluster.getCurrentNodes(prefix.blockId()));
                 throw new ClientException(
                         ErrorKind.IO,
-                        "Cannot truncate " + request.path() + ": only " + copy.holders.length
+                        "Cannot truncate " + request.path() + ": only " + copy.holders().length
                                 + " storage nodes copied the start of block " + prefix.blockId());
             }
-            edit.setReservedBlockId(copy.reservedBlockId).addAllMembers(IntList.of(copy.holders));
+            edit.setReservedBlockId(copy.reservedBlockId()).addAllMembers(IntList.of(copy.holders()));
         }
         edits.appendCallEdit(call, NamespaceEdit.newBuilder().setTruncate(edit));
         return true;
-    }
-
-    /** Deletes the reserved blocks of copies that failed, were not needed, or were started by an earlier server. */
-    void releaseUnusedBlocks() {
-        for (long blockId : blocks.getReservedBlocks()) {
-            if (copiesByPrefix.values().stream().noneMatch(copy -> copy.reservedBlockId == blockId)) {
-                edits.appendServerEdit(NamespaceEdit.newBuilder()
-                        .setReleaseBlock(ReleaseBlockEdit.newBuilder().setBlockId(blockId)));
-            }
-        }
     }
 
     /** Returns the part before {@code newLength} of the first block that does not survive whole. */
@@ -126,23 +112,17 @@ final class TruncateCalls {
         }
     }
 
-    private PrefixCopy startCopy(int file, Prefix prefix) throws ClientException {
-        blocks.checkCapacity();
+    private SharedCopy startCopy(int file, Prefix prefix) throws ClientException {
         int[] holders = locator.getHoldersForChange(prefix.blockId(), blocks.getMinReplicaCount(file));
         checkHoldersResponsive(file, holders);
-        ReserveBlockEdit.Builder edit =
-                ReserveBlockEdit.newBuilder().setInode(file).addAllMembers(IntList.of(holders));
-        long reservedBlockId = edits.appendServerEdit(NamespaceEdit.newBuilder().setReserveBlock(edit))
-                .id();
-        PrefixCopy copy = new PrefixCopy(reservedBlockId);
-        copiesByPrefix.put(prefix, copy);
-        BlockVersion target = new BlockVersion(
-                reservedBlockId, blocks.getVersion(reservedBlockId).generation(), prefix.length());
-        cluster.copyPrefix(blocks.getVersion(prefix.blockId()), target, holders, copiedNodes -> {
-            copy.holders = copiedNodes;
-            copy.heldCalls.forEach(Call::resume);
+        SharedCopy shared = new SharedCopy();
+        long stamp = blocks.getVersion(prefix.blockId()).generation();
+        copies.startCopy(file, new BlockVersion(prefix.blockId(), stamp, prefix.length()), holders, copy -> {
+            shared.result = copy;
+            shared.heldCalls.forEach(Call::resume);
             copiesByPrefix.remove(prefix);
         });
-        return copy;
+        copiesByPrefix.put(prefix, shared);
+        return shared;
     }
 }

@@ -8,7 +8,7 @@ import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
 
 /**
- * Prepares a truncation inside a block: each holder copies the prefix to a reserved block, so the saved bytes of the
+ * Has the holders of a block copy a prefix of it to a reserved block, so the saved bytes of the
  * original never change (I6). Active server only; every method and callback runs on the apply thread.
  */
 public final class PrefixCopier {

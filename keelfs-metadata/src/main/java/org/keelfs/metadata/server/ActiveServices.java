@@ -85,7 +85,6 @@ public final class ActiveServices implements AutoCloseable {
                 orders,
                 rosterMonitor::evaluateAbsences,
                 state.namespace().getTree()::getPath);
-        RepairOperations.addHandlers(adminHandlers, view, editLog, orders, recovery, repair, repairReports);
         LiveStorageCluster cluster = new LiveStorageCluster(
                 state.roster(),
                 liveness,
@@ -104,6 +103,8 @@ public final class ActiveServices implements AutoCloseable {
                 editLog,
                 applyLoop,
                 runtime.getClock());
+        RepairOperations.addHandlers(
+                adminHandlers, view, editLog, orders, recovery, namespace.getBlockReplacer(), repair, repairReports);
         receiptListener = namespace::onReceipt;
         state.locations().addReceiptListener(receiptListener);
     }

@@ -73,6 +73,9 @@ class ReplayTest extends NamespaceFixture {
     private void runRandomStep() {
         String path = drawPath();
         BlockVersion last = findLastBlock(path);
+        if (last != null && random.nextInt(20) == 0) {
+            startReplacement(last.blockId());
+        }
         submit(random.nextInt(10) == 0 ? createRetry(createContext()) : createContext(), drawChange(path, last));
         simulation.runFor(Duration.ofMillis(random.nextInt(100)));
         if (!cluster.recoveries.isEmpty() && random.nextBoolean()) {
@@ -80,6 +83,15 @@ class ReplayTest extends NamespaceFixture {
         }
         if (!cluster.prefixCopies.isEmpty() && random.nextBoolean()) {
             cluster.prefixCopies.remove().accept(random.nextBoolean() ? new int[] {0, 1} : new int[0]);
+        }
+    }
+
+    /** Other calls can move or delete the block before its copy ends. */
+    private void startReplacement(long blockId) {
+        cluster.nodesByBlock.put(blockId, new int[0]);
+        if (!service.getBlockReplacer()
+                .tryReplaceBlock(blockId, 1, new int[] {0, 1}, () -> cluster.nodesByBlock.remove(blockId))) {
+            cluster.nodesByBlock.remove(blockId);
         }
     }
 

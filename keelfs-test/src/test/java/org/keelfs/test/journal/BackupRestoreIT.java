@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,45 @@ class BackupRestoreIT {
     }
 
     @Test
+    void recoversFilesThatWereAppendedToOrDeletedAfterTheBackup() throws IOException {
+        var appendedFile = cluster.writeFiles(1);
+        var deletedFile = cluster.writeFiles(1);
+        var appendedAndDeletedFile = cluster.writeFiles(1);
+        long blockId = ((DistributedFileSystem) cluster.fileSystem)
+                .getClient()
+                .getLocatedBlocks(appendedAndDeletedFile.toString(), 0)
+                .get(0)
+                .getBlock()
+                .getBlockId();
+        cluster.runSuccessfully("backup", "create", backup);
+        for (var file : List.of(appendedFile, appendedAndDeletedFile)) {
+            try (var output = cluster.fileSystem.append(file)) {
+                output.write(new byte[700]);
+            }
+        }
+        cluster.fileSystem.delete(deletedFile, false);
+        cluster.fileSystem.delete(appendedAndDeletedFile, false);
+        await().atMost(TIMEOUT).ignoreExceptions().until(() -> countTrashedReplicas() == 6);
+        cluster.nodes.stop();
+        replaceJournalDisks("journal-0", "journal-1", "journal-2");
+        cluster.runSuccessfully("backup", "restore", backup);
+        startAllNodes();
+        await().atMost(TIMEOUT).ignoreExceptions().until(() -> getStatus().getFutureReplicas() == 3);
+
+        cluster.runSuccessfully("admin", "safemode", "override-rollback", "--yes", "--reason", "restore drill");
+        cluster.runSuccessfully("admin", "restore-trash");
+        cluster.runSuccessfully("admin", "restore-trash", "--block", String.valueOf(blockId));
+        await().atMost(TIMEOUT)
+                .until(() -> cluster.runCommand("admin", "fsck", "--block", String.valueOf(blockId))
+                        .output()
+                        .contains("UNKNOWN"));
+        cluster.runSuccessfully("admin", "restore-appended");
+
+        cluster.nodes.waitUntilWritable();
+        cluster.verifyClosedFiles();
+    }
+
+    @Test
     void recoversFromLossOfJournalMajorityAndRejectsNodeThatWasNotRestored() throws IOException {
         cluster.writeFiles(5);
         cluster.runSuccessfully("backup", "create", directory.resolve("earlier").toString());
@@ -141,6 +181,13 @@ class BackupRestoreIT {
         CommandResult result = cluster.runCommand(arguments);
         assertThat(result.exitCode()).isEqualTo(1);
         assertThat(result.output()).contains(expectedMessage);
+    }
+
+    private long countTrashedReplicas() throws IOException {
+        try (Stream<Path> files = Files.walk(cluster.nodes.getDirectory())) {
+            return files.filter(file -> file.toString().contains("/trash/") && Files.isRegularFile(file))
+                    .count();
+        }
     }
 
     private void replaceJournalDisks(String... names) throws IOException {

@@ -261,6 +261,11 @@ final class ScriptedCluster {
 
     /** Asserts that the running nodes have exactly {@code replicaCount} replicas, each finalized with the right bytes. */
     void assertReplicas(long blockId, int replicaCount, int length) throws IOException {
+        assertReplicas(blockId, replicaCount, createContents(blockId, length));
+    }
+
+    void assertReplicas(long blockId, int replicaCount, byte[] expected) throws IOException {
+        int length = expected.length;
         assertThat(findHolders(blockId)).hasSize(replicaCount);
         for (SimulatedNode node : findHolders(blockId)) {
             try (ReplicaReader reader = getStore(node).openReader(blockId, 0)) {
@@ -270,18 +275,23 @@ final class ScriptedCluster {
                 ByteBuffer data = ByteBuffer.allocate(length);
                 reader.readVerified(
                         0, length, data, ByteBuffer.allocate(ChecksumFormat.DEFAULT.getChecksumBytes(length)));
-                assertThat(data.array()).isEqualTo(createContents(blockId, length));
+                assertThat(data.array()).isEqualTo(expected);
             }
         }
     }
 
     /** Damages the last byte of the block's file on {@code node}. */
     void corruptReplica(SimulatedNode node, long blockId) throws IOException {
+        corruptReplica(node, blockId, 1);
+    }
+
+    /** Damages the byte at {@code distanceFromEnd} in the block's file on {@code node}. */
+    void corruptReplica(SimulatedNode node, long blockId, int distanceFromEnd) throws IOException {
         Path file = node.getDisk().findFiles(SimulatedCluster.DATA_DIRECTORY).stream()
                 .filter(path -> path.getFileName().toString().startsWith(blockId + "_"))
                 .findFirst()
                 .orElseThrow();
-        node.getDisk().corrupt(file, node.getDisk().getSize(file) - 1);
+        node.getDisk().corrupt(file, node.getDisk().getSize(file) - distanceFromEnd);
     }
 
     List<Order> getOrders(Order.KindCase kind) {

@@ -1,0 +1,117 @@
+package org.keelfs.metadata.admin;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import org.keelfs.metadata.admin.proto.ActionResult;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.ReplicaScanner;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.namespace.BlockReplacer;
+import org.keelfs.metadata.replication.ClusterView;
+
+/**
+ * One run of {@code admin restore-appended}. After a restore of old metadata, a block that was appended to since has no
+ * current replica, but its bytes are the start of the newer ones. Apply thread only; the end of the epoch fails the call.
+ */
+final class AppendedBlockRestore {
+    /** Even if all are on one node, its orders finish within their timeout. */
+    private static final int MAX_RUNNING_COUNT = 8;
+
+    private record Source(long blockId, long stamp) {}
+
+    private final ClusterView cluster;
+    private final EditLog editLog;
+    private final BlockReplacer replacer;
+    private final Reply<ActionResult> reply;
+    private final Queue<Map.Entry<Source, Set<Integer>>> waitingSources = new ArrayDeque<>();
+    private final LongSortedSet blockIds = new LongAVLTreeSet();
+    private int runningCount;
+
+    AppendedBlockRestore(ClusterView cluster, EditLog editLog, BlockReplacer replacer, Reply<ActionResult> reply) {
+        this.cluster = cluster;
+        this.editLog = editLog;
+        this.replacer = replacer;
+        this.reply = reply;
+    }
+
+    void start(Operator operator) throws ClientException {
+        if (cluster.safeMode().getStatus().rollbackEvidence() != null) {
+            throw new ClientException(
+                    ErrorKind.INVALID_ARGUMENT, "run 'keelfs admin safemode override-rollback' first");
+        }
+        editLog.append(RepairOperations.createRecord(cluster, operator, "restore-appended"));
+        ReplicaScanner scanner = new ReplicaScanner(cluster.runtime(), cluster.blocks(), cluster.locations());
+        cluster.runtime().getWorkerPool("census", 1).execute(() -> {
+            List<JudgedReplica> replicas = scanner.findAppendedReplicas();
+            cluster.applyLoop().execute(() -> {
+                if (editLog.isOpen()) {
+                    queueSources(replicas);
+                    startCopies();
+                }
+            });
+        });
+    }
+
+    /** An older stamp is tried later, and only if its block still needs it. */
+    private void queueSources(List<JudgedReplica> replicas) {
+        replicas.stream()
+                .filter(judged -> replacer.isUnreadable(judged.replica().blockId()))
+                .collect(groupingBy(
+                        judged -> new Source(
+                                judged.replica().blockId(), judged.replica().stamp()),
+                        mapping(JudgedReplica::nodeIndex, toSet())))
+                .entrySet()
+                .stream()
+                .sorted(Map.Entry.comparingByKey(
+                        Comparator.comparingLong(Source::stamp).reversed()))
+                .forEach(waitingSources::add);
+        waitingSources.forEach(entry -> blockIds.add(entry.getKey().blockId()));
+    }
+
+    private void startCopies() {
+        while (runningCount < MAX_RUNNING_COUNT && !waitingSources.isEmpty()) {
+            Map.Entry<Source, Set<Integer>> entry = waitingSources.remove();
+            Source source = entry.getKey();
+            int[] nodeIndexes =
+                    entry.getValue().stream().mapToInt(Integer::intValue).toArray();
+            if (replacer.tryReplaceBlock(source.blockId(), source.stamp(), nodeIndexes, this::finishCopy)) {
+                runningCount++;
+            }
+        }
+        if (runningCount == 0) {
+            sendReply();
+        }
+    }
+
+    private void finishCopy() {
+        runningCount--;
+        startCopies();
+    }
+
+    private void sendReply() {
+        long[] failedIds = blockIds.longStream().filter(replacer::isUnreadable).toArray();
+        String summary = "Restored " + (blockIds.size() - failedIds.length) + " appended blocks";
+        if (failedIds.length == 0) {
+            reply.succeed(RepairOperations.createResult(summary));
+        } else {
+            reply.fail(new ClientException(
+                    ErrorKind.IO,
+                    summary + ", but no node could copy " + failedIds.length
+                            + " others. See 'keelfs admin fsck --block " + failedIds[0]
+                            + "' and the logs of its nodes."));
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
+
+import com.google.protobuf.Empty;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.storage.replica.ReplicaStore;
+import org.keelfs.storage.replica.ReplicaWriter;
+
+/** {@code admin restore-appended}. Replicas are extended without the server's knowledge, as if it had been restored. */
+class RestoreAppendedTest {
+    private static final long LATER_STAMP = 1000;
+
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 3, Map.of());
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void replacesTheBlockAtAnyIndexAndKeepsTheNewerReplicas(int index) throws IOException {
+        for (String path : List.of("/file", "/second", "/third")) {
+            cluster.writeFile(path, 3);
+        }
+        cluster.call(new ClientRequest.Concat("/file", List.of("/second", "/third")));
+        List<Long> originalIds = getBlockIds("/file");
+        long blockId = originalIds.get(index);
+        appendToReplicas(blockId, LATER_STAMP, 0, 1, 2);
+        overrideRollback();
+
+        assertThat(restoreAppended()).isEqualTo("Restored 1 appended blocks");
+
+        cluster.restartServers();
+        cluster.runSeconds(20);
+        List<Long> expectedIds = new ArrayList<>(originalIds);
+        expectedIds.set(index, getBlockIds("/file").get(index));
+        assertThat(getBlockIds("/file")).isEqualTo(expectedIds).doesNotContain(blockId);
+        assertCopied(blockId, expectedIds.get(index));
+        cluster.assertReplicas(blockId, 3, 2 * BLOCK_LENGTH);
+        cluster.assertOrderCounts(0, 0);
+        assertThat(cluster.getStatus().getSafeMode()).isFalse();
+        assertThat(restoreAppended()).isEqualTo("Restored 0 appended blocks");
+
+        cluster.writeFile("/fourth", 3);
+        expectedIds.addAll(getBlockIds("/fourth"));
+        cluster.call(new ClientRequest.Concat("/file", List.of("/fourth")));
+        assertThat(getBlockIds("/file")).isEqualTo(expectedIds);
+    }
+
+    @Test
+    void restoresMoreBlocksThanRunAtOnce() throws IOException {
+        List<Long> blockIds = new ArrayList<>();
+        for (int index = 0; index < 20; index++) {
+            blockIds.add(cluster.writeFile("/file-" + index, 3));
+        }
+        for (long blockId : blockIds) {
+            appendToReplicas(blockId, LATER_STAMP, 0, 1, 2);
+        }
+        overrideRollback();
+        cluster.nodes.storageMachines.forEach(
+                node -> node.setWorkerDelay(Duration.ofSeconds(1), Duration.ofSeconds(2)));
+
+        assertThat(restoreAppended()).isEqualTo("Restored 20 appended blocks");
+
+        for (int index = 0; index < 20; index++) {
+            assertCopied(blockIds.get(index), getBlockIds("/file-" + index).getFirst());
+        }
+    }
+
+    @Test
+    void repairsFromOneReplicaThatWasAppendedToWithoutNewStamp() throws IOException {
+        long blockId = cluster.writeFile("/file", 3);
+        appendToReplicas(blockId, getStore(0).findReplica(blockId).generationStamp(), 0);
+        appendToReplicas(blockId, LATER_STAMP, 1, 2);
+        corruptPrefix(blockId, 1, 2);
+        overrideRollback();
+
+        assertThat(restoreAppended()).isEqualTo("Restored 1 appended blocks");
+
+        cluster.runSeconds(30);
+        assertCopied(blockId, getBlockIds("/file").getFirst());
+    }
+
+    @Test
+    void failsIfEveryReplicaIsCorrupt() throws IOException {
+        long blockId = cluster.writeFile("/file", 1, 0);
+        appendToReplicas(blockId, LATER_STAMP, 0);
+        corruptPrefix(blockId, 0);
+        overrideRollback();
+
+        assertThatThrownBy(this::restoreAppended)
+                .hasMessageContainingAll("no node could copy 1 others", "--block " + blockId);
+    }
+
+    /** That history may have started from an earlier backup, in which the block was shorter. */
+    @Test
+    void ignoresReplicasOfASkippedIncarnation() throws IOException {
+        long blockId = cluster.writeFile("/file", 1, 0);
+        appendToReplicas(blockId, (1L << 48) + 1, 0);
+        overrideRollback();
+
+        assertThat(restoreAppended()).isEqualTo("Restored 0 appended blocks");
+        assertThat(cluster.getOrders(Order.KindCase.COPY_PREFIX)).isEmpty();
+    }
+
+    @Test
+    void keepsABlockThatHasACurrentReplica() throws IOException {
+        long blockId = cluster.writeFile("/file", 3);
+        appendToReplicas(blockId, LATER_STAMP, 0, 1);
+        overrideRollback();
+
+        assertThat(restoreAppended()).isEqualTo("Restored 0 appended blocks");
+        assertThat(getBlockIds("/file")).containsExactly(blockId);
+    }
+
+    @Test
+    void refusesBeforeTheOverride() throws IOException {
+        appendToReplicas(cluster.writeFile("/file", 1, 0), LATER_STAMP, 0);
+        cluster.runSeconds(2);
+
+        assertThatThrownBy(this::restoreAppended).hasMessageContaining("override-rollback");
+    }
+
+    private void appendToReplicas(long blockId, long stamp, int... nodeIndexes) throws IOException {
+        for (int nodeIndex : nodeIndexes) {
+            try (ReplicaWriter writer =
+                    getStore(nodeIndex).resumeReplica(blockId, 0, stamp, BLOCK_LENGTH, BLOCK_LENGTH)) {
+                ScriptedCluster.writeBytes(writer, blockId, 2 * BLOCK_LENGTH);
+                writer.finalizeReplica();
+            }
+        }
+    }
+
+    private void corruptPrefix(long blockId, int... nodeIndexes) throws IOException {
+        for (int nodeIndex : nodeIndexes) {
+            cluster.corruptReplica(cluster.getStorageNode(nodeIndex), blockId, 2 * BLOCK_LENGTH);
+        }
+    }
+
+    private void overrideRollback() {
+        cluster.runSeconds(2);
+        cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
+    }
+
+    private String restoreAppended() {
+        return cluster.callAdmin(RepairOperations.RESTORE_APPENDED, Empty.getDefaultInstance())
+                .getSummary();
+    }
+
+    private List<Long> getBlockIds(String path) {
+        return cluster.call(new ClientRequest.GetBlockLocations(path, 0, Long.MAX_VALUE)).blocks().stream()
+                .map(located -> located.block().blockId())
+                .toList();
+    }
+
+    private void assertCopied(long sourceBlockId, long blockId) throws IOException {
+        cluster.assertReplicas(blockId, 3, ScriptedCluster.createContents(sourceBlockId, BLOCK_LENGTH));
+    }
+
+    private ReplicaStore getStore(int nodeIndex) {
+        return cluster.getStore(cluster.getStorageNode(nodeIndex));
+    }
+}
