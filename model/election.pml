@@ -3,6 +3,7 @@
  *
  * The writer of epoch 1 commits one record, and a candidate tries to win epoch 2. The candidate trusts no node's disk and
  * has no witness. Disks fail any number of times, on a minority of the nodes at a time. -DJOURNAL_NODES is 3 or 5.
+ * A node lacks its vote only while its disk is one of those.
  *
  * As in journal.pml, a request and its reply are one step, which a server may take at any time or never. Each -DBUG_*
  * removes one rule.

@@ -95,13 +95,28 @@ class DiskLossTest {
     @Test
     void admittedNodeKeepsVotingWhenItHearsOfAForgottenPromise() {
         cluster.serverMachines.forEach(SimulatedNode::crash);
-        MarkTable marks = new MarkTable(cluster.journalMachines.size());
-        marks.raise(0, HighWaterMark.newBuilder().setPromisedEpoch(2).build());
 
-        startLinks(cluster.serverMachines.get(1), marks, new LinkObserver() {});
-        simulation.runUntil(() -> cluster.getNodeStatus(0).promisedEpoch() >= 2);
+        sendMarkOfForgottenPromise();
 
         assertThat(cluster.getNodeStatus(0).voting()).isTrue();
+    }
+
+    /** The node forgot the promise with an earlier old disk, and has been admitted since. So its disk is intact. */
+    @Test
+    void restartedNodeThatHearsOfAForgottenPromiseDoesNotVouchForOldDisk() {
+        SimulatedNode otherNode = cluster.journalMachines.get(1);
+        cluster.journalMachines.get(2).crash();
+        SimulatedDisk.Snapshot oldDisk = otherNode.getDisk().createSnapshot();
+        long lastId = cluster.writeRecords(1);
+        simulation.getNodes().forEach(SimulatedNode::crash);
+        otherNode.getDisk().restore(oldDisk);
+        cluster.startJournalNode(0);
+        sendMarkOfForgottenPromise();
+
+        cluster.startStoppedJournalNodes();
+        cluster.startServer(1);
+
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
     }
 
     @Test
@@ -292,6 +307,13 @@ class DiskLossTest {
                 .isThrownBy(() -> JournalNode.format(runtime, cluster.configuration, 0, DIRECTORY))
                 .withMessageContaining("not empty");
         assertThat(disk.getChangeCount()).isEqualTo(changeCount);
+    }
+
+    private void sendMarkOfForgottenPromise() {
+        MarkTable marks = new MarkTable(cluster.journalMachines.size());
+        marks.raise(0, HighWaterMark.newBuilder().setPromisedEpoch(2).build());
+        startLinks(simulation.getNode("candidate"), marks, new LinkObserver() {});
+        simulation.runUntil(() -> cluster.getNodeStatus(0).promisedEpoch() >= 2);
     }
 
     private NodeLinks startLinks(SimulatedNode machine, MarkTable marks, LinkObserver observer) {

@@ -126,20 +126,20 @@ final class LogReplica {
                 .setRestoreEpoch(getRestoreEpoch());
     }
 
-    /** Stops voting if {@code heartbeat} proves that this disk is empty or old (invariant I11). */
+    /**
+     * Stops voting if {@code heartbeat} proves that this disk is empty or old (invariant I11). It takes proof, because a
+     * candidate counts a node without a vote against the minority that may have lost data.
+     */
     void verifyDisk(Heartbeat heartbeat) {
         if (heartbeat.getRestoreEpoch() > getRestoreEpoch()) {
             joinRestoredJournal(heartbeat.getRestoreEpoch());
         }
         marks.merge(heartbeat.getMarks());
         HighWaterMark mark = marks.getMarks().getMarks(state.getNodeIndex());
-        // Admission has shown that no forgotten promise can be part of a won election, so it is enough to renew it.
-        boolean isBehind = (!admitted && getPromisedEpoch() < mark.getPromisedEpoch())
-                || Positions.isBefore(log.getLast(), mark.getCommitted());
-        if (isBehind && !state.getRecovering()) {
-            startRecovery("its disk is behind its high-water mark: promised epoch " + mark.getPromisedEpoch()
-                    + ", committed " + Positions.format(mark.getCommitted()));
+        if (Positions.isBefore(log.getLast(), mark.getCommitted()) && !state.getRecovering()) {
+            startRecovery("its log ends before its high-water mark, " + Positions.format(mark.getCommitted()));
         }
+        // A forgotten promise proves nothing about this disk: an earlier one may have lost it, before an admission.
         promise(mark.getPromisedEpoch());
     }
 
