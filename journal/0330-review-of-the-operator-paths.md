@@ -6,7 +6,7 @@ reviews are [0090](0090-code-review.md) and [0171](0171-second-code-review.md).
 
 ## Fixed
 
-Each test failed before its fix, except those of the command order, which were written with it.
+Each test failed before its fix, except those of the command order and of the lost majority, which were written with it.
 
 | Finding | Effect | Fix | Test |
 | --- | --- | --- | --- |
@@ -17,6 +17,7 @@ Each test failed before its fix, except those of the command order, which were w
 | A restore order had the general timeout of 2 minutes, and ended at its first error | A failure was reported while the node carried on; one bad entry hid all later ones | A timeout of a day; every entry is tried | `RestoreTrashTest`, `OrderTest` |
 | Nodes that have seen a later incarnation or epoch refuse every order until the override, but the runbook ran `restore-trash` first | It failed without a reason after a second restore of one backup, also in the black-box check | The override comes first, the server enforces that, and the error has each node's reason | `BackupRestoreIT`, `RestoreTrashTest` |
 | Each lease check took the first 500 due leases | 500 unrecoverable files stopped the expiry of the others | The start rotates | `LeaseRecoveryTest` |
+| Status calls on the active waited for a journal round, which the black-box check found | `admin status`, the status page and the metrics hung while the majority was lost | It then answers at once, as `NO_MAJORITY`; actions still wait | `AdminCallTest`, `OperatorCommandsIT` |
 | An action whose server died gave only the connection's error | It looked as if nothing had happened | The message says that it may have taken effect | `AdminCallTest` |
 
 Letting `wait-healthy` take a census of its own was rejected without a trial: on a busy cluster a census can always find some block
