@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "restore-appended",
         description = "After a restore of old metadata, recovers the blocks that were appended to since, by copying the"
-                + " start of their newer replicas. Those replicas are kept.")
+                + " start of their newer replicas.")
 final class RestoreAppendedCommand extends AdminSubcommand {
     @Option(names = "--reason", paramLabel = "TEXT", description = "Why; it goes into the audit trail.")
     private String reason = "";
