@@ -38,3 +38,8 @@ whose receipts are on their way.
 No operator action is sent twice: `ClusterAdminService` repeats a call only after a refusal or a failed connect. A search for methods
 and constants without a caller found none, and the product jars have no test or benchmark class. Every class that the invariant table
 names exists, and the table now names those that were missing.
+
+`restore-appended` and the two election fixes of the same day were read too, and no defect was found. Dropping the recovery for a
+promise behind its mark opens no loss within the fault model: marks trail the log, so safety already rests on verification. Each
+remaining way to lose a vote needs an empty, old or damaged disk. `0.1.0-with-replaced-block.zip` is a third fixture, whose log holds a
+restore, its override and a `ReplaceBlockEdit`.

@@ -1,5 +1,8 @@
 package org.keelfs.test.journal;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -9,13 +12,18 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.keelfs.cli.cluster.NodeProcess;
+import org.keelfs.cli.config.NodeKind;
 
 /** Writes the stored-data fixture of this version: the directories of a killed cluster, and a backup. */
 public final class FixtureWriter {
     static final org.apache.hadoop.fs.Path CHECKPOINTED_ROOT = new org.apache.hadoop.fs.Path("/checkpointed");
     static final org.apache.hadoop.fs.Path LAYERED_ROOT = new org.apache.hadoop.fs.Path("/layered");
     static final org.apache.hadoop.fs.Path LOGGED_ROOT = new org.apache.hadoop.fs.Path("/logged");
+    static final org.apache.hadoop.fs.Path REPLACED_FILE = new org.apache.hadoop.fs.Path("/file-0");
     static final String BACKUP_NAME = "backup";
+
+    /** Not the current time, because the machine that restores the fixture's backup may have an earlier clock. */
+    private static final String RESTORE_EPOCH = "1000";
 
     private FixtureWriter() {}
 
@@ -31,6 +39,7 @@ public final class FixtureWriter {
             new StoredContents(cluster.fileSystem, LAYERED_ROOT).write();
             cluster.runSuccessfully("admin", "checkpoint");
             new StoredContents(cluster.fileSystem, LOGGED_ROOT).write();
+            replaceAppendedBlock(cluster, directory.resolve("earlier-backup").toString());
             cluster.runSuccessfully(
                     "backup", "create", directory.resolve(BACKUP_NAME).toString());
             nodes.stop();
@@ -42,6 +51,28 @@ public final class FixtureWriter {
         PathUtils.deleteDirectory(directory);
         // Hadoop's shutdown hook would try to close the open files on the stopped cluster.
         Runtime.getRuntime().halt(0);
+    }
+
+    /** Logs a restore, its override, and the replacement of the block of {@link #REPLACED_FILE}. */
+    private static void replaceAppendedBlock(JournalCluster cluster, String backup) throws IOException {
+        assertThat(cluster.writeFiles(1)).isEqualTo(REPLACED_FILE);
+        cluster.runSuccessfully("backup", "create", backup);
+        try (var output = cluster.fileSystem.append(REPLACED_FILE)) {
+            output.write(new byte[700]);
+        }
+        cluster.nodes.kill("metadata-0", "metadata-1");
+        for (String name : cluster.nodes.getNodeNames(NodeKind.JOURNAL_NODE)) {
+            cluster.nodes.replaceDisk(name);
+            cluster.runSuccessfully("backup", "restore", backup, "--name", name, "--epoch", RESTORE_EPOCH);
+        }
+        cluster.nodes.restart("journal-0", "journal-1", "journal-2", "metadata-0", "metadata-1");
+        await().atMost(JournalCluster.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> cluster.nodes.getAdminClient().getActiveStatus().getFutureReplicas() == 3);
+        cluster.runSuccessfully("admin", "safemode", "override-rollback", "--yes", "--reason", "fixture");
+        cluster.runSuccessfully("admin", "restore-appended");
+        cluster.nodes.waitUntilWritable();
+        cluster.verifyClosedFiles();
     }
 
     /** Copies between file systems. */

@@ -88,7 +88,7 @@ final class JournalCluster implements AutoCloseable {
         }
     }
 
-    private static byte[] createContents(Path file) {
+    static byte[] createContents(Path file) {
         byte[] contents = new byte[3000];
         new Random(file.getName().hashCode()).nextBytes(contents);
         return contents;

@@ -2,6 +2,7 @@ package org.keelfs.test.journal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -10,6 +11,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -28,14 +30,17 @@ import org.keelfs.cli.config.NodeKind;
 import org.keelfs.core.disk.LocalDisk;
 import org.keelfs.journal.backup.BackupDirectory;
 import org.keelfs.journal.disk.Envelope;
+import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.StoredCheckpoint;
 import org.keelfs.journal.proto.Witness;
 import org.keelfs.metadata.checkpoint.proto.CheckpointManifest;
+import org.keelfs.metadata.proto.EditRecord;
 
 /** Starts a cluster on the directories that each release has written. {@link FixtureWriter} adds a release. */
 @Timeout(300)
 class StoredDataIT {
     private static final Path FIXTURE_DIRECTORY = Path.of("src", "test", "fixtures");
+    private static final Set<String> FIXTURES_WITHOUT_REPLACED_FILE = Set.of("0.1.0.zip", "0.1.0-with-witness.zip");
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -52,7 +57,7 @@ class StoredDataIT {
         try (LocalCluster cluster = createCluster(fixture, EnumSet.allOf(NodeKind.class))) {
             cluster.startAll();
 
-            verifyContents(cluster);
+            verifyContents(cluster, fixture);
         }
     }
 
@@ -67,6 +72,27 @@ class StoredDataIT {
             assertThat(witness.getComplete()).isTrue();
             assertThat(witness.getEpoch()).isPositive();
         }
+    }
+
+    @Test
+    void decodesBlockReplacementInTheLog() throws IOException {
+        Path backupPath = directory.resolve(FixtureWriter.BACKUP_NAME);
+        try (FileSystem archive =
+                FileSystems.newFileSystem(FIXTURE_DIRECTORY.resolve("0.1.0-with-replaced-block.zip"))) {
+            FixtureWriter.copyTree(archive.getPath(FixtureWriter.BACKUP_NAME), backupPath);
+        }
+        BackupDirectory backup = new BackupDirectory(new LocalDisk(), backupPath);
+
+        List<EditRecord> records = new ArrayList<>();
+        for (int fileIndex = 0; fileIndex < backup.readManifest().getLogFileCount(); fileIndex++) {
+            for (Batch batch : backup.readLogFile(fileIndex)) {
+                for (ByteString record : batch.getRecordsList()) {
+                    records.add(EditRecord.parseFrom(record));
+                }
+            }
+        }
+
+        assertThat(records).anyMatch(record -> record.getNamespace().hasReplaceBlock());
     }
 
     /** A backup lacks the log before its checkpoint, so replay cannot hide a checkpoint that fails to load. */
@@ -97,7 +123,7 @@ class StoredDataIT {
             cluster.restart(
                     cluster.getNodes().stream().map(NodeProcess::getName).toArray(String[]::new));
 
-            verifyContents(cluster);
+            verifyContents(cluster, fixture);
         }
     }
 
@@ -125,11 +151,17 @@ class StoredDataIT {
         }
     }
 
-    private static void verifyContents(LocalCluster cluster) throws IOException {
+    private static void verifyContents(LocalCluster cluster, Path fixture) throws IOException {
         try (var fileSystem = cluster.createFileSystem()) {
             new StoredContents(fileSystem, FixtureWriter.CHECKPOINTED_ROOT).verify();
             new StoredContents(fileSystem, FixtureWriter.LAYERED_ROOT).verify();
             new StoredContents(fileSystem, FixtureWriter.LOGGED_ROOT).verify();
+            if (!FIXTURES_WITHOUT_REPLACED_FILE.contains(fixture.getFileName().toString())) {
+                try (var input = fileSystem.open(FixtureWriter.REPLACED_FILE)) {
+                    assertThat(input.readAllBytes())
+                            .isEqualTo(JournalCluster.createContents(FixtureWriter.REPLACED_FILE));
+                }
+            }
         }
     }
 }
