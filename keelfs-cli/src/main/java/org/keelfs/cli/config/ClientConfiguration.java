@@ -28,13 +28,13 @@ public final class ClientConfiguration {
             "10s",
             "How long a client waits for a silent storage node before it uses another. A write pipeline adds 5 s for each node.");
 
-    static final List<ConfigKey<?>> KEYS = List.of(RPC_TIMEOUT, DATA_TIMEOUT);
+    static final ConfigKey<Duration> RECOVERY_TIMEOUT = ConfigKey.ofPositiveDuration(
+            "client.recovery-timeout",
+            "10m",
+            "How much longer than client.data-timeout a flush or close waits, for a pipeline's recovery or for safe mode to"
+                    + " end. A writer that is blocked while it sends to a hung node waits as long.");
 
-    /**
-     * Hadoop's write timeout also limits a whole flush or close, so it must outlast the timeout that detects a silent
-     * first pipeline member, and the recovery after that.
-     */
-    private static final Duration PIPELINE_RECOVERY_TIME = Duration.ofSeconds(30);
+    static final List<ConfigKey<?>> KEYS = List.of(RPC_TIMEOUT, DATA_TIMEOUT, RECOVERY_TIMEOUT);
 
     /**
      * Linux doubles it, so that it holds the client's window of 80 packets. A client that blocks while it sends to a hung
@@ -108,7 +108,7 @@ public final class ClientConfiguration {
         properties.put("dfs.client.socket-timeout", formatMillis(configuration.get(DATA_TIMEOUT)));
         properties.put(
                 "dfs.datanode.socket.write.timeout",
-                formatMillis(configuration.get(DATA_TIMEOUT).plus(PIPELINE_RECOVERY_TIME)));
+                formatMillis(configuration.get(DATA_TIMEOUT).plus(configuration.get(RECOVERY_TIMEOUT))));
         properties.put(
                 "dfs.blocksize", configuration.get(NameNodeSettings.BLOCK_SIZE).toString());
         properties.put(
