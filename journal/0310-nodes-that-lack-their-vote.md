@@ -85,5 +85,7 @@ append profiles and the seeds with 48 faults are more frequent.
 | 569d48c | `plant-bugs` | 26 of 26 caught, the rarest after 3,820 seeds |
 | 569d48c | `model/check election`: the 5 cases above | As expected |
 | 569d48c | `bin/test` on 2 cores and 24 GiB, without Chromium, while simulations kept the machine's other 4 cores busy for 25 minutes | Passes in 34 minutes |
+| 5d10e4e | The same with the other cores idle, 35 minutes | Only `BlackBoxIT` fails, with a false alarm ([0311](0311-receiving-small-copies.md#a-false-alarm-in-the-black-box-checker)) |
+| 5d10e4e with the corrected checker | The same for the static checks, the checkers' unit tests and `BlackBoxIT` | Passes |
 
 The whole-system seeds did not find either bug, and the first had escaped every earlier run. So these runs do not show that none is left.

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.keelfs.test.blackbox.checker.Findings.Promise;
 import org.keelfs.test.blackbox.checker.ReplicaTimeline.Ending;
 import org.keelfs.test.blackbox.checker.ReplicaTimeline.Replica;
@@ -18,6 +19,12 @@ import org.keelfs.test.blackbox.history.Fault;
 final class OrderChecker {
     /** The time that a restarted process needs to report, or to accept reports. */
     private static final long REPORT_MICROS = 5_000_000;
+
+    /** The time that a storage node needs to report once it has logged its inventory, however slowly it started. */
+    private static final long INVENTORY_REPORT_MICROS = 2_000_000;
+
+    private static final Set<Fault.Kind> RESTARTING_KINDS =
+            Set.of(Fault.Kind.KILL, Fault.Kind.POWER_LOSS, Fault.Kind.REPLACE);
 
     /** An absence is timed from the last heartbeat, which precedes the fault by up to storage.heartbeat-interval. */
     private static final long HEARTBEAT_INTERVAL_MICROS = 1_000_000;
@@ -33,6 +40,7 @@ final class OrderChecker {
     private final List<Fault> faults;
     private final Map<Long, List<CurrentBlock>> intervalsByBlockId;
     private final Map<Long, List<StorageEvent>> ordersByBlockId;
+    private final List<StorageEvent> inventories;
     private final List<PossibleLoss> possibleLosses = new ArrayList<>();
 
     OrderChecker(
@@ -49,6 +57,9 @@ final class OrderChecker {
         ordersByBlockId = events.stream()
                 .filter(event -> event.type() == StorageEvent.Type.ORDER)
                 .collect(groupingBy(StorageEvent::blockId));
+        inventories = events.stream()
+                .filter(event -> event.type() == StorageEvent.Type.INVENTORY)
+                .toList();
         List<Fault> sortedFaults = faults.stream()
                 .sorted(Comparator.comparingLong(Fault::startMicros))
                 .toList();
@@ -80,10 +91,10 @@ final class OrderChecker {
 
     /** An absence lasts until the node has reported, which later faults of it or of the servers delay. */
     private void addPossibleLoss(String node, Fault absence, List<Fault> sortedFaults) {
-        long returnMicros = absence.endMicros() + REPORT_MICROS;
+        long returnMicros = findLatestReport(node, absence);
         for (Fault fault : sortedFaults) {
             if (fault.startMicros() <= returnMicros && (fault.nodes().contains(node) || !fault.affectsOnlyStorage())) {
-                returnMicros = Math.max(returnMicros, fault.endMicros() + REPORT_MICROS);
+                returnMicros = Math.max(returnMicros, findLatestReport(node, fault));
             }
         }
         long lastHeartbeatMicros = absence.startMicros() - HEARTBEAT_INTERVAL_MICROS;
@@ -93,6 +104,19 @@ final class OrderChecker {
         if (lossMicros < returnMicros) {
             possibleLosses.add(new PossibleLoss(node, lossMicros, returnMicros));
         }
+    }
+
+    /** A fault ends when its processes are launched, and on a busy machine a storage node starts much later. */
+    private long findLatestReport(String node, Fault fault) {
+        long usualMicros = fault.endMicros() + REPORT_MICROS;
+        if (!RESTARTING_KINDS.contains(fault.kind()) || !fault.nodes().contains(node)) {
+            return usualMicros;
+        }
+        return inventories.stream()
+                .filter(event -> event.node().equals(node) && event.timeMicros() >= fault.startMicros())
+                .mapToLong(event -> Math.max(usualMicros, event.timeMicros() + INVENTORY_REPORT_MICROS))
+                .min()
+                .orElse(usualMicros);
     }
 
     private void checkCopy(StorageEvent order, CurrentBlock current, Findings findings) {

@@ -61,6 +61,16 @@ class OrderCheckerTest {
         assertThat(run.findViolatedPromises()).containsExactly(COPIES_ARE_JUSTIFIED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"KILL, 13, true", "KILL, 26, true", "KILL, 30, false", "PAUSE, 30, true"})
+    void countsAbsenceUntilRestartedNodeHasLoggedItsInventory(Fault.Kind kind, int inventoryTime, boolean isNeedless) {
+        run.addFault(10, 11, kind, "storage-0");
+        run.addLogLine(inventoryTime, 0, "INVENTORY", "");
+        addReplicaLine(inventoryTime, 0, GENERATION, "finalized");
+        addCopy(31, 3);
+        assertThat(run.findViolatedPromises().contains(COPIES_ARE_JUSTIFIED)).isEqualTo(isNeedless);
+    }
+
     @Test
     void detectsCopyOfGenerationThatWasNeverCurrent() {
         run.addLogLine(9, 3, "ORDER", "kind=copy epoch=1 block=1 generation=" + (GENERATION - 1));
