@@ -4,7 +4,7 @@
 tests most of them, and then repeats the full fault mix on the final code. The checker's author and its reviewer were different
 models, and the author wrote none of the code under test.
 
-No cluster under test lost saved bytes, returned a wrong byte or broke linearizability. Yet **neither run on the final servers passed the
+In the recorded runs, no cluster lost saved bytes, returned a wrong byte or broke linearizability. Yet **neither run on the final servers passed the
 checker**. Run 16 missed P5's formula on small blocks. Both had a few flagged copies, and an error in our set-up spoiled the start of run 17.
 
 ## Checker changes
