@@ -17,4 +17,8 @@ The same timeout ends a send that is blocked on a hung node, so one value serves
 
 A failed close ends a pipeline's job, and a stall only delays it. A send also blocks only where `net.core.wmem_max` is below the
 4 MiB that docs/clients.md asks for ([0160](0160-reads-and-closes-that-failed.md)). An operator who cannot raise that can set
-`client.recovery-timeout` to the former 30 s. The second column follows from the client's source, and was not measured again.
+`client.recovery-timeout` to the former 30 s.
+
+On separate machines ([0320](0320-black-box-check-of-the-runbooks.md)), 8 calls then waited out 102 s of safe mode. A 30 MB write
+with a hung first member took 26 s with the 4 MiB buffer. With a limit of 208 KiB it was still stalled after 100 s, when the node was resumed;
+the full 10 minutes follow from the client's source.
