@@ -54,7 +54,7 @@ final class AppendedBlockRestore {
         }
         editLog.append(RepairOperations.createRecord(cluster, operator, "restore-appended"));
         ReplicaScanner scanner = new ReplicaScanner(cluster.runtime(), cluster.blocks(), cluster.locations());
-        cluster.runtime().getWorkerPool("census", 1).execute(() -> {
+        cluster.runtime().getWorkerPool("admin", 1).execute(() -> {
             List<JudgedReplica> replicas = scanner.findAppendedReplicas();
             cluster.applyLoop().execute(() -> {
                 if (editLog.isOpen()) {

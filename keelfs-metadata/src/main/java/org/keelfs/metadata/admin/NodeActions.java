@@ -118,19 +118,19 @@ record NodeActions(ClusterView cluster, EditLog editLog, RepairManager repair)
     private void describeLoss(VolumeSet volumes, Reply<ActionResult> reply) {
         BitSet volumeIndexes = new BitSet();
         volumes.getVolumeIndexesList().forEach(volumeIndexes::set);
-        repair.takeCensus(
+        repair.scanBlocks(
                 volumeIndexes,
                 0,
-                census -> reply.succeed(RepairOperations.createResult(String.format(
+                scan -> reply.succeed(RepairOperations.createResult(String.format(
                         Locale.ROOT,
                         "Declaring %,d volumes lost starts their repair at once. Together with any other absent volumes:%n"
                                 + "- %,d blocks fall below their target, and up to %,d bytes are copied.%n"
                                 + "- %,d blocks have no other replica, and reads of them fail.%n"
                                 + "- Nothing on the volumes is deleted for it, and they count again if they return.",
                         volumeIndexes.cardinality(),
-                        census.getHeldBlockCount(),
-                        census.getHeldBytes(),
-                        census.getUnreadableBlockCount()))));
+                        scan.getHeldBlockCount(),
+                        scan.getHeldBytes(),
+                        scan.getUnreadableBlockCount()))));
     }
 
     /** Refuses a node that is neither in service nor in one of {@code otherStates}. */

@@ -23,9 +23,9 @@ import org.keelfs.metadata.membership.AbsencePolicy;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.order.OrderDispatcher;
-import org.keelfs.metadata.replication.BlockCensus;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.replication.RepairManager;
+import org.keelfs.metadata.replication.ReplicationScan;
 
 /** Describes the state of repair for {@code admin status} and {@code admin fsck}. Apply thread only. */
 public final class RepairReports {
@@ -50,15 +50,15 @@ public final class RepairReports {
         this.pathByInode = pathByInode;
     }
 
-    /** Sets the fields about repair and orders, from the latest census. */
+    /** Sets the fields about repair and orders, from the latest scan. */
     public void fillStatus(ServerStatus.Builder status) {
-        BlockCensus census = repair.getLastCensus();
+        ReplicationScan scan = repair.getLastScan();
         RepairProgress.Builder progress = RepairProgress.newBuilder()
-                .setCensusOutdated(repair.isCensusOutdated())
+                .setCensusOutdated(repair.isScanOutdated())
                 .setActiveCopyCount(repair.getActiveCopyCount())
-                .setMissingBytes(census.getMissingBytes())
-                .setHeldBlocks(census.getHeldBlockCount())
-                .setHeldBytes(census.getHeldBytes());
+                .setMissingBytes(scan.getMissingBytes())
+                .setHeldBlocks(scan.getHeldBlockCount())
+                .setHeldBytes(scan.getHeldBytes());
         AbsencePolicy policy = absencePolicy.get();
         List<Optional<Duration>> timesUntilLoss =
                 streamAwaitedVolumes().map(policy::getTimeUntilLoss).toList();
@@ -67,8 +67,8 @@ public final class RepairReports {
             Optional<Duration> heldFor =
                     timesUntilLoss.stream().flatMap(Optional::stream).max(Comparator.naturalOrder());
             heldFor.ifPresent(time -> progress.setHeldForMillis(time.toMillis()));
-            if (census.getUnderReplicatedBlockCount() + census.getHeldBlockCount() > 0) {
-                progress.setDeadlineMillis(repair.computeRepairTime(census.getMissingBytes() + census.getHeldBytes())
+            if (scan.getUnderReplicatedBlockCount() + scan.getHeldBlockCount() > 0) {
+                progress.setDeadlineMillis(repair.computeRepairTime(scan.getMissingBytes() + scan.getHeldBytes())
                         .plus(heldFor.orElse(Duration.ZERO))
                         .toMillis());
             }
@@ -89,8 +89,7 @@ public final class RepairReports {
         }
         BitSet awaitedVolumes = new BitSet();
         streamAwaitedVolumes().forEach(volume -> awaitedVolumes.set(volume.index()));
-        repair.takeCensus(
-                awaitedVolumes, maxListedCount, census -> reply.succeed(createReport(census, awaitedVolumes)));
+        repair.scanBlocks(awaitedVolumes, maxListedCount, scan -> reply.succeed(createReport(scan, awaitedVolumes)));
     }
 
     BlockReport explainBlock(long blockId) {
@@ -116,22 +115,22 @@ public final class RepairReports {
         return report.build();
     }
 
-    private FsckReport createReport(BlockCensus census, BitSet awaitedVolumes) {
+    private FsckReport createReport(ReplicationScan scan, BitSet awaitedVolumes) {
         FsckReport.Builder report = FsckReport.newBuilder()
-                .setBlockCount(census.getClosedBlockCount())
-                .setUnderReplicatedBlocks(census.getUnderReplicatedBlockCount())
-                .setMissingBytes(census.getMissingBytes())
-                .setHeldBlocks(census.getHeldBlockCount())
-                .setHeldBytes(census.getHeldBytes())
-                .setCleanupBlocks(census.getCleanupBlockCount())
-                .setWaitingBlocks(census.getUnreadableBlockCount() - census.getLostBlockCount())
-                .setLostBlocks(census.getLostBlockCount());
+                .setBlockCount(scan.getClosedBlockCount())
+                .setUnderReplicatedBlocks(scan.getUnderReplicatedBlockCount())
+                .setMissingBytes(scan.getMissingBytes())
+                .setHeldBlocks(scan.getHeldBlockCount())
+                .setHeldBytes(scan.getHeldBytes())
+                .setCleanupBlocks(scan.getCleanupBlockCount())
+                .setWaitingBlocks(scan.getUnreadableBlockCount() - scan.getLostBlockCount())
+                .setLostBlocks(scan.getLostBlockCount());
         awaitedVolumes.stream()
                 .map(cluster.roster()::getNodeIndexOfVolume)
                 .distinct()
                 .forEach(nodeIndex -> report.addAwaitedNodes(
                         cluster.roster().getNode(nodeIndex).name()));
-        census.getUnreadableBlockIds()
+        scan.getUnreadableBlockIds()
                 .longStream()
                 .filter(cluster.blocks()::exists)
                 .forEach(blockId -> report.addUnreadableBlocksBuilder()

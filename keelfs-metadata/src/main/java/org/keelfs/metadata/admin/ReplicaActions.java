@@ -122,7 +122,7 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders, 
 
     private void declareNextBlocksLost(Operator operator, long declaredCount, Reply<ActionResult> reply) {
         ReplicaScanner scanner = new ReplicaScanner(cluster.runtime(), cluster.blocks(), cluster.locations());
-        cluster.runtime().getWorkerPool("census", 1).execute(() -> {
+        cluster.runtime().getWorkerPool("admin", 1).execute(() -> {
             LongList blockIds = scanner.findUncoveredBlocks(MAX_BLOCKS_PER_RECORD);
             cluster.applyLoop().execute(() -> {
                 // The end of the epoch fails the call.

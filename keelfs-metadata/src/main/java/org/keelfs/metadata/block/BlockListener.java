@@ -2,7 +2,7 @@ package org.keelfs.metadata.block;
 
 /** Observes blocks on every server, also during replay. A call must not append an edit record. */
 public interface BlockListener {
-    /** Called on the apply thread. The receipts of {@code memberNodeIndexes} may still be on their way. */
+    /** Called on the apply thread. The incremental reports of {@code memberNodeIndexes} may still be on their way. */
     default void onBlockClosed(long blockId, int[] memberNodeIndexes) {}
 
     /** Called on the apply thread. */

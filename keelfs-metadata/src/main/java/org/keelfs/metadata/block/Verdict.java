@@ -9,7 +9,7 @@ public enum Verdict {
     CURRENT,
     /**
      * Any other replica of a live block with an issued stamp. It can still become current: a pipeline's replacement
-     * member is stale until the new pipeline is journaled, and a closed block's replica until its receipt arrives.
+     * member is stale until the new pipeline is journaled, and a closed block's replica until its incremental report arrives.
      */
     STALE,
     /** A replica of a live block that failed its node's verification. */

@@ -75,7 +75,7 @@ public final class BlockRecovery implements AutoCloseable {
         return blockCount;
     }
 
-    /** Abandons the block's attempt, if there is one, and forgets its earlier ones. */
+    /** Abandons the block's attempt, if there is one, and discards the state of its earlier ones. */
     public void cancelRecovery(long blockId) {
         failedBlockIds.remove(blockId);
         trustedBlockIds.remove(blockId);

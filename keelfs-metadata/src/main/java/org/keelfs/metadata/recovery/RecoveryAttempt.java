@@ -100,7 +100,7 @@ final class RecoveryAttempt {
                 .setRecoveryStamp(request.recoveryStamp())
                 .build();
         for (Member member : members) {
-            if (fencing && !member.orderOutstanding && !member.hasAnswered()) {
+            if (fencing && !member.orderOutstanding && !member.hasResponded()) {
                 member.orderOutstanding = true;
                 orderSender.sendOrder(member.nodeIndex, Order.newBuilder().setFence(fence), result -> {
                     member.orderOutstanding = false;
@@ -126,7 +126,7 @@ final class RecoveryAttempt {
         stopFencing();
         long length = holders.stream().mapToLong(Member::getLength).max().orElse(0);
         // A member that is declared lost can return with the missing bytes, which a commit would make stale (I2).
-        long answerCount = members.stream().filter(Member::hasAnswered).count();
+        long answerCount = members.stream().filter(Member::hasResponded).count();
         boolean mayLackBytes = !hasCompleteReplica && answerCount < members.size();
         if (mayLackBytes && length < request.flushedLength()) {
             finish(new RecoveryOutcome.Failed("the writer flushed " + request.flushedLength()
@@ -168,7 +168,7 @@ final class RecoveryAttempt {
     }
 
     private boolean isAwaited(Member member) {
-        return !member.hasAnswered() && !isReplicaLost(member);
+        return !member.hasResponded() && !isReplicaLost(member);
     }
 
     private boolean isReplicaLost(Member member) {
@@ -200,12 +200,12 @@ final class RecoveryAttempt {
      */
     private void reachMinimumCount(ReplicaVersion version, IntList holders) {
         int missingCount = Math.max(0, request.minimumReplicaCount() - holders.size());
-        int[] answeredMembers = members.stream()
-                .filter(member -> member.hasAnswered() && !holders.contains(member.nodeIndex))
+        int[] respondingMembers = members.stream()
+                .filter(member -> member.hasResponded() && !holders.contains(member.nodeIndex))
                 .limit(missingCount)
                 .mapToInt(member -> member.nodeIndex)
                 .toArray();
-        copyReplica(version, holders, answeredMembers, () -> {
+        copyReplica(version, holders, respondingMembers, () -> {
             int spareCount = Math.max(0, request.minimumReplicaCount() - holders.size());
             int[] spareNodes = placement.chooseTargets(
                     spareCount, version.getLength(), "", holders.toIntArray(), request.members());
@@ -256,7 +256,7 @@ final class RecoveryAttempt {
             this.nodeIndex = nodeIndex;
         }
 
-        boolean hasAnswered() {
+        boolean hasResponded() {
             return isConclusive() || result.getOutcome() == Outcome.OUTCOME_MISMATCH;
         }
 

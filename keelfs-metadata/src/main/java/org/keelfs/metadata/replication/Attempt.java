@@ -5,6 +5,6 @@ enum Attempt {
     STARTED,
     /** The suitable nodes are at their limit, so the block stays queued. */
     BUSY,
-    /** Nothing can be done now. An event or a census nominates the block again. */
+    /** Nothing can be done now. An event or a scan enqueues the block again. */
     IMPOSSIBLE
 }

@@ -114,7 +114,7 @@ final class BlockAssessment {
         return Math.max(0, Math.min(target, evidence.getWitnessedCount(blockId)) - countedNodes.size());
     }
 
-    /** Returns the copies that the gate allows, before running copies and awaited receipts are subtracted. */
+    /** Returns the copies that the gate allows, before running copies and awaited incremental reports are subtracted. */
     int getDeficit(NodeCounts counts) {
         return getShortfall() <= 0 ? 0 : Math.max(getProvenDeficit(counts), getWitnessedDeficit());
     }
@@ -141,14 +141,16 @@ final class BlockAssessment {
 
     /** Returns null if there is nothing to copy or delete. */
     @Nullable
-    Urgency findUrgency(NodeCounts counts) {
+    RepairPriority findPriority(NodeCounts counts) {
         if (getShortfall() > 0) {
-            return getDeficit(counts) > 0 && getReplicaCount() > 0 ? Urgency.ofReplicaCount(getReplicaCount()) : null;
+            return getDeficit(counts) > 0 && getReplicaCount() > 0
+                    ? RepairPriority.ofReplicaCount(getReplicaCount())
+                    : null;
         }
         return getShortfall() < 0
                         || needsAnotherRack(counts)
                         || !findOutdatedReplicas().isEmpty()
-                ? Urgency.CLEANUP
+                ? RepairPriority.CLEANUP
                 : null;
     }
 

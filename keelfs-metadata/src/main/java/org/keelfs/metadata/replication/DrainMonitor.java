@@ -16,7 +16,7 @@ final class DrainMonitor {
     private final ClusterView cluster;
     private final EditLog editLog;
 
-    /** A census is no snapshot and can miss a block that is being closed, so two in a row must agree. */
+    /** A scan is no snapshot and can miss a block that is being closed, so two in a row must agree. */
     private List<RosterNode> previouslyUnneededNodes = List.of();
 
     DrainMonitor(ClusterView cluster, EditLog editLog) {
@@ -32,10 +32,10 @@ final class DrainMonitor {
                 .toList();
     }
 
-    /** {@code drainingNodes} is the result of {@link #findDrainingNodes} when the census began. */
-    void applyCensus(BlockCensus census, List<RosterNode> drainingNodes) {
+    /** {@code drainingNodes} is the result of {@link #findDrainingNodes} when the scan began. */
+    void applyScan(ReplicationScan scan, List<RosterNode> drainingNodes) {
         List<RosterNode> unneededNodes = drainingNodes.stream()
-                .filter(node -> !mayBeNeeded(census, node)
+                .filter(node -> !mayBeNeeded(scan, node)
                         && cluster.roster().getNode(node.index()).equals(node))
                 .toList();
         List<RosterNode> drainedNodes =
@@ -48,9 +48,9 @@ final class DrainMonitor {
         }
     }
 
-    /** The census does not see the replicas of a lost volume, which can be the only ones of an unreadable block. */
-    private boolean mayBeNeeded(BlockCensus census, RosterNode node) {
-        return census.isNeeded(node.index())
-                || (census.hasExpectedUnreadableBlock() && cluster.roster().hasVolume(node, RosterVolume::isLost));
+    /** The scan does not see the replicas of a lost volume, which can be the only ones of an unreadable block. */
+    private boolean mayBeNeeded(ReplicationScan scan, RosterNode node) {
+        return scan.isNeeded(node.index())
+                || (scan.hasExpectedUnreadableBlock() && cluster.roster().hasVolume(node, RosterVolume::isLost));
     }
 }

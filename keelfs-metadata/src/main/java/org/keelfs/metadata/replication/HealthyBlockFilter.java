@@ -9,7 +9,7 @@ import org.keelfs.metadata.proto.ServiceState;
 
 /**
  * Recognizes the blocks that need no assessment, which is nearly all of them, with one table lookup per replica. It never
- * accepts a block that needs work, and may reject one that does not. Used by one thread, for one census.
+ * accepts a block that needs work, and may reject one that does not. Used by one thread, for one scan.
  */
 final class HealthyBlockFilter {
     private final BlockTable blocks;
@@ -38,7 +38,7 @@ final class HealthyBlockFilter {
      * is closed with exactly its target on distinct racks.
      *
      * <p>No branch depends on a block's health. One that is first taken when a node fails would deoptimize this loop, and
-     * all threads of the census would contend for the JIT compiler's profile counters (journal/0231).
+     * all threads of the scan would contend for the JIT compiler's profile counters (journal/0231).
      */
     long findHealthySlots(int firstSlot, int slotCount) {
         long healthyBits = 0;

@@ -28,7 +28,7 @@ import org.keelfs.metadata.table.TableMemory;
  * its target when it was closed, or what it had plus a raise of its target. The witnessed deficit is that count minus its
  * current replicas, so a finished copy needs no bookkeeping.
  *
- * <p>An <b>awaited node</b> has probably stored a replica whose receipt has not arrived. Nothing is copied on its account
+ * <p>An <b>awaited node</b> has probably stored a replica whose incremental report has not arrived. Nothing is copied on its account
  * (I8).
  *
  * <p>{@link #getWitnessedCount} and the two calls about current replicas are thread-safe; the rest runs on the apply thread.
@@ -132,7 +132,7 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
         return Byte.toUnsignedInt(witnessedCounts.get(ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId)));
     }
 
-    /** Returns the number of blocks for which some node's receipt is, or may become, awaited. */
+    /** Returns the number of blocks for which some node's incremental report is, or may become, awaited. */
     int getTrackedBlockCount() {
         return receiptsByBlockId.size() + replayedMembersByBlockId.size();
     }
@@ -165,7 +165,7 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
         setAwaitedNodes(blockId, others, cluster.nowNanos());
     }
 
-    /** Returns up to {@code maxCount} blocks that have awaited receipts for {@code age}, and restarts their wait. */
+    /** Returns up to {@code maxCount} blocks that have awaited incremental reports for {@code age}, and restarts their wait. */
     LongList pollOverdueBlocks(Duration age, int maxCount) {
         long nowNanos = cluster.nowNanos();
         LongList blockIds = new LongArrayList();

@@ -15,34 +15,33 @@ import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
 
 /**
- * Runs repair for one epoch. Events nominate single blocks, and a census nominates the rest after anything that affects
+ * Runs repair for one epoch. Events enqueue single blocks, and a scan enqueues the rest after anything that affects
  * many. Nothing is ordered in safe mode. Called on the apply thread.
  */
 public final class RepairManager implements AutoCloseable {
     private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
 
-    /** A census follows a change after this multiple of the last one's duration at the earliest. */
+    /** A scan follows a change after this multiple of the last one's duration at the earliest. */
     private static final int CHANGE_PAUSE_FACTOR = 3;
 
-    /** The same for a census that only refreshes the findings of the last one. */
+    /** The same for a scan that only refreshes the findings of the last one. */
     private static final int REFRESH_PAUSE_FACTOR = 20;
 
     private static final long MIN_REFRESH_PAUSE_NANOS = Duration.ofMillis(400).toNanos();
 
-    /** Caps the duration that those factors multiply, so that one stalled census cannot delay repair past its deadline. */
-    private static final long MAX_CHARGED_CENSUS_NANOS = Duration.ofSeconds(2).toNanos();
+    /** Caps the duration that those factors multiply, so that one stalled scan cannot delay repair past its deadline. */
+    private static final long MAX_CHARGED_SCAN_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** Catches what has no event, such as space that became free. */
-    private static final long IDLE_CENSUS_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
+    private static final long IDLE_SCAN_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
 
     /**
-     * A census takes a quarter of the processors, so the first one after a promotion or safe mode waits for the clients'
-     * backlog to drain: this long for each slot, because a small table's census is over at once, and 3 s at most.
+     * A scan takes a quarter of the processors, so the first one after a promotion or safe mode waits for the clients'
+     * backlog to drain: this long for each slot, because a small table's scan is over at once, and 3 s at most.
      */
-    private static final long FIRST_CENSUS_DELAY_NANOS_PER_SLOT = 300;
+    private static final long FIRST_SCAN_DELAY_NANOS_PER_SLOT = 300;
 
-    private static final long MAX_FIRST_CENSUS_DELAY_NANOS =
-            Duration.ofSeconds(3).toNanos();
+    private static final long MAX_FIRST_SCAN_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
 
     private static final double DEADLINE_TRANSFER_FACTOR = 1.25;
     private static final Duration DEADLINE_SLACK = Duration.ofSeconds(10);
@@ -52,19 +51,19 @@ public final class RepairManager implements AutoCloseable {
     private final BlockPlacement placement;
     private final long bytesPerSecondPerNode;
     private final RepairQueue queue;
-    private final CensusScanner scanner;
-    private final ReceiptAuditor receiptAuditor;
+    private final ReplicationScanner scanner;
+    private final PendingReplicaAuditor pendingReplicaAuditor;
     private final ObsoleteReplicaDeleter obsoleteReplicaDeleter;
     private final DrainMonitor drainMonitor;
     private final Events events = new Events();
     private final Cancellable tickTimer;
-    private BlockCensus lastCensus = new BlockCensus(0, 0);
-    private long earliestCensusNanos;
-    private long censusEndNanos;
-    private long censusDurationNanos;
-    private boolean censusRunning;
-    private boolean censusNeeded = true;
-    private boolean neededCensusRunning;
+    private ReplicationScan lastScan = new ReplicationScan(0, 0);
+    private long earliestScanNanos;
+    private long scanEndNanos;
+    private long scanDurationNanos;
+    private boolean scanRunning;
+    private boolean scanNeeded = true;
+    private boolean neededScanRunning;
     private boolean closed;
 
     public RepairManager(
@@ -80,31 +79,31 @@ public final class RepairManager implements AutoCloseable {
         this.placement = placement;
         bytesPerSecondPerNode = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
         queue = new RepairQueue(cluster, evidence, placement, orders, barrier, configuration);
-        scanner = new CensusScanner(cluster, evidence);
-        receiptAuditor = new ReceiptAuditor(cluster, evidence, orders, queue::nominateBlock);
+        scanner = new ReplicationScanner(cluster, evidence);
+        pendingReplicaAuditor = new PendingReplicaAuditor(cluster, evidence, orders, queue::enqueueBlock);
         obsoleteReplicaDeleter = new ObsoleteReplicaDeleter(cluster, orders);
         drainMonitor = new DrainMonitor(cluster, editLog);
-        censusEndNanos = cluster.nowNanos();
-        delayFirstCensus();
+        scanEndNanos = cluster.nowNanos();
+        delayFirstScan();
         cluster.blocks().addListener(events);
         cluster.locations().addReceiptListener(events);
         cluster.accounting().addListener(events);
         tickTimer = cluster.applyLoop().scheduleRepeating(TICK_INTERVAL, this::handleTick);
     }
 
-    /** Returns the latest census, which is empty until safe mode has ended. */
-    public BlockCensus getLastCensus() {
-        return lastCensus;
+    /** Returns the latest scan, which is empty until safe mode has ended. */
+    public ReplicationScan getLastScan() {
+        return lastScan;
     }
 
-    /** Returns the number of blocks for which the gate allows a copy, including those nominated since the last census. */
+    /** Returns the number of blocks for which the gate allows a copy, including those enqueued since the last scan. */
     public long getUnderReplicatedBlockCount() {
-        return Math.max(lastCensus.getUnderReplicatedBlockCount(), queue.getUnderReplicatedCount());
+        return Math.max(lastScan.getUnderReplicatedBlockCount(), queue.getUnderReplicatedCount());
     }
 
-    /** Returns whether the latest census predates an event that can affect many blocks. */
-    public boolean isCensusOutdated() {
-        return censusNeeded || neededCensusRunning;
+    /** Returns whether the latest scan predates an event that can affect many blocks. */
+    public boolean isScanOutdated() {
+        return scanNeeded || neededScanRunning;
     }
 
     public int getActiveCopyCount() {
@@ -122,11 +121,11 @@ public final class RepairManager implements AutoCloseable {
                 (long) (DEADLINE_TRANSFER_FACTOR * 1000 * (double) missingBytes / (double) bytesPerSecond));
     }
 
-    /** Takes a new census, also in safe mode, in which {@code presumedAbsentVolumes} count as absent. {@code callback} runs on the apply thread unless the epoch ends first. */
-    public void takeCensus(BitSet presumedAbsentVolumes, int maxUnreadableCount, Consumer<BlockCensus> callback) {
-        scanner.takeCensus(NodeCounts.take(cluster, placement), presumedAbsentVolumes, maxUnreadableCount, census -> {
+    /** Runs a new scan, also in safe mode, in which {@code presumedAbsentVolumes} count as absent. {@code callback} runs on the apply thread unless the epoch ends first. */
+    public void scanBlocks(BitSet presumedAbsentVolumes, int maxUnreadableCount, Consumer<ReplicationScan> callback) {
+        scanner.scanBlocks(NodeCounts.take(cluster, placement), presumedAbsentVolumes, maxUnreadableCount, scan -> {
             if (!closed) {
-                callback.accept(census);
+                callback.accept(scan);
             }
         });
     }
@@ -149,52 +148,51 @@ public final class RepairManager implements AutoCloseable {
 
     private void handleTick() {
         if (cluster.safeMode().isOn()) {
-            censusNeeded = true;
-            delayFirstCensus();
+            scanNeeded = true;
+            delayFirstScan();
             return;
         }
-        censusNeeded |= evidence.pollLossWitnessed();
-        censusNeeded |= queue.pollOverflowed();
-        receiptAuditor.auditOverdueReceipts();
+        scanNeeded |= evidence.pollLossWitnessed();
+        scanNeeded |= queue.pollOverflowed();
+        pendingReplicaAuditor.auditOverdueReplicas();
         queue.getCopies().cancelNeedlessCopies(NodeCounts.take(cluster, placement));
         queue.resumeWork();
         List<RosterNode> drainingNodes = drainMonitor.findDrainingNodes();
-        if (!censusRunning
-                && cluster.nowNanos() - earliestCensusNanos >= 0
-                && cluster.nowNanos() - censusEndNanos >= computeCensusPauseNanos(!drainingNodes.isEmpty())) {
-            startCensus(drainingNodes);
+        if (!scanRunning
+                && cluster.nowNanos() - earliestScanNanos >= 0
+                && cluster.nowNanos() - scanEndNanos >= computeScanPauseNanos(!drainingNodes.isEmpty())) {
+            startScan(drainingNodes);
         }
     }
 
-    private void delayFirstCensus() {
-        earliestCensusNanos = cluster.nowNanos()
+    private void delayFirstScan() {
+        earliestScanNanos = cluster.nowNanos()
                 + Math.min(
-                        cluster.blocks().getSlotCount() * FIRST_CENSUS_DELAY_NANOS_PER_SLOT,
-                        MAX_FIRST_CENSUS_DELAY_NANOS);
+                        cluster.blocks().getSlotCount() * FIRST_SCAN_DELAY_NANOS_PER_SLOT, MAX_FIRST_SCAN_DELAY_NANOS);
     }
 
-    private long computeCensusPauseNanos(boolean isDraining) {
-        if (censusNeeded || queue.needsCandidates(lastCensus)) {
-            return CHANGE_PAUSE_FACTOR * censusDurationNanos;
+    private long computeScanPauseNanos(boolean isDraining) {
+        if (scanNeeded || queue.needsCandidates(lastScan)) {
+            return CHANGE_PAUSE_FACTOR * scanDurationNanos;
         }
-        return isDraining || lastCensus.hasFindings()
-                ? Math.max(MIN_REFRESH_PAUSE_NANOS, REFRESH_PAUSE_FACTOR * censusDurationNanos)
-                : IDLE_CENSUS_PAUSE_NANOS;
+        return isDraining || lastScan.hasFindings()
+                ? Math.max(MIN_REFRESH_PAUSE_NANOS, REFRESH_PAUSE_FACTOR * scanDurationNanos)
+                : IDLE_SCAN_PAUSE_NANOS;
     }
 
-    private void startCensus(List<RosterNode> drainingNodes) {
-        neededCensusRunning = censusNeeded;
-        censusNeeded = false;
-        censusRunning = true;
+    private void startScan(List<RosterNode> drainingNodes) {
+        neededScanRunning = scanNeeded;
+        scanNeeded = false;
+        scanRunning = true;
         long startNanos = cluster.nowNanos();
-        takeCensus(new BitSet(0), 0, census -> {
-            censusRunning = false;
-            neededCensusRunning = false;
-            censusEndNanos = cluster.nowNanos();
-            censusDurationNanos = Math.min(censusEndNanos - startNanos, MAX_CHARGED_CENSUS_NANOS);
-            lastCensus = census;
-            queue.replaceCandidates(census);
-            drainMonitor.applyCensus(census, drainingNodes);
+        scanBlocks(new BitSet(0), 0, scan -> {
+            scanRunning = false;
+            neededScanRunning = false;
+            scanEndNanos = cluster.nowNanos();
+            scanDurationNanos = Math.min(scanEndNanos - startNanos, MAX_CHARGED_SCAN_NANOS);
+            lastScan = scan;
+            queue.replaceCandidates(scan);
+            drainMonitor.applyScan(scan, drainingNodes);
         });
     }
 
@@ -206,26 +204,26 @@ public final class RepairManager implements AutoCloseable {
 
         @Override
         public void onReplicationChanged(long blockId, int oldReplication, int newReplication) {
-            queue.nominateBlock(blockId);
+            queue.enqueueBlock(blockId);
         }
 
-        /** A block that awaits receipts is nominated by the last of them, or by the auditor. */
+        /** A block that awaits incremental reports is enqueued by the last of them, or by the auditor. */
         @Override
         public void onReplicaChanged(long blockId) {
             if (evidence.getAwaitedNodes(blockId).length == 0) {
-                queue.nominateBlock(blockId);
+                queue.enqueueBlock(blockId);
             }
         }
 
         @Override
         public void onSnapshotApplied(int volumeIndex) {
-            censusNeeded = true;
+            scanNeeded = true;
         }
 
         /** The roster or a volume's report state has changed. */
         @Override
         public void run() {
-            censusNeeded = true;
+            scanNeeded = true;
         }
     }
 }

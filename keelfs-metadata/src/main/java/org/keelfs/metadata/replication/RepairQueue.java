@@ -12,13 +12,13 @@ import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
 
 /**
- * The nominated blocks, and the loop that starts work on them: the most urgent first, in slices that keep the apply thread
+ * The enqueued blocks, and the loop that starts work on them: the most urgent first, in slices that keep the apply thread
  * responsive. A finished copy or verification triggers the next slice. Called on the apply thread.
  */
 final class RepairQueue implements AutoCloseable {
-    private static final int MAX_BLOCKS_PER_URGENCY = 2 * BlockCensus.MAX_CANDIDATE_COUNT;
+    private static final int MAX_BLOCKS_PER_PRIORITY = 2 * ReplicationScan.MAX_CANDIDATE_COUNT;
 
-    /** A census's candidates are queued a few at a time, to keep each slice short. */
+    /** A scan's candidates are queued a few at a time, to keep each slice short. */
     private static final int MAX_REFILL_BLOCKS_PER_SLICE = 512;
 
     /** A less urgent block gets its turn after this many more urgent ones in a row were busy. */
@@ -38,8 +38,8 @@ final class RepairQueue implements AutoCloseable {
     private final CopyScheduler copies;
     private final ReplicaTrimmer trimmer;
     private final BlockAssessment assessment;
-    private final Map<Urgency, LongLinkedOpenHashSet> blockIdsByUrgency = new EnumMap<>(Urgency.class);
-    private final Map<Urgency, LongList> candidatesByUrgency = new EnumMap<>(Urgency.class);
+    private final Map<RepairPriority, LongLinkedOpenHashSet> blockIdsByPriority = new EnumMap<>(RepairPriority.class);
+    private final Map<RepairPriority, LongList> candidatesByPriority = new EnumMap<>(RepairPriority.class);
     private boolean sliceScheduled;
     private boolean overflowed;
     private boolean closed;
@@ -72,20 +72,21 @@ final class RepairQueue implements AutoCloseable {
         return trimmer;
     }
 
-    /** Returns the number of queued blocks that are below their target, without the census's remaining candidates. */
+    /** Returns the number of queued blocks that are below their target, without the scan's remaining candidates. */
     int getUnderReplicatedCount() {
-        return countQueuedBlocks() - getBlockIds(Urgency.CLEANUP).size();
+        return countQueuedBlocks() - getBlockIds(RepairPriority.CLEANUP).size();
     }
 
-    /** Returns whether the census omitted blocks of some urgency, and half of those that it listed are done. */
-    boolean needsCandidates(BlockCensus census) {
-        return Arrays.stream(Urgency.values())
-                .anyMatch(urgency -> census.hasOmittedCandidates(urgency)
-                        && getCandidates(urgency).size() + getBlockIds(urgency).size()
-                                < BlockCensus.MAX_CANDIDATE_COUNT / 2);
+    /** Returns whether the scan omitted blocks of some priority, and half of those that it listed are done. */
+    boolean needsCandidates(ReplicationScan scan) {
+        return Arrays.stream(RepairPriority.values())
+                .anyMatch(priority -> scan.hasOmittedCandidates(priority)
+                        && getCandidates(priority).size()
+                                        + getBlockIds(priority).size()
+                                < ReplicationScan.MAX_CANDIDATE_COUNT / 2);
     }
 
-    /** Returns whether a nomination was dropped since the last call, which only a census can make up for. */
+    /** Returns whether a nomination was dropped since the last call, which only a scan can make up for. */
     boolean pollOverflowed() {
         boolean result = overflowed;
         overflowed = false;
@@ -93,20 +94,20 @@ final class RepairQueue implements AutoCloseable {
     }
 
     /** Queues the block if it needs work. Accepts any block id, also while a record is being applied. */
-    void nominateBlock(long blockId) {
+    void enqueueBlock(long blockId) {
         if (closed || !assessment.assessBlock(blockId)) {
             return;
         }
-        Urgency urgency = assessment.findUrgency(NodeCounts.take(cluster, placement));
-        if (urgency != null) {
-            addBlock(urgency, blockId);
+        RepairPriority priority = assessment.findPriority(NodeCounts.take(cluster, placement));
+        if (priority != null) {
+            addBlock(priority, blockId);
         }
     }
 
-    /** Takes over the census's candidate lists, which supersede those of the previous one. */
-    void replaceCandidates(BlockCensus census) {
-        for (Urgency urgency : Urgency.values()) {
-            candidatesByUrgency.put(urgency, census.getCandidates(urgency));
+    /** Takes over the scan's candidate lists, which supersede those of the previous one. */
+    void replaceCandidates(ReplicationScan scan) {
+        for (RepairPriority priority : RepairPriority.values()) {
+            candidatesByPriority.put(priority, scan.getCandidates(priority));
         }
         resumeWork();
     }
@@ -121,9 +122,9 @@ final class RepairQueue implements AutoCloseable {
         closed = true;
     }
 
-    private void addBlock(Urgency urgency, long blockId) {
-        LongLinkedOpenHashSet blockIds = getBlockIds(urgency);
-        if (blockIds.size() < MAX_BLOCKS_PER_URGENCY) {
+    private void addBlock(RepairPriority priority, long blockId) {
+        LongLinkedOpenHashSet blockIds = getBlockIds(priority);
+        if (blockIds.size() < MAX_BLOCKS_PER_PRIORITY) {
             blockIds.add(blockId);
             resumeWork();
         } else {
@@ -132,7 +133,7 @@ final class RepairQueue implements AutoCloseable {
     }
 
     private void handleCompletion(long blockId) {
-        nominateBlock(blockId);
+        enqueueBlock(blockId);
         resumeWork();
     }
 
@@ -153,8 +154,8 @@ final class RepairQueue implements AutoCloseable {
         boolean madeProgress = false;
         boolean foundBusyNode = false;
         boolean hasUnvisitedBlocks = false;
-        for (Urgency urgency : Urgency.values()) {
-            LongLinkedOpenHashSet blockIds = refillBlockIds(urgency);
+        for (RepairPriority priority : RepairPriority.values()) {
+            LongLinkedOpenHashSet blockIds = refillBlockIds(priority);
             int unvisitedCount = blockIds.size();
             int busyCount = 0;
             for (; unvisitedCount > 0 && busyCount < MAX_BUSY_BLOCK_COUNT && budget.tryTakeBlock(); unvisitedCount--) {
@@ -176,10 +177,10 @@ final class RepairQueue implements AutoCloseable {
         }
     }
 
-    private LongLinkedOpenHashSet refillBlockIds(Urgency urgency) {
-        LongLinkedOpenHashSet blockIds = getBlockIds(urgency);
-        LongList candidates = getCandidates(urgency);
-        int freeCount = Math.min(MAX_REFILL_BLOCKS_PER_SLICE, BlockCensus.MAX_CANDIDATE_COUNT - blockIds.size());
+    private LongLinkedOpenHashSet refillBlockIds(RepairPriority priority) {
+        LongLinkedOpenHashSet blockIds = getBlockIds(priority);
+        LongList candidates = getCandidates(priority);
+        int freeCount = Math.min(MAX_REFILL_BLOCKS_PER_SLICE, ReplicationScan.MAX_CANDIDATE_COUNT - blockIds.size());
         for (int count = Math.min(candidates.size(), freeCount); count > 0; count--) {
             blockIds.add(candidates.removeLong(candidates.size() - 1));
         }
@@ -187,7 +188,7 @@ final class RepairQueue implements AutoCloseable {
     }
 
     private Attempt startWork(long blockId, NodeCounts counts) {
-        // In this order, a receipt that arrives in between is counted twice rather than not at all.
+        // In this order, a incremental report that arrives in between is counted twice rather than not at all.
         IntList expectedNodes = copies.getTargetNodes(blockId);
         expectedNodes.addAll(IntList.of(evidence.getAwaitedNodes(blockId)));
         if (!assessment.assessBlock(blockId)) {
@@ -197,7 +198,9 @@ final class RepairQueue implements AutoCloseable {
         if (unorderedCount > 0 && assessment.getReplicaCount() > 0) {
             Attempt attempt = copies.startCopy(assessment, expectedNodes, false);
             if (attempt == Attempt.STARTED && unorderedCount > 1) {
-                addBlock(Urgency.ofReplicaCount(assessment.getReplicaCount() + expectedNodes.size() + 1), blockId);
+                addBlock(
+                        RepairPriority.ofReplicaCount(assessment.getReplicaCount() + expectedNodes.size() + 1),
+                        blockId);
             }
             return attempt;
         }
@@ -210,23 +213,23 @@ final class RepairQueue implements AutoCloseable {
                 : attempt;
     }
 
-    private LongLinkedOpenHashSet getBlockIds(Urgency urgency) {
-        return blockIdsByUrgency.computeIfAbsent(urgency, _ -> new LongLinkedOpenHashSet());
+    private LongLinkedOpenHashSet getBlockIds(RepairPriority priority) {
+        return blockIdsByPriority.computeIfAbsent(priority, _ -> new LongLinkedOpenHashSet());
     }
 
-    private LongList getCandidates(Urgency urgency) {
-        return candidatesByUrgency.getOrDefault(urgency, LongList.of());
+    private LongList getCandidates(RepairPriority priority) {
+        return candidatesByPriority.getOrDefault(priority, LongList.of());
     }
 
     private int countQueuedBlocks() {
         int count = 0;
-        for (LongLinkedOpenHashSet blockIds : blockIdsByUrgency.values()) {
+        for (LongLinkedOpenHashSet blockIds : blockIdsByPriority.values()) {
             count += blockIds.size();
         }
         return count;
     }
 
     private boolean hasCandidates() {
-        return candidatesByUrgency.values().stream().anyMatch(candidates -> !candidates.isEmpty());
+        return candidatesByPriority.values().stream().anyMatch(candidates -> !candidates.isEmpty());
     }
 }

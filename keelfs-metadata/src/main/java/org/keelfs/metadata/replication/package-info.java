@@ -1,4 +1,4 @@
-/** Brings every closed block to its target: the repair gate, the copy scheduler and the delete protocol. Scans and events only nominate blocks; each order is decided on the apply thread from the block's state at that moment. */
+/** Brings every closed block to its target: the repair gate, the copy scheduler and the delete protocol. Scans and events only enqueue blocks; each order is decided on the apply thread from the block's state at that moment. */
 @NullMarked
 package org.keelfs.metadata.replication;
 

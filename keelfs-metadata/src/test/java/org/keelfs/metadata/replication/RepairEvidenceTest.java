@@ -17,7 +17,7 @@ class RepairEvidenceTest {
     private final ScriptedNode member = cluster.nodes.getFirst();
 
     @Test
-    void forgetsReplayedClosesOnceTheirMembersHaveReported() {
+    void removesReplayedClosesOnceTheirMembersHaveReported() {
         for (int count = 0; count < BLOCK_COUNT; count++) {
             long blockId = cluster.active.allocateBlock(cluster.active.getNodeIndex(member));
             long stamp = cluster.active.blocks.getStamp(blockId);

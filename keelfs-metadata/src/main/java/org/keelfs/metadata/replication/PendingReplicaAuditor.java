@@ -6,36 +6,37 @@ import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.metadata.order.OrderSender;
 
 /**
- * Settles receipts that are overdue. No timeout can tell a late report from a replica that was never stored, so the node
+ * Settles incremental reports that are overdue. No timeout can tell a late report from a replica that was never stored, so the node
  * is asked, and the block is repaired only if the node says that it has none. Called on the apply thread.
  */
-final class ReceiptAuditor {
-    private static final Duration RECEIPT_TIMEOUT = Duration.ofSeconds(2);
+final class PendingReplicaAuditor {
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
     private static final int MAX_BLOCKS_PER_AUDIT = 100;
     private static final int MAX_OUTSTANDING_COUNT = 1_000;
 
     private final ClusterView cluster;
     private final RepairEvidence evidence;
     private final OrderSender orders;
-    private final LongConsumer nominator;
+    private final LongConsumer blockEnqueuer;
     private int outstandingCount;
 
-    ReceiptAuditor(ClusterView cluster, RepairEvidence evidence, OrderSender orders, LongConsumer nominator) {
+    PendingReplicaAuditor(
+            ClusterView cluster, RepairEvidence evidence, OrderSender orders, LongConsumer blockEnqueuer) {
         this.cluster = cluster;
         this.evidence = evidence;
         this.orders = orders;
-        this.nominator = nominator;
+        this.blockEnqueuer = blockEnqueuer;
     }
 
-    void auditOverdueReceipts() {
-        evidence.pollOverdueBlocks(RECEIPT_TIMEOUT, MAX_BLOCKS_PER_AUDIT).forEach(blockId -> {
+    void auditOverdueReplicas() {
+        evidence.pollOverdueBlocks(REPORT_TIMEOUT, MAX_BLOCKS_PER_AUDIT).forEach(blockId -> {
             for (int nodeIndex : evidence.getAwaitedNodes(blockId)) {
                 if (outstandingCount < MAX_OUTSTANDING_COUNT
                         && cluster.liveness().isResponsive(nodeIndex)) {
                     askNode(cluster.getVersion(blockId), nodeIndex);
                 }
             }
-            nominator.accept(blockId);
+            blockEnqueuer.accept(blockId);
         });
     }
 
@@ -50,7 +51,7 @@ final class ReceiptAuditor {
             };
             if (lacksReplica && cluster.isCurrent(version)) {
                 evidence.removeAwaitedNode(version.getBlockId(), nodeIndex);
-                nominator.accept(version.getBlockId());
+                blockEnqueuer.accept(version.getBlockId());
             }
         });
     }

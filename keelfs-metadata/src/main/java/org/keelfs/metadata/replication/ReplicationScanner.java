@@ -11,25 +11,28 @@ import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.metadata.block.BlockTable;
 
 /**
- * Takes a {@link BlockCensus} on a quarter of the processors and at a low priority, so that client calls do not notice. There is no list of a
+ * Takes a {@link ReplicationScan} on a quarter of the processors and at a low priority, so that client calls do not notice. There is no list of a
  * node's blocks or of under-replicated blocks to maintain; this pass replaces both.
  */
-final class CensusScanner {
+final class ReplicationScanner {
     private static final int MIN_SLOTS_PER_TASK = 1 << 18;
 
     private final ClusterView cluster;
     private final RepairEvidence evidence;
     private final RandomGenerator random;
 
-    CensusScanner(ClusterView cluster, RepairEvidence evidence) {
+    ReplicationScanner(ClusterView cluster, RepairEvidence evidence) {
         this.cluster = cluster;
         this.evidence = evidence;
         random = cluster.runtime().createRandom();
     }
 
     /** Starts a pass. The call and {@code callback} run on the apply thread. */
-    void takeCensus(
-            NodeCounts counts, BitSet presumedAbsentVolumes, int maxUnreadableCount, Consumer<BlockCensus> callback) {
+    void scanBlocks(
+            NodeCounts counts,
+            BitSet presumedAbsentVolumes,
+            int maxUnreadableCount,
+            Consumer<ReplicationScan> callback) {
         NodeRuntime runtime = cluster.runtime();
         int slotCount = cluster.blocks().getSlotCount();
         int threadCount = Math.max(1, runtime.getProcessorCount() / 4);
@@ -37,12 +40,13 @@ final class CensusScanner {
         int slotsPerTask = Math.ceilDiv(slotCount, taskCount);
         // Blocks that cannot be repaired must not fill the candidate lists of every pass.
         int rotation = random.nextInt(slotsPerTask);
-        Executor pool = runtime.getBackgroundPool("census-scan", threadCount);
-        BlockCensus[] parts = new BlockCensus[taskCount];
+        Executor pool = runtime.getBackgroundPool("replication-scan", threadCount);
+        ReplicationScan[] parts = new ReplicationScan[taskCount];
         AtomicInteger unfinishedCount = new AtomicInteger(taskCount);
         IntStream.range(0, taskCount)
                 .forEach(taskIndex -> pool.execute(() -> {
-                    BlockCensus part = new BlockCensus(BlockCensus.MAX_CANDIDATE_COUNT / taskCount, maxUnreadableCount);
+                    ReplicationScan part =
+                            new ReplicationScan(ReplicationScan.MAX_CANDIDATE_COUNT / taskCount, maxUnreadableCount);
                     int fromSlot = taskIndex * slotsPerTask;
                     int toSlot = Math.min(slotCount, fromSlot + slotsPerTask);
                     int startSlot = Math.min(toSlot, fromSlot + rotation);
@@ -50,22 +54,23 @@ final class CensusScanner {
                     scanSlots(fromSlot, startSlot, presumedAbsentVolumes, counts, part);
                     parts[taskIndex] = part;
                     if (unfinishedCount.decrementAndGet() == 0) {
-                        BlockCensus census = new BlockCensus(BlockCensus.MAX_CANDIDATE_COUNT, maxUnreadableCount);
-                        Arrays.stream(parts).forEach(census::addAll);
-                        cluster.applyLoop().execute(() -> callback.accept(census));
+                        ReplicationScan scan =
+                                new ReplicationScan(ReplicationScan.MAX_CANDIDATE_COUNT, maxUnreadableCount);
+                        Arrays.stream(parts).forEach(scan::addAll);
+                        cluster.applyLoop().execute(() -> callback.accept(scan));
                     }
                 }));
     }
 
     private void scanSlots(
-            int fromSlot, int toSlot, BitSet presumedAbsentVolumes, NodeCounts counts, BlockCensus census) {
+            int fromSlot, int toSlot, BitSet presumedAbsentVolumes, NodeCounts counts, ReplicationScan scan) {
         BlockTable blocks = cluster.blocks();
         HealthyBlockFilter filter = new HealthyBlockFilter(cluster, presumedAbsentVolumes);
         BlockAssessment assessment = new BlockAssessment(cluster, evidence, presumedAbsentVolumes);
         for (int firstSlot = fromSlot; firstSlot < toSlot; firstSlot += Long.SIZE) {
             int batchSlotCount = Math.min(Long.SIZE, toSlot - firstSlot);
             long healthyBits = filter.findHealthySlots(firstSlot, batchSlotCount);
-            census.addHealthyBlocks(Long.bitCount(healthyBits));
+            scan.addHealthyBlocks(Long.bitCount(healthyBits));
             for (long otherBits = ~healthyBits & (-1L >>> -batchSlotCount);
                     otherBits != 0;
                     otherBits &= otherBits - 1) {
@@ -74,9 +79,9 @@ final class CensusScanner {
                     continue;
                 }
                 if (assessment.assessBlock(blockId)) {
-                    census.addClosedBlock(assessment, counts, blocks);
+                    scan.addClosedBlock(assessment, counts, blocks);
                 } else {
-                    census.addOpenBlock(blocks.getMembers(blockId));
+                    scan.addOpenBlock(blocks.getMembers(blockId));
                 }
             }
         }

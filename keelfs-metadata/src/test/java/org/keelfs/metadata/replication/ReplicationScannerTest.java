@@ -14,14 +14,14 @@ import org.keelfs.metadata.report.BlockServer;
 import org.keelfs.metadata.report.ScriptedNode;
 import org.keelfs.metadata.table.HeapTableMemory;
 
-class CensusScannerTest {
+class ReplicationScannerTest {
     private final BlockCluster cluster = new BlockCluster(4, 4);
     private final BlockServer server = cluster.active;
 
     /** The counts surround the 64 slots that the filter takes at a time. */
     @ParameterizedTest
     @ValueSource(ints = {1, 63, 64, 65, 500})
-    void countsEachBlockOnceAndNominatesThoseThatNeedWork(int blockCount) {
+    void countsEachBlockOnceAndEnqueuesThoseThatNeedWork(int blockCount) {
         ScriptedNode[] holders = cluster.nodes.subList(0, 3).toArray(ScriptedNode[]::new);
         List<Long> underReplicatedIds = new ArrayList<>();
         List<Long> idsWithStaleReplica = new ArrayList<>();
@@ -43,21 +43,21 @@ class CensusScannerTest {
         }
         cluster.simulation.runFor(ofSeconds(5));
 
-        BlockCensus census = takeCensus();
+        ReplicationScan scan = scanBlocks();
 
-        assertThat(census.getClosedBlockCount())
+        assertThat(scan.getClosedBlockCount())
                 .isEqualTo(healthyCount + underReplicatedIds.size() + idsWithStaleReplica.size());
-        assertThat(List.copyOf(census.getCandidates(Urgency.ofReplicaCount(1))))
+        assertThat(List.copyOf(scan.getCandidates(RepairPriority.ofReplicaCount(1))))
                 .containsExactlyInAnyOrderElementsOf(underReplicatedIds);
-        assertThat(List.copyOf(census.getCandidates(Urgency.CLEANUP)))
+        assertThat(List.copyOf(scan.getCandidates(RepairPriority.CLEANUP)))
                 .containsExactlyInAnyOrderElementsOf(idsWithStaleReplica);
     }
 
-    private BlockCensus takeCensus() {
+    private ReplicationScan scanBlocks() {
         ClusterView view = RepairEvidenceTest.createView(server);
-        CompletableFuture<BlockCensus> census = new CompletableFuture<>();
-        new CensusScanner(view, new RepairEvidence(view, new HeapTableMemory(1 << 16)))
-                .takeCensus(new NodeCounts(0, 4, 4), new BitSet(), 0, census::complete);
-        return cluster.simulation.awaitResult(census);
+        CompletableFuture<ReplicationScan> scan = new CompletableFuture<>();
+        new ReplicationScanner(view, new RepairEvidence(view, new HeapTableMemory(1 << 16)))
+                .scanBlocks(new NodeCounts(0, 4, 4), new BitSet(), 0, scan::complete);
+        return cluster.simulation.awaitResult(scan);
     }
 }

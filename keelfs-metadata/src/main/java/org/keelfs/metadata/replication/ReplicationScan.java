@@ -11,14 +11,14 @@ import java.util.Set;
 import org.keelfs.metadata.block.BlockTable;
 
 /** The totals of one pass over the block table. One thread fills each instance; afterwards only the candidate lists change. */
-public final class BlockCensus {
-    /** The most blocks of one urgency that a pass nominates. */
+public final class ReplicationScan {
+    /** The most blocks of one priority that a pass enqueues. */
     static final int MAX_CANDIDATE_COUNT = 32_768;
 
     private final int maxCandidateCount;
     private final int maxUnreadableCount;
-    private final Map<Urgency, LongList> candidatesByUrgency = new EnumMap<>(Urgency.class);
-    private final Set<Urgency> truncatedUrgencies = EnumSet.noneOf(Urgency.class);
+    private final Map<RepairPriority, LongList> candidatesByPriority = new EnumMap<>(RepairPriority.class);
+    private final Set<RepairPriority> truncatedPriorities = EnumSet.noneOf(RepairPriority.class);
     private final LongList unreadableBlockIds = new LongArrayList();
     private final BitSet neededLeavingNodes = new BitSet();
     private long closedBlockCount;
@@ -31,7 +31,7 @@ public final class BlockCensus {
     private long lostBlockCount;
     private boolean hasExpectedUnreadableBlock;
 
-    BlockCensus(int maxCandidateCount, int maxUnreadableCount) {
+    ReplicationScan(int maxCandidateCount, int maxUnreadableCount) {
         this.maxCandidateCount = maxCandidateCount;
         this.maxUnreadableCount = maxUnreadableCount;
     }
@@ -79,12 +79,12 @@ public final class BlockCensus {
         return unreadableBlockIds;
     }
 
-    LongList getCandidates(Urgency urgency) {
-        return candidatesByUrgency.computeIfAbsent(urgency, _ -> new LongArrayList());
+    LongList getCandidates(RepairPriority priority) {
+        return candidatesByPriority.computeIfAbsent(priority, _ -> new LongArrayList());
     }
 
-    boolean hasOmittedCandidates(Urgency urgency) {
-        return truncatedUrgencies.contains(urgency);
+    boolean hasOmittedCandidates(RepairPriority priority) {
+        return truncatedPriorities.contains(priority);
     }
 
     /** Returns whether a block depends on this draining node. */
@@ -111,16 +111,16 @@ public final class BlockCensus {
 
     void addClosedBlock(BlockAssessment block, NodeCounts counts, BlockTable blocks) {
         closedBlockCount++;
-        Urgency urgency = block.findUrgency(counts);
-        if (urgency != null) {
-            addCandidate(block, counts, urgency);
+        RepairPriority priority = block.findPriority(counts);
+        if (priority != null) {
+            addCandidate(block, counts, priority);
         }
         int shortfallIfAbsentAreLost = block.getShortfall() + block.getAbsentCount();
         if (shortfallIfAbsentAreLost <= 0) {
             return;
         }
         long length = blocks.getLength(block.getBlockId());
-        int deficit = urgency == null ? 0 : block.getDeficit(counts);
+        int deficit = priority == null ? 0 : block.getDeficit(counts);
         missingBytes += deficit * length;
         block.getLeavingNodes().forEach(neededLeavingNodes::set);
         if (block.getReplicaCount() == 0 && counts.unaccountedNodeCount() == 0) {
@@ -137,12 +137,12 @@ public final class BlockCensus {
         }
     }
 
-    void addAll(BlockCensus part) {
-        part.candidatesByUrgency.forEach(
-                (urgency, blockIds) -> getCandidates(urgency).addAll(blockIds));
+    void addAll(ReplicationScan part) {
+        part.candidatesByPriority.forEach(
+                (priority, blockIds) -> getCandidates(priority).addAll(blockIds));
         int sampleCount = Math.min(part.unreadableBlockIds.size(), maxUnreadableCount - unreadableBlockIds.size());
         unreadableBlockIds.addAll(part.unreadableBlockIds.subList(0, sampleCount));
-        truncatedUrgencies.addAll(part.truncatedUrgencies);
+        truncatedPriorities.addAll(part.truncatedPriorities);
         neededLeavingNodes.or(part.neededLeavingNodes);
         closedBlockCount += part.closedBlockCount;
         underReplicatedBlockCount += part.underReplicatedBlockCount;
@@ -155,15 +155,15 @@ public final class BlockCensus {
         hasExpectedUnreadableBlock |= part.hasExpectedUnreadableBlock;
     }
 
-    private void addCandidate(BlockAssessment block, NodeCounts counts, Urgency urgency) {
-        if (urgency == Urgency.CLEANUP) {
+    private void addCandidate(BlockAssessment block, NodeCounts counts, RepairPriority priority) {
+        if (priority == RepairPriority.CLEANUP) {
             cleanupBlockCount++;
         } else {
             underReplicatedBlockCount++;
         }
-        LongList candidates = getCandidates(urgency);
+        LongList candidates = getCandidates(priority);
         if (candidates.size() >= maxCandidateCount) {
-            truncatedUrgencies.add(urgency);
+            truncatedPriorities.add(priority);
         } else if (counts.writableNodeCount() > 0) {
             candidates.add(block.getBlockId());
         }
