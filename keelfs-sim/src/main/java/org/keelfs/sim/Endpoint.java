@@ -173,7 +173,8 @@ final class Endpoint<O extends MessageLite, I extends MessageLite> implements Co
     }
 
     private void enqueue(Kind kind, @Nullable O message) {
-        outbound.add(new Segment<>(kind, message, simulation.nowNanos() + network.drawDelayNanos()));
+        long delayNanos = network.drawDelayNanos() + getNode().getSendDelayNanos();
+        outbound.add(new Segment<>(kind, message, simulation.nowNanos() + delayNanos));
         scheduleDelivery();
     }
 

@@ -18,6 +18,7 @@ final class SimulatedExecutor implements EventLoop {
     private final ArrayDeque<Runnable> queuedTasks = new ArrayDeque<>();
     private int busyThreadCount;
     private long stallEndNanos;
+    private boolean running;
 
     SimulatedExecutor(Simulation simulation, SimulatedProcess process, int threadCount, LongSupplier delayNanos) {
         this.simulation = simulation;
@@ -47,6 +48,14 @@ final class SimulatedExecutor implements EventLoop {
     @Override
     public Cancellable scheduleRepeating(Duration interval, Runnable task) {
         return new Timer(interval.toNanos(), true, task).arm();
+    }
+
+    /** Between tasks, a test may use any node's objects. */
+    @Override
+    public void assertInEventLoop() {
+        if (!running && simulation.getCurrentNode() == process.getNode()) {
+            throw new IllegalStateException("a task uses state that is confined to another event loop");
+        }
     }
 
     /** Submits {@code task} from a simulation event. An idle thread runs it within that event, which saves a step. */
@@ -81,7 +90,9 @@ final class SimulatedExecutor implements EventLoop {
                     stallEndNanos - simulation.nowNanos() + delayNanos.getAsLong(), () -> runAndContinue(task));
             return;
         }
+        running = true;
         process.runTask(task);
+        running = false;
         Runnable next = queuedTasks.poll();
         if (next == null) {
             busyThreadCount--;

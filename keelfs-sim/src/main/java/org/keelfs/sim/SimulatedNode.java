@@ -20,6 +20,7 @@ public final class SimulatedNode {
     private DelayRange eventLoopDelay = new DelayRange(1_000, 100_000);
     private DelayRange workerDelay = new DelayRange(50_000, 3_000_000);
     private long wallClockOffsetMillis;
+    private long sendDelayNanos;
     private boolean poweredOn = true;
     private int powerLossCount;
     private @Nullable SimulatedProcess process;
@@ -137,6 +138,18 @@ public final class SimulatedNode {
         return process == null ? List.of() : process.stallExecutors(ratio, duration);
     }
 
+    /** Stalls the event loop called {@code loopName}, while the process's other threads keep running. */
+    public void stallEventLoop(String loopName, Duration duration) {
+        if (process != null) {
+            process.getEventLoop(loopName).stall(duration);
+        }
+    }
+
+    /** Adds {@code delay} to every message that this machine sends from now on. */
+    public void setSendDelay(Duration delay) {
+        sendDelayNanos = delay.toNanos();
+    }
+
     /** Moves the wall clock by {@code offset}, which may be negative. Monotonic time is not affected. */
     public void jumpWallClock(Duration offset) {
         wallClockOffsetMillis += offset.toMillis();
@@ -185,6 +198,10 @@ public final class SimulatedNode {
 
     long getWallClockOffsetMillis() {
         return wallClockOffsetMillis;
+    }
+
+    long getSendDelayNanos() {
+        return sendDelayNanos;
     }
 
     long drawEventLoopDelayNanos() {

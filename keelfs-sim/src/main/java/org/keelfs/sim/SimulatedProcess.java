@@ -12,7 +12,6 @@ import java.util.random.RandomGenerator;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.net.Network;
 import org.keelfs.core.runtime.Clock;
-import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 
 /** One run of a node's program, from its start until it crashes or halts. */
@@ -73,7 +72,7 @@ final class SimulatedProcess implements NodeRuntime, Clock {
     }
 
     @Override
-    public EventLoop getEventLoop(String name) {
+    public SimulatedExecutor getEventLoop(String name) {
         return eventLoops.computeIfAbsent(
                 name, _ -> new SimulatedExecutor(simulation, this, 1, node::drawEventLoopDelayNanos));
     }

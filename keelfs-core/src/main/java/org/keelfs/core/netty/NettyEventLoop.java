@@ -64,6 +64,14 @@ final class NettyEventLoop implements EventLoop {
         execute(() -> Thread.currentThread().setPriority(Thread.MAX_PRIORITY));
     }
 
+    @Override
+    public void assertInEventLoop() {
+        if (!delegate.inEventLoop()) {
+            throw new IllegalStateException("thread " + Thread.currentThread().getName()
+                    + " uses state that is confined to another event loop");
+        }
+    }
+
     private void runTasks() {
         long startNanos = System.nanoTime();
         int maxRunCount = taskCount.get();

@@ -16,4 +16,7 @@ public interface EventLoop extends Executor {
 
     /** Lets this loop run before the process's other threads when processors are scarce, if the system permits it. */
     default void raisePriority() {}
+
+    /** Throws {@link IllegalStateException} unless the caller runs on this loop. It is cheap enough for every call. */
+    void assertInEventLoop();
 }
