@@ -12,6 +12,7 @@ import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.net.Protocol;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.version.FeatureVersion;
 
 /**
  * One end of a simulated connection, with the segments that it has in flight. Messages are immutable, so they are
@@ -33,6 +34,7 @@ final class Endpoint<O extends MessageLite, I extends MessageLite> implements Co
     private final SimulatedNetwork network;
     private final SimulatedProcess process;
     private final int maxMessageBytes;
+    private final int maxWireVersion;
     private final EventLoop eventLoop;
     private final String peerDescription;
     private final ArrayDeque<Segment<O>> outbound = new ArrayDeque<>();
@@ -62,6 +64,7 @@ final class Endpoint<O extends MessageLite, I extends MessageLite> implements Co
         this.peerDescription = peerDescription;
         network = simulation.getNetwork();
         maxMessageBytes = protocol.maxMessageBytes();
+        maxWireVersion = network.getMaxWireVersion(process.getNode());
         closed = process.hasEnded();
         if (!closed) {
             network.getOpenEndpoints().add(this);
@@ -87,6 +90,11 @@ final class Endpoint<O extends MessageLite, I extends MessageLite> implements Co
     @Override
     public String getPeerDescription() {
         return peerDescription;
+    }
+
+    @Override
+    public int getWireVersion() {
+        return established && peer != null ? Math.min(maxWireVersion, peer.maxWireVersion) : FeatureVersion.V1;
     }
 
     void setHandler(ConnectionHandler<I> handler) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.version.FeatureVersion;
 
 /**
  * The links between nodes, with TCP's behavior. A connection delivers a prefix of its messages in order, while
@@ -30,6 +31,7 @@ public final class SimulatedNetwork {
     /** A closed listener stays here, because it records which node owns the address. */
     private final Map<String, SimulatedListener<?, ?>> listenersByAddress = new HashMap<>();
 
+    private final Map<SimulatedNode, Integer> maxWireVersions = new HashMap<>();
     private DelayRange delay = new DelayRange(50_000, 2_000_000);
     private MessageObserver observer = (_, _, _) -> {};
     private MessageObserver sendObserver = (_, _, _) -> {};
@@ -47,6 +49,11 @@ public final class SimulatedNetwork {
     /** Sets the one-way delay of all links. The default is 0.05 to 2 ms, mostly near the minimum. */
     public void setDelay(Duration min, Duration max) {
         delay = new DelayRange(min, max);
+    }
+
+    /** Makes the later connections of {@code node} negotiate as a release whose newest version is {@code version}. */
+    public void setMaxWireVersion(SimulatedNode node, int version) {
+        maxWireVersions.put(node, version);
     }
 
     /** Sets what sees each message just before its handler does. */
@@ -151,6 +158,10 @@ public final class SimulatedNetwork {
         stalledDeliveries.forEach(
                 delivery -> simulation.scheduleNanos(RETRANSMISSION_DELAY.drawNanos(random), delivery));
         stalledDeliveries.clear();
+    }
+
+    int getMaxWireVersion(SimulatedNode node) {
+        return maxWireVersions.getOrDefault(node, FeatureVersion.NEWEST);
     }
 
     long drawDelayNanos() {

@@ -1,6 +1,7 @@
 package org.keelfs.core.net;
 
 import com.google.protobuf.MessageLite;
+import org.keelfs.core.version.FeatureVersion;
 
 /**
  * One end of a connection. The peer receives a prefix of the sent messages, in order. Every method is thread-safe.
@@ -19,6 +20,12 @@ public interface Connection<M extends MessageLite> {
      * handler receives no further call, not even {@link ConnectionHandler#onClosed}.
      */
     void close();
+
+    /**
+     * Returns the newest {@link FeatureVersion} whose messages both ends understand. It is final when the acceptor or
+     * {@link ConnectionHandler#onConnected} is called, and 1 before.
+     */
+    int getWireVersion();
 
     /** Returns the peer's address, for log messages. */
     String getPeerDescription();

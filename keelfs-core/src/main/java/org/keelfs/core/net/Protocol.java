@@ -4,7 +4,8 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 
 /**
- * An internal wire protocol. Both ends must name the same {@code name} and {@code version}.
+ * An internal wire protocol. Both ends must name the same {@code name} and {@code version}, so a change of
+ * either prevents a rolling upgrade. New messages depend on {@link Connection#getWireVersion} instead.
  *
  * @param maxMessageBytes a larger message closes its connection
  * @param <C> the messages that the connecting side sends

@@ -12,6 +12,7 @@ import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.netty.proto.HandshakeChallenge;
 import org.keelfs.core.netty.proto.HandshakeRequest;
 import org.keelfs.core.netty.proto.HandshakeResponse;
+import org.keelfs.core.version.FeatureVersion;
 
 /** Mutual challenge and response. The connecting side proves the secret first, so a stranger learns nothing. */
 final class Handshake {
@@ -51,6 +52,7 @@ final class Handshake {
                 .setClusterId(clusterId)
                 .setProtocolName(protocol.name())
                 .setProtocolVersion(protocol.version())
+                .setMaxWireVersion(FeatureVersion.NEWEST)
                 .setNonce(createNonce())
                 .build();
         return request.toBuilder()
@@ -69,7 +71,8 @@ final class Handshake {
             response.setRefusal("the port serves " + protocol.name() + " version " + protocol.version() + ", not "
                     + request.getProtocolName() + " version " + request.getProtocolVersion());
         } else {
-            response.setProof(computeProof(serverMac.get(), challenge, request));
+            response.setProof(computeProof(serverMac.get(), challenge, request))
+                    .setMaxWireVersion(FeatureVersion.NEWEST);
         }
         return response.build();
     }

@@ -23,10 +23,11 @@ import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.net.Protocol;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.version.FeatureVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Frames and parses the messages of one connection. All fields belong to its event loop. */
+/** Frames and parses the messages of one connection. All non-volatile fields belong to its event loop. */
 final class NettyConnection<I extends MessageLite, O extends MessageLite> extends ByteToMessageDecoder
         implements Connection<O> {
     private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
@@ -50,6 +51,7 @@ final class NettyConnection<I extends MessageLite, O extends MessageLite> extend
     private @Nullable ConnectionHandler<I> handler;
     private @Nullable Cancellable handshakeTimer;
     private FrameHandler frameHandler = (_, _) -> {};
+    private volatile int wireVersion = FeatureVersion.V1;
     private boolean established;
     private boolean closed;
 
@@ -82,6 +84,15 @@ final class NettyConnection<I extends MessageLite, O extends MessageLite> extend
     /** Passes the following frames, parsed with {@code parser}, to {@code consumer}. */
     <M> void expectMessage(Parser<M> parser, Consumer<M> consumer) {
         frameHandler = (frame, frameBytes) -> consumer.accept(parser.parseFrom(frame, 0, frameBytes));
+    }
+
+    void negotiateWireVersion(int peerMaxWireVersion) {
+        wireVersion = Math.min(FeatureVersion.NEWEST, FeatureVersion.decodeField(peerMaxWireVersion));
+    }
+
+    @Override
+    public int getWireVersion() {
+        return wireVersion;
     }
 
     /** Ends the handshake: sends what was queued, and passes all further messages to {@code messageHandler}. */

@@ -98,6 +98,7 @@ final class NettyNetwork implements Network {
             connection.writeFrame(request);
             connection.expectMessage(HandshakeResponse.parser(), response -> {
                 handshake.verifyResponse(challenge, request, response);
+                connection.negotiateWireVersion(response.getMaxWireVersion());
                 connection.establish(protocol.serverMessageParser(), handler);
                 handler.onConnected();
             });
@@ -150,6 +151,7 @@ final class NettyNetwork implements Network {
             if (response.hasRefusal()) {
                 throw new ProtocolViolationException(response.getRefusal());
             }
+            connection.negotiateWireVersion(request.getMaxWireVersion());
             connection.establish(protocol.clientMessageParser(), acceptor.apply(connection));
         });
     }

@@ -24,6 +24,7 @@ import org.keelfs.core.net.Port;
 import org.keelfs.core.net.Protocol;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.version.FeatureVersion;
 
 class NettyNetworkTest {
     private static final int MAX_MESSAGE_BYTES = 4 << 20;
@@ -52,6 +53,7 @@ class NettyNetworkTest {
         List<String> texts = List.of("", "first", "x".repeat(3 << 20), "last");
         texts.forEach(text -> connection.send(StringValue.of(text)));
         assertThat(takeEvent()).isEqualTo("connected");
+        assertThat(connection.getWireVersion()).isEqualTo(FeatureVersion.NEWEST);
         for (String text : texts) {
             assertThat(takeEvent()).isEqualTo(text);
         }

@@ -25,6 +25,9 @@ public interface Journal extends AutoCloseable {
     /** Sets this server's rank in elections. It starts as {@link Readiness#NOT_ELIGIBLE}. */
     void setReadiness(Readiness readiness);
 
+    /** Sets the committed feature version, which later heartbeats pass to the journal nodes. */
+    void setFeatureVersion(int version);
+
     /**
      * Appends a non-empty record, which the caller applies itself, and returns its transaction id. The records of one
      * event loop iteration are sent as one batch. Allowed from {@link JournalListener#onPromoted} until {@link

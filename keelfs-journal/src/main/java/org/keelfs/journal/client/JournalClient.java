@@ -9,6 +9,7 @@ import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.client.JournalStatus.NodeStatus;
 import org.keelfs.journal.proto.AppendReply;
 import org.keelfs.journal.proto.Batch;
@@ -42,6 +43,7 @@ public final class JournalClient implements Journal {
     private final Tailer tailer;
     private final CandidacyPolicy candidacy;
     private Role role = new Inactive();
+    private int featureVersion = FeatureVersion.V1;
     private Readiness readiness = Readiness.NOT_ELIGIBLE;
     private boolean caughtUp;
     private long tickCount;
@@ -104,6 +106,11 @@ public final class JournalClient implements Journal {
             readiness = newReadiness;
             links.sendHeartbeats();
         }
+    }
+
+    @Override
+    public void setFeatureVersion(int version) {
+        featureVersion = version;
     }
 
     @Override
@@ -461,6 +468,7 @@ public final class JournalClient implements Journal {
         public void completeHeartbeat(Heartbeat.Builder heartbeat) {
             role.completeHeartbeat(heartbeat
                     .setServerIndex(serverIndex)
+                    .setFeatureVersion(featureVersion)
                     .setRank(caughtUp && isEligible() ? readiness.getRank() : 0)
                     .setWitness(witness.getCurrent()));
         }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.proto.Append;
 import org.keelfs.journal.proto.AppendReply;
 import org.keelfs.journal.proto.Batch;
@@ -30,6 +31,10 @@ final class LogService {
     private final ReadService reads;
     private final int serverCount;
     private final WitnessCollector witnesses;
+
+    /** Gates the formats that this node writes. It is not stored, so it is 1 until a metadata server connects. */
+    private final FeatureVersion featureVersion = new FeatureVersion();
+
     private final List<Session> sessions = new ArrayList<>();
     private final WriterMonitor writerMonitor = new WriterMonitor(sessions);
 
@@ -99,6 +104,7 @@ final class LogService {
                     + serverCount + " entries of this node's cluster.metadata-servers");
         }
         session.setHeartbeat(heartbeat);
+        featureVersion.raiseTo(heartbeat.getFeatureVersion());
         replica.verifyDisk(heartbeat);
         if (session.isClosed()) {
             return;

@@ -5,10 +5,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.checkpoint.Checkpoint;
 import org.keelfs.metadata.checkpoint.CheckpointImage.BaseChunk;
 import org.keelfs.metadata.checkpoint.proto.CheckpointManifest;
@@ -17,18 +19,28 @@ import org.keelfs.metadata.table.RowTable;
 
 /** Maps the components of one server's state to a checkpoint's manifest and sections, and back. */
 public final class CheckpointLayout {
-    private static final int FORMAT_VERSION = 1;
+    /** Release 0.1.0 loads only checkpoints with exactly these tables, in this order. */
+    private static final List<String> V1_TABLE_NAMES = List.of(
+            "blocks",
+            "inodes",
+            "inode-blobs",
+            "inode-xattrs",
+            "inodes-index",
+            "retry-outcomes",
+            "retry-outcomes-index",
+            "retry-marks",
+            "retry-marks-index");
 
     private final List<DurableState> components;
-    private final List<RowTable> tables;
     private final int chunkBytes;
+
+    /** Layers refer to tables by their index here, so the order follows the loaded checkpoint. */
+    private volatile List<RowTable> tables;
 
     /** Creates the layout of {@code components}, of which at least one has a table, in dependency order. */
     public CheckpointLayout(List<DurableState> components) {
         this.components = components;
-        tables = components.stream()
-                .flatMap(component -> component.getTables().stream())
-                .toList();
+        tables = sortTables(components.stream().flatMap(component -> component.getTables().stream()), V1_TABLE_NAMES);
         chunkBytes = tables.getFirst().getChunkBytes();
     }
 
@@ -44,13 +56,21 @@ public final class CheckpointLayout {
         return chunkBytes;
     }
 
-    Checkpoint createCheckpoint(long transactionId, CheckpointImage image) {
+    int getFormatVersion() {
+        return components.stream()
+                .mapToInt(DurableState::getFormatVersion)
+                .max()
+                .orElseThrow();
+    }
+
+    Checkpoint createCheckpoint(long transactionId, int formatVersion, CheckpointImage image) {
         CheckpointManifest.Builder manifest = CheckpointManifest.newBuilder()
-                .setFormatVersion(FORMAT_VERSION)
+                .setFormatVersion(formatVersion)
                 .setChunkBytes(chunkBytes)
                 .setSequenceNumber(image.sequenceNumber());
         List<String> keys = new ArrayList<>();
-        for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
+        int storedTableCount = countStoredTables(image);
+        for (int tableIndex = 0; tableIndex < storedTableCount; tableIndex++) {
             List<BaseChunk> chunks = image.chunksByTable().get(tableIndex);
             CheckpointManifest.Table.Builder stored = manifest.addTablesBuilder()
                     .setName(tables.get(tableIndex).getName())
@@ -70,18 +90,23 @@ public final class CheckpointLayout {
     }
 
     /**
-     * Interprets a checkpoint's manifest and keys.
+     * Interprets a checkpoint's manifest and keys, and adopts its order of tables.
      *
-     * @throws IOException if the checkpoint does not have this layout
+     * @throws IOException if the checkpoint is malformed, or has a version or a table that this release lacks
      */
     public CheckpointImage parseImage(Checkpoint checkpoint) throws IOException {
         CheckpointManifest manifest = CheckpointManifest.parseFrom(checkpoint.manifest());
-        requireEqual("format version", manifest.getFormatVersion(), FORMAT_VERSION);
+        requireInRange("format version", manifest.getFormatVersion(), FeatureVersion.NEWEST);
         requireEqual("chunk size", manifest.getChunkBytes(), chunkBytes);
-        requireEqual("table count", manifest.getTablesCount(), tables.size());
+        requireInRange("table count", manifest.getTablesCount(), tables.size());
+        tables = sortTables(
+                tables.stream(),
+                manifest.getTablesList().stream()
+                        .map(CheckpointManifest.Table::getName)
+                        .toList());
         Queue<String> keys = new ArrayDeque<>(checkpoint.chunkKeys());
         List<List<BaseChunk>> chunksByTable = new ArrayList<>();
-        for (int tableIndex = 0; tableIndex < tables.size(); tableIndex++) {
+        for (int tableIndex = 0; tableIndex < manifest.getTablesCount(); tableIndex++) {
             chunksByTable.add(parseTable(
                     tables.get(tableIndex), manifest.getTables(tableIndex), manifest.getLayerChunkCountsCount(), keys));
         }
@@ -91,6 +116,23 @@ public final class CheckpointLayout {
             layers.add(Stream.generate(keys::remove).limit(chunkCount).toList());
         }
         return new CheckpointImage(manifest.getSequenceNumber(), chunksByTable, layers, List.copyOf(keys));
+    }
+
+    /** Returns the tables in the order of {@code names}, followed by the others. */
+    private static List<RowTable> sortTables(Stream<RowTable> unsorted, List<String> names) {
+        return unsorted.sorted(Comparator.comparing(table -> names.indexOf(table.getName()), Integer::compareUnsigned))
+                .toList();
+    }
+
+    /** Leaves out the empty tables that were added after version 1, which release 0.1.0 would refuse. */
+    private int countStoredTables(CheckpointImage image) {
+        int count = tables.size();
+        while (count > 0
+                && image.getBaseChunks(count - 1).isEmpty()
+                && !V1_TABLE_NAMES.contains(tables.get(count - 1).getName())) {
+            count--;
+        }
+        return count;
     }
 
     private List<BaseChunk> parseTable(
@@ -124,7 +166,7 @@ public final class CheckpointLayout {
         };
     }
 
-    /** Restores the section of {@code component} from all {@code serialized} sections. */
+    /** Restores the section of {@code component} from all {@code serialized} sections, if it is among them. */
     static void loadSection(DurableState component, ByteString serialized) throws InvalidProtocolBufferException {
         for (CheckpointSections.Section section :
                 CheckpointSections.parseFrom(serialized).getSectionsList()) {
@@ -133,7 +175,6 @@ public final class CheckpointLayout {
                 return;
             }
         }
-        throw new InvalidProtocolBufferException("checkpoint has no section " + component.getName());
     }
 
     private static void requireInRange(String property, int actual, long max) throws IOException {

@@ -102,6 +102,7 @@ public final class CheckpointStore implements AutoCloseable {
      * @param committed completes when that transaction is known to be committed; nothing is stored before
      */
     public CompletableFuture<?> write(long transactionId, CompletableFuture<?> committed) {
+        int formatVersion = layout.getFormatVersion();
         StateSnapshot snapshot = new StateSnapshot(layout, cache, previousImage);
         // Under sustained load, or after a failure, one write follows another with no refreshCache in between.
         CompletableFuture<?> pruned = pruneCache(Stream.concat(storedKeys.stream(), previousImage.streamTableKeys()));
@@ -116,7 +117,7 @@ public final class CheckpointStore implements AutoCloseable {
                 })
                 .thenCompose(_ -> {
                     requireOpen();
-                    Checkpoint checkpoint = layout.createCheckpoint(transactionId, snapshot.getImage());
+                    Checkpoint checkpoint = layout.createCheckpoint(transactionId, formatVersion, snapshot.getImage());
                     return completeOnApplyThread(client.write(checkpoint, cache::read))
                             .thenRun(() -> storedKeys = checkpoint.chunkKeys());
                 }));

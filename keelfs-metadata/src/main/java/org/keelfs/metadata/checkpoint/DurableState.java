@@ -4,11 +4,15 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.function.Supplier;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.table.RowTable;
 
 /**
  * State that edit records change and checkpoints store. A new instance is the state of an empty file system. Its
  * tables and its section must be a function of the applied records alone.
+ *
+ * <p>Tables and sections are loaded by name. A table that the checkpoint lacks stays empty, and {@link #loadSection} is
+ * not called for a missing section. A table that a feature version adds must stay unwritten until that version is reached.
  */
 public interface DurableState {
     /** Returns the name of this component's section in a checkpoint. */
@@ -17,6 +21,11 @@ public interface DurableState {
     /** Returns the same tables on every call. Table names are unique across components. */
     default List<RowTable> getTables() {
         return List.of();
+    }
+
+    /** Returns the feature version that a release must support to load the current state. */
+    default int getFormatVersion() {
+        return FeatureVersion.V1;
     }
 
     /** Serializes whatever is not in a table. Runs on the apply thread. */

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.editlog;
 
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.proto.EditRecord;
 
 /** The active server's log for one epoch. Every method is called on the apply thread. */
@@ -33,6 +34,9 @@ public interface EditLog {
      * this has turned false, so one that appends must check it.
      */
     boolean isOpen();
+
+    /** Returns the feature version as of the last applied record. A record must need no newer one. */
+    FeatureVersion getFeatureVersion();
 
     long getEpoch();
 

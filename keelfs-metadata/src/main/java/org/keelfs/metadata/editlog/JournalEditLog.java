@@ -2,6 +2,7 @@ package org.keelfs.metadata.editlog;
 
 import java.util.function.Consumer;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.client.Journal;
 import org.keelfs.metadata.proto.EditRecord;
 
@@ -10,22 +11,27 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
     private final NodeRuntime runtime;
     private final Journal journal;
     private final long epoch;
+    private final FeatureVersion featureVersion;
     private final Consumer<EditRecord> applier;
     private boolean applying;
     private boolean closed;
 
-    public JournalEditLog(NodeRuntime runtime, Journal journal, long epoch, Consumer<EditRecord> applier) {
+    public JournalEditLog(
+            NodeRuntime runtime,
+            Journal journal,
+            long epoch,
+            FeatureVersion featureVersion,
+            Consumer<EditRecord> applier) {
         this.runtime = runtime;
         this.journal = journal;
         this.epoch = epoch;
+        this.featureVersion = featureVersion;
         this.applier = applier;
     }
 
     @Override
     public long append(EditRecord.Builder builder) {
-        EditRecord record = builder.setFormatVersion(EditRecords.FORMAT_VERSION)
-                .setTimeMillis(runtime.getClock().wallTimeMillis())
-                .build();
+        EditRecord record = EditRecords.buildRecord(builder, runtime.getClock().wallTimeMillis());
         if (closed || applying) {
             throw runtime.halt("record appended " + (closed ? "after its epoch" : "within another") + ": " + record);
         }
@@ -57,6 +63,11 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
     @Override
     public boolean isOpen() {
         return !closed;
+    }
+
+    @Override
+    public FeatureVersion getFeatureVersion() {
+        return featureVersion;
     }
 
     @Override

@@ -330,6 +330,7 @@ public final class RosterMonitor implements AutoCloseable {
     private void publishPosition() {
         HeartbeatReply reply = HeartbeatReply.newBuilder()
                 .setActive(true)
+                .setFeatureVersion(editLog.getFeatureVersion().getNumber())
                 .setNamespaceId(roster.getNamespaceId())
                 .setPosition(LogPosition.newBuilder()
                         .setIncarnation(stamps.getIncarnation())

@@ -13,9 +13,11 @@ import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.table.TableMemory;
+import org.keelfs.metadata.upgrade.FeatureState;
 
 /** All state that edit records change, with the replica locations that follow the block table. */
 public record MetadataState(
+        FeatureState features,
         BlockTable blocks,
         Roster roster,
         ReplicaLocations locations,
@@ -26,10 +28,12 @@ public record MetadataState(
     /** Returns the state before the first record. */
     public static MetadataState createEmpty(
             Configuration configuration, Clock clock, EventLoop applyLoop, TableMemory memory) {
+        FeatureState features = new FeatureState();
         BlockTable blocks = new BlockTable(memory);
         Roster roster = new Roster();
         ReplicaLocations locations = new ReplicaLocations(blocks, roster::getNodeIndexOfVolume);
         return new MetadataState(
+                features,
                 blocks,
                 roster,
                 locations,
@@ -40,7 +44,7 @@ public record MetadataState(
 
     /** Returns what a checkpoint stores, in dependency order. */
     public List<DurableState> getDurableComponents() {
-        return List.of(blocks, roster, safeMode, namespace, auditTrail);
+        return List.of(features, blocks, roster, safeMode, namespace, auditTrail);
     }
 
     /** Applies one record. The active, a standby and a restart all use this method (I3). */
@@ -49,6 +53,7 @@ public record MetadataState(
             case NAMESPACE -> namespace.apply(record);
             case ROSTER -> roster.apply(record.getRoster());
             case SAFE_MODE -> safeMode.apply(record.getSafeMode());
+            case FEATURE_VERSION -> features.apply(record.getFeatureVersion());
             case EDIT_NOT_SET -> {
                 if (!record.hasOperatorAction()) {
                     throw new IllegalArgumentException("edit record has no known edit: " + record);

@@ -15,6 +15,7 @@ import org.keelfs.core.report.proto.VolumeHealth;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.token.BlockTokens;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.block.Replica;
 import org.keelfs.metadata.block.ReplicaUpdater;
@@ -37,6 +38,7 @@ import org.keelfs.metadata.recovery.ReplicaVerifier;
 import org.keelfs.metadata.safemode.SafeModeSettings;
 import org.keelfs.metadata.server.CallDispatcher.Route;
 import org.keelfs.metadata.table.TableMemory;
+import org.keelfs.metadata.upgrade.FeatureState;
 
 /**
  * An active server's path of client calls on a temporary state, for getting that code compiled before a promotion
@@ -87,6 +89,7 @@ public final class ScratchServer implements AutoCloseable {
         Liveness liveness = new Liveness(configuration, state.roster());
         VolumeAccounting accounting = new VolumeAccounting(state.roster());
         EditLog editLog = new UnjournaledEditLog();
+        editLog.append(FeatureState.createUpgradeRecord());
         for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
             addNode(nodeIndex, editLog, liveness, accounting);
         }
@@ -181,9 +184,8 @@ public final class ScratchServer implements AutoCloseable {
 
         @Override
         public long append(EditRecord.Builder builder) {
-            EditRecord record = builder.setFormatVersion(EditRecords.FORMAT_VERSION)
-                    .setTimeMillis(runtime.getClock().wallTimeMillis())
-                    .build();
+            EditRecord record =
+                    EditRecords.buildRecord(builder, runtime.getClock().wallTimeMillis());
             state.apply(record);
             var _ = record.toByteString();
             if (record.getNamespace().hasAddBlock()) {
@@ -200,6 +202,11 @@ public final class ScratchServer implements AutoCloseable {
         @Override
         public boolean isOpen() {
             return true;
+        }
+
+        @Override
+        public FeatureVersion getFeatureVersion() {
+            return state.features().getVersion();
         }
 
         @Override

@@ -22,6 +22,7 @@ import org.keelfs.metadata.safemode.SafeModeStatus.StartupPhase;
 import org.keelfs.metadata.server.CallDispatcher.Route;
 import org.keelfs.metadata.server.StartTimeline.Milestone;
 import org.keelfs.metadata.table.TableMemory;
+import org.keelfs.metadata.upgrade.FeatureState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,6 +86,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
                 context.serverIndex(),
                 context.dataDirectory(),
                 this);
+        state.features().getVersion().addListener(() -> context.getApplyLoop().execute(this::publishFeatureVersion));
     }
 
     public MetadataState getState() {
@@ -157,7 +159,12 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         server.getTimeline().recordMilestone(Milestone.ELECTED);
         hasQuorum = true;
         epochSettled = new CompletableFuture<>();
-        editLog = new JournalEditLog(context.runtime(), journal, epoch, state::apply);
+        editLog = new JournalEditLog(
+                context.runtime(), journal, epoch, state.features().getVersion(), state::apply);
+        if (state.roster().getNamespaceId() == 0) {
+            // A new file system has no older release to roll back to.
+            editLog.append(FeatureState.createUpgradeRecord());
+        }
         activeServices = new ActiveServices(context, state, standingServices, editLog);
         commitGate = new CommitGate(editLog, activeServices.getClientService(), this::handleCommittedChange);
         server.handlePromotion(editLog, activeServices);
@@ -266,6 +273,11 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     private void startReplay() {
         server.getTimeline().recordMilestone(Milestone.CHECKPOINT_LOADED);
         journal.startApplying();
+    }
+
+    private void publishFeatureVersion() {
+        int version = state.features().getVersion().getNumber();
+        awaitCommit().thenRun(() -> journal.setFeatureVersion(version));
     }
 
     /** Safe mode answers the retry of a change that committed earlier, which is not a write of this process. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.FailoverRequest;
 import org.keelfs.metadata.admin.proto.ServerStatus;
@@ -77,6 +78,11 @@ class AdminCallTest {
         @Override
         public boolean isOpen() {
             return active;
+        }
+
+        @Override
+        public FeatureVersion getFeatureVersion() {
+            return FeatureVersion.createNewest();
         }
 
         @Override

@@ -1,6 +1,7 @@
 package org.keelfs.metadata.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -10,11 +11,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.checkpoint.Checkpoint;
+import org.keelfs.metadata.checkpoint.proto.CheckpointManifest;
 import org.keelfs.metadata.table.HeapTableMemory;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.sim.SimulatedNode;
@@ -25,13 +28,7 @@ class StateSnapshotTest {
     private static final int TABLE_BYTES = 256 << 10;
     private static final Path DIRECTORY = Path.of("/data");
 
-    private record TwoTables(List<RowTable> tables) implements DurableState {
-        TwoTables() {
-            this(List.of(
-                    new RowTable(new HeapTableMemory(TABLE_BYTES), "first", 1, TABLE_BYTES),
-                    new RowTable(new HeapTableMemory(TABLE_BYTES), "second", 1, TABLE_BYTES)));
-        }
-
+    private record TableSet(List<RowTable> tables) implements DurableState {
         @Override
         public String getName() {
             return "tables";
@@ -58,7 +55,7 @@ class StateSnapshotTest {
     private NodeRuntime runtime;
     private RandomGenerator random;
     private ChunkCache cache;
-    private TwoTables state = new TwoTables();
+    private TableSet state = createTables("first", "second");
     private CheckpointImage image = CheckpointImage.EMPTY;
 
     @ParameterizedTest
@@ -70,7 +67,7 @@ class StateSnapshotTest {
             writeRandomly(random.nextInt(10) == 0 ? 2000 : 60, TABLE_BYTES * round / 60);
             Checkpoint checkpoint = writeSnapshot();
             maxLayerCount = Math.max(maxLayerCount, image.layers().size());
-            TwoTables loaded = load(checkpoint);
+            TableSet loaded = loadTables(checkpoint, "first", "second");
             for (int index = 0; index < 2; index++) {
                 assertThat(loaded.tables()
                                 .get(index)
@@ -105,6 +102,43 @@ class StateSnapshotTest {
         }
     }
 
+    @Test
+    void loadsTablesByNameAndContinuesTheirLayers() throws IOException {
+        startMachine(1);
+        writeRandomly(5000, TABLE_BYTES);
+        writeSnapshot();
+        writeRandomly(60, TABLE_BYTES);
+        TableSet original = state;
+        Checkpoint layered = writeSnapshot();
+
+        state = createTables("added", "second", "first");
+        CheckpointLayout layout = new CheckpointLayout(List.of(state));
+        load(layered, state, layout);
+        assertThat(CheckpointManifest.parseFrom(writeSnapshot(layout).manifest())
+                        .getTablesList())
+                .extracting(CheckpointManifest.Table::getName)
+                .containsExactly("first", "second");
+        state.tables().getFirst().putLong(8, 0, 42);
+        Checkpoint extended = writeSnapshot(layout);
+
+        List<RowTable> loaded = loadTables(extended, "first", "second", "added").tables();
+        for (int index = 0; index < 2; index++) {
+            assertThat(loaded.get(index)
+                            .getReadOnlySegment()
+                            .mismatch(original.tables().get(index).getReadOnlySegment()))
+                    .isEqualTo(-1);
+        }
+        assertThat(loaded.getLast().getLong(8, 0)).isEqualTo(42);
+        assertThatThrownBy(() -> loadTables(extended, "first", "second", "other"))
+                .hasMessageContaining("table name added");
+    }
+
+    private static TableSet createTables(String... names) {
+        return new TableSet(Stream.of(names)
+                .map(name -> new RowTable(new HeapTableMemory(TABLE_BYTES), name, 1, TABLE_BYTES))
+                .toList());
+    }
+
     private void startMachine(long seed) throws IOException {
         simulation = new Simulation(seed);
         machine = simulation.getNode("server");
@@ -120,21 +154,27 @@ class StateSnapshotTest {
     }
 
     private Checkpoint writeSnapshot() throws IOException {
-        CheckpointLayout layout = new CheckpointLayout(List.of(state));
+        return writeSnapshot(new CheckpointLayout(List.of(state)));
+    }
+
+    private Checkpoint writeSnapshot(CheckpointLayout layout) throws IOException {
         StateSnapshot snapshot = new StateSnapshot(layout, cache, image);
         boolean hasNext = true;
         while (hasNext) {
             hasNext = snapshot.writeNextChunk();
         }
         snapshot.close();
-        Checkpoint checkpoint = layout.createCheckpoint(1, snapshot.getImage());
+        Checkpoint checkpoint = layout.createCheckpoint(1, layout.getFormatVersion(), snapshot.getImage());
         image = layout.parseImage(checkpoint);
         return checkpoint;
     }
 
-    private TwoTables load(Checkpoint checkpoint) throws IOException {
-        TwoTables loaded = new TwoTables();
-        CheckpointLayout layout = new CheckpointLayout(List.of(loaded));
+    private TableSet loadTables(Checkpoint checkpoint, String... names) throws IOException {
+        TableSet loaded = createTables(names);
+        return load(checkpoint, loaded, new CheckpointLayout(List.of(loaded)));
+    }
+
+    private TableSet load(Checkpoint checkpoint, TableSet loaded, CheckpointLayout layout) throws IOException {
         CheckpointLoader loader = new CheckpointLoader(
                 runtime, layout, cache, key -> CompletableFuture.failedFuture(new IOException("no chunk " + key)));
         CheckpointImage loadedImage = layout.parseImage(checkpoint);

@@ -12,6 +12,7 @@ import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.token.BlockTokens;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
@@ -228,6 +229,11 @@ abstract class NamespaceFixture {
         @Override
         public boolean isOpen() {
             return true;
+        }
+
+        @Override
+        public FeatureVersion getFeatureVersion() {
+            return FeatureVersion.createNewest();
         }
 
         @Override

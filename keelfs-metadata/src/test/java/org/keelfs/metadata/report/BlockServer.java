@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockListener;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.ReplicaLocations;
@@ -248,6 +249,11 @@ public final class BlockServer implements EditLog {
     @Override
     public boolean isOpen() {
         return open;
+    }
+
+    @Override
+    public FeatureVersion getFeatureVersion() {
+        return FeatureVersion.createNewest();
     }
 
     @Override

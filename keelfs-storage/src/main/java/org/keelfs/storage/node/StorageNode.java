@@ -17,6 +17,7 @@ import org.keelfs.core.report.proto.HeartbeatReply;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.storage.copy.CopyService;
 import org.keelfs.storage.order.LogPositionStore;
 import org.keelfs.storage.order.OrderExecutor;
@@ -41,6 +42,7 @@ public final class StorageNode implements AutoCloseable {
     private final EventLoop heartbeatLoop;
     private final EventLoop controlLoop;
     private final ReadGate readGate = new ReadGate();
+    private final FeatureVersion featureVersion = new FeatureVersion();
     private final LogPositionStore positionStore;
     private final ReportService reports;
     private final List<HeartbeatSender> heartbeatSenders = new ArrayList<>();
@@ -140,6 +142,11 @@ public final class StorageNode implements AutoCloseable {
         return readGate::isReadable;
     }
 
+    /** Returns the version that gates the formats this node writes. It is 1 until an active server has replied. */
+    public FeatureVersion getFeatureVersion() {
+        return featureVersion;
+    }
+
     /** Returns the clock by which block tokens expire on this node. */
     public Clock getTokenClock() {
         return tokenClock;
@@ -194,6 +201,7 @@ public final class StorageNode implements AutoCloseable {
                 tokenClock.recordServerTime(serverIndex, reply.getWallTimeMillis());
             }
             if (reply.getActive() && reply.getRefusal().isEmpty()) {
+                featureVersion.raiseTo(reply.getFeatureVersion());
                 controlLoop.execute(() -> positionStore.observePosition(reply.getNamespaceId(), reply.getPosition()));
             }
         }

@@ -3,6 +3,7 @@ package org.keelfs.storage.report;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.keelfs.core.report.proto.Heartbeat;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.storage.order.LogPositionStore;
 import org.keelfs.storage.replica.ReplicaInventory;
 import org.keelfs.storage.replica.VolumeStatus;
@@ -14,6 +15,7 @@ public record HeartbeatContent(
     Heartbeat createHeartbeat(long sequence, long uptimeNanos) {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setSequence(sequence)
+                .setSupportedVersion(FeatureVersion.NEWEST)
                 .setUptimeMillis(TimeUnit.NANOSECONDS.toMillis(uptimeNanos))
                 .setNodeName(identity.name())
                 .setRack(identity.rack())

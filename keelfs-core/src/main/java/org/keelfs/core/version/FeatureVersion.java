@@ -1,0 +1,55 @@
+package org.keelfs.core.version;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The newest version whose stored formats a node may write. It only rises: a node reads every version up to {@link
+ * #NEWEST}, but writes nothing that the previous release cannot read until an operator finalizes the upgrade. Connections
+ * negotiate their wire version from the same numbers. Thread-safe.
+ */
+public final class FeatureVersion {
+    /** The formats of release 0.1.0. */
+    public static final int V1 = 1;
+
+    /** The formats that docs/formats.md lists for version 2. */
+    public static final int V2 = 2;
+
+    /** The newest version that this release supports. */
+    public static final int NEWEST = V2;
+
+    private final AtomicInteger number = new AtomicInteger(V1);
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+    /** Returns the version of a new cluster. */
+    public static FeatureVersion createNewest() {
+        FeatureVersion version = new FeatureVersion();
+        version.raiseTo(NEWEST);
+        return version;
+    }
+
+    /** Returns the version that a protobuf field states. Version 1 has no such fields, so they read as 0. */
+    public static int decodeField(int fieldValue) {
+        return Math.max(V1, fieldValue);
+    }
+
+    public int getNumber() {
+        return number.get();
+    }
+
+    public boolean isAtLeast(int version) {
+        return number.get() >= version;
+    }
+
+    /** Raises the version and runs the listeners on this thread. Does nothing unless {@code version} is higher. */
+    public void raiseTo(int version) {
+        if (!isAtLeast(version) && number.getAndAccumulate(version, Math::max) < version) {
+            listeners.forEach(Runnable::run);
+        }
+    }
+
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+}
