@@ -2,7 +2,7 @@ package org.keelfs.core.net;
 
 /** The listeners of a node, as offsets from its configured port. */
 public enum Port {
-    /** Metadata server: Hadoop RPC. Storage node: data transfer. Journal node: the edit log. */
+    /** Metadata server or its router: Hadoop RPC. Storage node: data transfer. Journal node: the edit log. */
     MAIN(0),
     /** Every node: metrics, health and the status page. */
     HTTP(1),
@@ -12,6 +12,8 @@ public enum Port {
     HEARTBEAT(3),
     /** Metadata server: block reports. */
     REPORT(4),
+    /** Metadata server: the links of routers. */
+    ROUTER(5),
     /** Storage node: orders from the active metadata server. */
     ORDER(4),
     /** Storage node: copies between nodes. Journal node: checkpoints and bulk catch-up. */

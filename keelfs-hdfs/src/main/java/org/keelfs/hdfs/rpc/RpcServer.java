@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.netty.DescriptorTable;
 import org.keelfs.core.netty.NettyTransport;
@@ -33,7 +35,14 @@ public final class RpcServer implements AutoCloseable {
     private final Map<String, RpcProtocol> protocolsByName;
     private final TrustedNetworks trustedNetworks;
     private final RpcLimits limits;
-    private final Channel listener;
+    private @Nullable Channel listener;
+
+    /** Creates a server that does not bind {@code address}, and has only the connections of {@link #acceptConnection}. */
+    public RpcServer(InetSocketAddress address, Configuration configuration, List<RpcProtocol> protocols) {
+        protocolsByName = protocols.stream().collect(Collectors.toMap(RpcProtocol::getName, protocol -> protocol));
+        trustedNetworks = TrustedNetworks.forListener(address, configuration);
+        limits = RpcSettings.getLimits(configuration);
+    }
 
     /**
      * Binds {@code address}. Connections are spread over {@code eventLoops}, which may have a single thread.
@@ -46,9 +55,7 @@ public final class RpcServer implements AutoCloseable {
             Configuration configuration,
             List<RpcProtocol> protocols)
             throws IOException {
-        protocolsByName = protocols.stream().collect(Collectors.toMap(RpcProtocol::getName, protocol -> protocol));
-        trustedNetworks = TrustedNetworks.forListener(address, configuration);
-        limits = RpcSettings.getLimits(configuration);
+        this(address, configuration, protocols);
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(NettyTransport.SERVER_CHANNEL)
@@ -74,7 +81,7 @@ public final class RpcServer implements AutoCloseable {
     }
 
     public InetSocketAddress getAddress() {
-        return (InetSocketAddress) listener.localAddress();
+        return (InetSocketAddress) Objects.requireNonNull(listener).localAddress();
     }
 
     /**
@@ -82,7 +89,9 @@ public final class RpcServer implements AutoCloseable {
      * while the listener closes can lose its SYN, and then waits for a second.
      */
     public void closeListenerFirstOnExit() {
-        DescriptorTable.closeFirstOnExit(listener);
+        if (listener != null) {
+            DescriptorTable.closeFirstOnExit(listener);
+        }
     }
 
     public RpcStatistics getStatistics() {
@@ -96,12 +105,15 @@ public final class RpcServer implements AutoCloseable {
 
     @Override
     public void close() {
-        listener.close().awaitUninterruptibly();
+        if (listener != null) {
+            listener.close().awaitUninterruptibly();
+        }
         closeConnections();
     }
 
-    private void acceptConnection(SocketChannel channel) {
-        InetSocketAddress peer = channel.remoteAddress();
+    /** Serves {@code channel}, which is not active yet, or closes it if its peer may not connect. */
+    public void acceptConnection(Channel channel) {
+        InetSocketAddress peer = (InetSocketAddress) channel.remoteAddress();
         if (!trustedNetworks.contains(peer)) {
             LOG.warn("Refused an RPC connection from {}: not in {}", peer, RpcSettings.TRUSTED_NETWORKS.name());
             channel.close();

@@ -1,6 +1,7 @@
 package org.keelfs.metadata.namespace;
 
 import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
@@ -69,7 +70,7 @@ final class EditWriter {
         if (!isFence(outcome)) {
             return outcome;
         }
-        if (context.retryCount() <= outcome.detail()) {
+        if (!AttemptNumbers.isLater(context.retryCount(), outcome.detail())) {
             throw new ClientException(
                     ErrorKind.IO,
                     "Attempt " + outcome.detail() + " of call " + context.callId() + " is answered already");
@@ -89,7 +90,7 @@ final class EditWriter {
         CallOutcome outcome = findOutcome(context);
         boolean needed = outcome == null
                 ? !state.getRetryCache().mayBeEvicted(context.clientIdHigh(), context.clientIdLow(), context.callId())
-                : isFence(outcome) && outcome.detail() < context.retryCount();
+                : isFence(outcome) && AttemptNumbers.isLater(context.retryCount(), outcome.detail());
         if (needed) {
             FenceCallEdit.Builder fence = FenceCallEdit.newBuilder().setRetryCount(context.retryCount());
             appendCallEdit(call, NamespaceEdit.newBuilder().setFenceCall(fence));

@@ -7,6 +7,7 @@ import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.token.BlockTokens;
+import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -288,7 +289,7 @@ public final class NamespaceService implements AutoCloseable {
     }
 
     private void fenceEarlierAttempts(Call call) {
-        if (call.getContext().retryCount() > 0 && call.getRequest() instanceof Change) {
+        if (AttemptNumbers.mayHaveDuplicate(call.getContext().retryCount()) && call.getRequest() instanceof Change) {
             edits.fenceEarlierAttempts(call);
         }
     }

@@ -1,0 +1,50 @@
+package org.keelfs.metadata.api;
+
+/**
+ * Orders the attempts of one call: first by the client's retry count, then by a router's repeat count. So whatever a
+ * paused router still sends ranks below the retry that its client has made elsewhere. The number travels in the retry
+ * count of Hadoop RPC, and is stored in fence records:
+ *
+ * <pre>
+ * -2 - repeat                      routed, from a client that sends no retry count
+ * -1                               direct, from such a client
+ * retry                            direct; 0 also for the first routed attempt
+ * 2^30 + retry * 4096 + repeat     routed
+ * </pre>
+ */
+public final class AttemptNumbers {
+    private static final int REPEAT_BITS = 12;
+    private static final int ROUTED = 1 << 30;
+    private static final int MAX_RETRY_COUNT = (ROUTED >> REPEAT_BITS) - 1;
+
+    public static final int MAX_REPEAT_COUNT = (1 << REPEAT_BITS) - 1;
+
+    private AttemptNumbers() {}
+
+    /** Returns the number for a call that a router has already sent {@code repeatCount} times. */
+    public static int createRoutedNumber(int clientRetryCount, int repeatCount) {
+        if (clientRetryCount < 0) {
+            return -2 - repeatCount;
+        }
+        int rank = Math.min(clientRetryCount, MAX_RETRY_COUNT) << REPEAT_BITS | repeatCount;
+        return rank == 0 ? 0 : ROUTED + rank;
+    }
+
+    /** Returns whether another attempt of the call may still be on its way. */
+    public static boolean mayHaveDuplicate(int attemptNumber) {
+        return attemptNumber > 0 || attemptNumber < -1;
+    }
+
+    public static boolean isLater(int attemptNumber, int otherNumber) {
+        return getRank(attemptNumber) > getRank(otherNumber);
+    }
+
+    private static int getRank(int attemptNumber) {
+        if (attemptNumber < 0) {
+            return -2 - attemptNumber;
+        }
+        return attemptNumber >= ROUTED
+                ? attemptNumber - ROUTED
+                : Math.min(attemptNumber, MAX_RETRY_COUNT) << REPEAT_BITS;
+    }
+}
