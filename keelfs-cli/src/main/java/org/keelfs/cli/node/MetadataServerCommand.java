@@ -26,7 +26,7 @@ import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.rpc.RpcSettings;
 import org.keelfs.metadata.admin.ClusterAdminService;
 import org.keelfs.metadata.block.ReportWarmUp;
-import org.keelfs.metadata.namespace.UserDirectory;
+import org.keelfs.metadata.namespace.access.UserDirectory;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.ServerContext;
 import org.keelfs.metadata.server.StartTimeline;

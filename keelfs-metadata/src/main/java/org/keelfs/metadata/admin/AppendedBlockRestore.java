@@ -19,7 +19,7 @@ import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.block.JudgedReplica;
 import org.keelfs.metadata.block.ReplicaScanner;
 import org.keelfs.metadata.editlog.EditLog;
-import org.keelfs.metadata.namespace.BlockReplacer;
+import org.keelfs.metadata.namespace.write.BlockReplacer;
 import org.keelfs.metadata.replication.ClusterView;
 
 /**

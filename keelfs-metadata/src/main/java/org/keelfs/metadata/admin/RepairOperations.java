@@ -9,7 +9,7 @@ import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
 import org.keelfs.metadata.editlog.EditLog;
-import org.keelfs.metadata.namespace.BlockReplacer;
+import org.keelfs.metadata.namespace.write.BlockReplacer;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.recovery.BlockRecovery;

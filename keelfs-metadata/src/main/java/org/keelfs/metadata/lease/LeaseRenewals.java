@@ -37,7 +37,7 @@ public final class LeaseRenewals {
         return getAgeNanos(lease) > hardLimitNanos;
     }
 
-    /** Forgets the clients that hold no lease any more. */
+    /** Removes the clients that hold no lease any more. */
     public void removeFormerHolders() {
         renewalNanosByClient.keySet().removeIf(clientName -> !leases.isHolder(clientName));
     }

@@ -49,20 +49,20 @@ public final class FileBlocks {
     }
 
     /** Returns the replicas that a block of {@code file} needs before it counts as saved (I5). */
-    int getMinReplicaCount(int file) {
+    public int getMinReplicaCount(int file) {
         return inodes.getReplication(file) >= 3 ? 2 : 1;
     }
 
-    long getBlockSize(int file) {
+    public long getBlockSize(int file) {
         return inodes.getBlockSize(file);
     }
 
-    long getNextBlock(long blockId) {
+    public long getNextBlock(long blockId) {
         return blocks.getNext(blockId);
     }
 
     /** Returns the block at {@code index}, which is at most the file's block count. */
-    long getBlockAt(int file, int index) {
+    public long getBlockAt(int file, int index) {
         long blockId = getFirstBlock(file);
         for (int step = 0; step < index; step++) {
             blockId = blocks.getNext(blockId);
@@ -70,57 +70,57 @@ public final class FileBlocks {
         return blockId;
     }
 
-    long getLastBlockOffset(int file) {
+    public long getLastBlockOffset(int file) {
         return inodes.getLength(file) - getLength(getLastBlock(file));
     }
 
-    long findOpenBlock(int file) {
+    public long findOpenBlock(int file) {
         long blockId = getLastBlock(file);
         return blockId != NO_BLOCK && isOpen(blockId) ? blockId : NO_BLOCK;
     }
 
     /** Returns the inode that {@code blockId}, which may be any value, belongs to, or 0. */
-    int findOwner(long blockId) {
+    public int findOwner(long blockId) {
         return blocks.exists(blockId) && !reservedBlockIds.contains(blockId) ? blocks.getOwner(blockId) : 0;
     }
 
     /** Returns the file whose open block is {@code blockId}, which may be any value, or 0. */
-    int findWrittenFile(long blockId) {
+    public int findWrittenFile(long blockId) {
         int file = findOwner(blockId);
         return file != 0 && isOpen(blockId) ? file : 0;
     }
 
-    boolean isOpen(long blockId) {
+    public boolean isOpen(long blockId) {
         return blocks.isOpen(blockId);
     }
 
-    long getLength(long blockId) {
+    public long getLength(long blockId) {
         return blocks.getLength(blockId);
     }
 
-    BlockVersion getVersion(long blockId) {
+    public BlockVersion getVersion(long blockId) {
         return new BlockVersion(blockId, blocks.getStamp(blockId), blocks.getLength(blockId));
     }
 
     /** Returns whether a client's {@code block} has the id {@code blockId} and that block's committed stamp. */
-    boolean isVersionOf(BlockVersion block, long blockId) {
+    public boolean isVersionOf(BlockVersion block, long blockId) {
         return blockId != NO_BLOCK && block.blockId() == blockId && block.generation() == blocks.getStamp(blockId);
     }
 
-    long getLastIssuedGeneration(long blockId) {
+    public long getLastIssuedGeneration(long blockId) {
         return blocks.getLastIssuedStamp(blockId);
     }
 
-    int[] getMembers(long blockId) {
+    public int[] getMembers(long blockId) {
         return blocks.getMembers(blockId);
     }
 
     /** Returns a copy of the list of reserved blocks. */
-    LongList getReservedBlocks() {
+    public LongList getReservedBlocks() {
         return new LongArrayList(reservedBlockIds);
     }
 
-    void checkCapacity() throws ClientException {
+    public void checkCapacity() throws ClientException {
         if (!blocks.hasFreeSlot()) {
             throw new ClientException(ErrorKind.IO, "The block table is full");
         }
@@ -221,7 +221,7 @@ public final class FileBlocks {
         inodes.setLength(source, 0);
     }
 
-    void setReplication(int file, int replication) {
+    public void setReplication(int file, int replication) {
         inodes.setReplication(file, replication);
         adoptChain(file, getFirstBlock(file));
     }

@@ -5,37 +5,38 @@ import org.keelfs.metadata.api.ErrorKind;
 
 /** The fixed limits on what clients can store, which docs/limits.md lists. */
 public final class Limits {
-    static final int MAX_PATH_CHARACTERS = 8000;
-    static final int MAX_PATH_DEPTH = 1000;
+    public static final int MAX_PATH_CHARACTERS = 8000;
+    public static final int MAX_PATH_DEPTH = 1000;
 
     /** The longest user, group or client name. */
     static final int MAX_PRINCIPAL_CHARACTERS = 255;
 
     static final int MAX_OWNERSHIP_COUNT = 100_000;
-    static final int MAX_OPEN_FILE_COUNT = 100_000;
-    static final int MAX_XATTR_COUNT = 32;
-    static final int MAX_XATTR_BYTES = 16_384;
-    static final int MIN_BLOCK_SIZE = 512;
+    public static final int MAX_OPEN_FILE_COUNT = 100_000;
+    public static final int MAX_XATTR_COUNT = 32;
+    public static final int MAX_XATTR_BYTES = 16_384;
+    public static final int MIN_BLOCK_SIZE = 512;
     public static final long MAX_BLOCK_SIZE = 16L << 30;
     public static final int MAX_REPLICATION = 512;
 
     /** The mode bits that are stored: read, write and execute for three classes of user, and the sticky bit. */
-    static final int PERMISSION_MASK = 01777;
+    public static final int PERMISSION_MASK = 01777;
 
     private Limits() {}
 
     /** Fails with {@code kind} unless {@code value}, which {@code description} names, is within the limits. */
-    static void checkRange(ErrorKind kind, String description, long value, long min, long max) throws ClientException {
+    public static void checkRange(ErrorKind kind, String description, long value, long min, long max)
+            throws ClientException {
         if (value < min || value > max) {
             throw new ClientException(kind, description + " must be from " + min + " to " + max + ", got " + value);
         }
     }
 
-    static void checkReplication(int replication) throws ClientException {
+    public static void checkReplication(int replication) throws ClientException {
         checkRange(ErrorKind.IO, "The replication", replication, 1, MAX_REPLICATION);
     }
 
-    static void checkPrincipal(String description, String name) throws ClientException {
+    public static void checkPrincipal(String description, String name) throws ClientException {
         checkRange(ErrorKind.INVALID_ARGUMENT, description, name.length(), 1, MAX_PRINCIPAL_CHARACTERS);
     }
 }

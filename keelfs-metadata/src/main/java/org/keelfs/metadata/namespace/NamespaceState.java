@@ -130,28 +130,28 @@ public final class NamespaceState implements DurableState {
         fileBlocks.restoreReservedBlocks(section.getReservedBlockIdsList());
     }
 
-    StampedLock getEditLock() {
+    public StampedLock getEditLock() {
         return editLock;
     }
 
-    OwnershipTable getOwnerships() {
+    public OwnershipTable getOwnerships() {
         return ownerships;
     }
 
-    Ownership getOwnership(int inode) {
+    public Ownership getOwnership(int inode) {
         return ownerships.getOwnership(getInodes().getOwnershipId(inode));
     }
 
-    LeaseTable getLeases() {
+    public LeaseTable getLeases() {
         return leases;
     }
 
-    RetryCache getRetryCache() {
+    public RetryCache getRetryCache() {
         return retryCache;
     }
 
     /** Sets what is told of each inode that is linked or whose owner or mode changes. It must not append an edit. */
-    void setAccessChangeListener(IntConsumer listener) {
+    public void setAccessChangeListener(IntConsumer listener) {
         treeEdits.setAccessChangeListener(listener);
     }
 

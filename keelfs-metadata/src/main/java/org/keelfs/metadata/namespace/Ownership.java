@@ -1,4 +1,4 @@
 package org.keelfs.metadata.namespace;
 
 /** The owner and group of an inode. */
-record Ownership(String owner, String group) {}
+public record Ownership(String owner, String group) {}

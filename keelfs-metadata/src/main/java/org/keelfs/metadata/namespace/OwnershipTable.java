@@ -8,16 +8,16 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 
 /** Numbers the distinct pairs of owner and group, so that an inode stores 4 bytes for both. Pairs are never removed. */
-final class OwnershipTable {
+public final class OwnershipTable {
     private final List<Ownership> ownerships = new ArrayList<>();
     private final Object2IntOpenHashMap<Ownership> idsByOwnership = new Object2IntOpenHashMap<>();
 
-    Ownership getOwnership(int ownershipId) {
+    public Ownership getOwnership(int ownershipId) {
         return ownerships.get(ownershipId);
     }
 
     /** Returns all pairs, in order of id. */
-    List<Ownership> getOwnerships() {
+    public List<Ownership> getOwnerships() {
         return Collections.unmodifiableList(ownerships);
     }
 
@@ -32,7 +32,7 @@ final class OwnershipTable {
     }
 
     /** Fails unless {@code ownership} is known or can be added. */
-    void checkStorable(Ownership ownership) throws ClientException {
+    public void checkStorable(Ownership ownership) throws ClientException {
         Limits.checkPrincipal("The length of an owner name", ownership.owner());
         Limits.checkPrincipal("The length of a group name", ownership.group());
         if (ownerships.size() >= Limits.MAX_OWNERSHIP_COUNT && !idsByOwnership.containsKey(ownership)) {

@@ -1,8 +1,7 @@
 /**
- * Files and directories as clients see them. {@link org.keelfs.metadata.namespace.NamespaceService} validates each call
- * whole on the active server and turns a change into one edit record; {@link
- * org.keelfs.metadata.namespace.NamespaceState} applies the records on every server (I3). The order of the checks in a
- * call decides which exception a client gets, and follows HDFS. Everything here belongs to the apply thread, unless it says that it is thread-safe.
+ * The durable namespace: files, directories, leases and the retry cache. {@link
+ * org.keelfs.metadata.namespace.NamespaceState} applies edit records to it on every server (I3). The subpackages above
+ * it serve client calls on the active server. Only the apply thread writes.
  */
 @NullMarked
 package org.keelfs.metadata.namespace;

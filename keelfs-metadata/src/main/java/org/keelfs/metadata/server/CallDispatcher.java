@@ -17,7 +17,7 @@ import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
-import org.keelfs.metadata.namespace.QueryResult;
+import org.keelfs.metadata.namespace.read.QueryResult;
 
 /**
  * Moves client calls to the apply thread, and there runs, holds or refuses each according to the server's role.

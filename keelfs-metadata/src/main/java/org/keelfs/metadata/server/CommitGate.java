@@ -11,8 +11,8 @@ import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.editlog.EditLog;
-import org.keelfs.metadata.namespace.NamespaceService;
-import org.keelfs.metadata.namespace.QueryResult;
+import org.keelfs.metadata.namespace.read.QueryResult;
+import org.keelfs.metadata.namespace.service.NamespaceService;
 
 /**
  * Enforces I1 for the client calls of one epoch: a result or an error leaves only after a journal round that began after

@@ -20,6 +20,7 @@ import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.DirectoryListing;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlocks;
+import org.keelfs.metadata.namespace.read.QueryResult;
 
 class ConcurrentQueriesTest extends NamespaceFixture {
     private static final int FILE_COUNT = 3;

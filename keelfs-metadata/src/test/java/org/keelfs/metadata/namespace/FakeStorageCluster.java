@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.namespace.location.StorageCluster;
 import org.keelfs.metadata.recovery.RecoveryOutcome;
 import org.keelfs.metadata.recovery.RecoveryRequest;
 

@@ -30,6 +30,7 @@ import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.namespace.service.NamespaceService;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.sim.Simulation;
 

@@ -83,12 +83,12 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "((java.util.concurrent.Executor) Runnable::run).execute("),
             new PlantedBug(
                     "A retry runs again",
-                    "metadata.namespace.NamespaceService",
+                    "metadata.namespace.service.NamespaceService",
                     "edits.findEarlierOutcome(call);",
                     "null;"),
             new PlantedBug(
                     "Safe mode allows changes",
-                    "metadata.namespace.NamespaceService",
+                    "metadata.namespace.service.NamespaceService",
                     "safeModeReason != null",
                     "false"),
             new PlantedBug(

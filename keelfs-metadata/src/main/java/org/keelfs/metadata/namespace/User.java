@@ -1,6 +1,0 @@
-package org.keelfs.metadata.namespace;
-
-import java.util.Set;
-
-/** A caller, as permission checks see it. */
-public record User(String name, Set<String> groups, boolean superuser) {}

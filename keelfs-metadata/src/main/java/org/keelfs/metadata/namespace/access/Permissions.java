@@ -1,0 +1,86 @@
+package org.keelfs.metadata.namespace.access;
+
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.Ownership;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+
+/** POSIX permission checks on single inodes. A check on inode 0, which does not exist, passes. */
+public final class Permissions {
+    public static final int READ = 4;
+    public static final int WRITE = 2;
+    public static final int EXECUTE = 1;
+
+    private static final int STICKY_BIT = 01000;
+    private static final int ALL_CLASSES = 0111;
+
+    private final NamespaceState state;
+    private final InodeTable inodes;
+
+    public Permissions(NamespaceState state) {
+        this.state = state;
+        this.inodes = state.getInodes();
+    }
+
+    boolean hasAccess(User user, int inode, int access) {
+        if (user.superuser() || inode == 0) {
+            return true;
+        }
+        int permission = inodes.getPermission(inode);
+        if ((permission & (access * ALL_CLASSES)) == access * ALL_CLASSES) {
+            return true;
+        }
+        Ownership ownership = state.getOwnership(inode);
+        int shift = ownership.owner().equals(user.name()) ? 6 : user.groups().contains(ownership.group()) ? 3 : 0;
+        return ((permission >> shift) & access) == access;
+    }
+
+    public void checkAccess(User user, int inode, int access) throws ClientException {
+        if (!hasAccess(user, inode, access)) {
+            throw createDenial(user, "needs " + formatAccess(access) + " access to", inode);
+        }
+    }
+
+    public void checkOwner(User user, int inode) throws ClientException {
+        if (inode != 0 && !isOwner(user, inode)) {
+            throw createDenial(user, "is not the owner of", inode);
+        }
+    }
+
+    public boolean isSticky(int inode) {
+        return (inodes.getPermission(inode) & STICKY_BIT) != 0;
+    }
+
+    /** Fails if the sticky bit of {@code directory} keeps the user from removing its child {@code inode}. */
+    public void checkStickyBit(User user, int directory, int inode) throws ClientException {
+        if (directory != 0 && inode != 0 && isSticky(directory) && !isOwner(user, directory) && !isOwner(user, inode)) {
+            throw createDenial(user, "is kept by the parent's sticky bit from removing", inode);
+        }
+    }
+
+    /** Fails unless the user may remove {@code path} from its parent. */
+    public void checkRemovable(User user, ResolvedPath path) throws ClientException {
+        checkStickyBit(user, path.getParent(), path.getInode());
+        checkAccess(user, path.getParent(), WRITE);
+    }
+
+    private boolean isOwner(User user, int inode) {
+        return user.superuser() || state.getOwnership(inode).owner().equals(user.name());
+    }
+
+    private ClientException createDenial(User user, String problem, int inode) {
+        Ownership ownership = state.getOwnership(inode);
+        return new ClientException(
+                ErrorKind.ACCESS_DENIED,
+                "Permission denied: user " + user.name() + " " + problem + " "
+                        + state.getTree().getPath(inode) + " (owner " + ownership.owner() + ", group "
+                        + ownership.group() + ", mode " + Integer.toOctalString(inodes.getPermission(inode)) + ")");
+    }
+
+    private static String formatAccess(int access) {
+        return ((access & READ) != 0 ? "r" : "-")
+                + ((access & WRITE) != 0 ? "w" : "-")
+                + ((access & EXECUTE) != 0 ? "x" : "-");
+    }
+}

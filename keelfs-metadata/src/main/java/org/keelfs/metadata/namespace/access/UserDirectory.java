@@ -1,0 +1,34 @@
+package org.keelfs.metadata.namespace.access;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import java.util.Map;
+import java.util.Set;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.namespace.Ownership;
+
+/** The configured superusers and group memberships. Immutable and thread-safe. */
+public final class UserDirectory {
+    private final String superuser;
+    private final String supergroup;
+    private final Map<String, Set<String>> groupsByUser;
+
+    public UserDirectory(Configuration configuration) {
+        superuser = configuration.find(NamespaceSettings.SUPERUSER).orElseGet(() -> System.getProperty("user.name"));
+        supergroup = configuration.get(NamespaceSettings.SUPERGROUP);
+        groupsByUser = configuration.get(NamespaceSettings.GROUP_MEMBERSHIPS).stream()
+                .collect(groupingBy(Map.Entry::getKey, mapping(Map.Entry::getValue, toUnmodifiableSet())));
+    }
+
+    public User getUser(String name) {
+        Set<String> groups = groupsByUser.getOrDefault(name, Set.of());
+        return new User(name, groups, name.equals(superuser) || groups.contains(supergroup));
+    }
+
+    public Ownership getRootOwnership() {
+        return new Ownership(superuser, supergroup);
+    }
+}

@@ -1,0 +1,90 @@
+package org.keelfs.metadata.namespace.change;
+
+import static org.keelfs.metadata.namespace.access.Permissions.READ;
+import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
+
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.Concat;
+import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.namespace.Limits;
+import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.access.PathResolver;
+import org.keelfs.metadata.namespace.access.Permissions;
+import org.keelfs.metadata.namespace.access.ResolvedPath;
+import org.keelfs.metadata.namespace.access.User;
+import org.keelfs.metadata.namespace.call.Call;
+import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.proto.ConcatEdit;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+
+/** Moves the blocks of closed files to the end of another in the same directory. */
+public final class ConcatCalls {
+    private final NamespaceState state;
+    private final InodeTable inodes;
+    private final PathResolver resolver;
+    private final Permissions permissions;
+    private final EditWriter edits;
+    private final int maxBlockCount;
+
+    public ConcatCalls(CallSupport support) {
+        this.state = support.state();
+        this.inodes = state.getInodes();
+        this.resolver = support.resolver();
+        this.permissions = support.permissions();
+        this.edits = support.edits();
+        this.maxBlockCount = support.configuration().get(NamespaceSettings.MAX_BLOCKS_PER_FILE);
+    }
+
+    public Done concat(Call call, Concat request) throws ClientException {
+        Limits.checkRange(
+                ErrorKind.ILLEGAL_ARGUMENT,
+                "The number of sources",
+                request.sourcePaths().size(),
+                1,
+                maxBlockCount);
+        int file = resolver.resolveFile(call.getUser(), request.targetPath(), WRITE);
+        checkArgument(!state.isOpenForWriting(file), request.targetPath(), "is open for writing");
+        IntSet sources = new IntLinkedOpenHashSet();
+        long blockCount = inodes.getBlockCount(file);
+        for (String sourcePath : request.sourcePaths()) {
+            int source = resolveSource(call.getUser(), sourcePath, file);
+            sources.add(source);
+            blockCount += inodes.getBlockCount(source);
+        }
+        checkArgument(sources.size() == request.sourcePaths().size(), request.targetPath(), "is given a source twice");
+        Limits.checkRange(ErrorKind.IO, "The number of blocks in a file", blockCount, 0, maxBlockCount);
+        edits.appendCallEdit(
+                call,
+                NamespaceEdit.newBuilder()
+                        .setConcat(ConcatEdit.newBuilder().setInode(file).addAllSources(sources)));
+        return Done.INSTANCE;
+    }
+
+    private int resolveSource(User user, String text, int file) throws ClientException {
+        ResolvedPath path = resolver.resolvePath(user, text);
+        permissions.checkAccess(user, path.getInode(), READ);
+        permissions.checkRemovable(user, path);
+        int source = resolver.requireFile(path);
+        checkArgument(path.getParent() == inodes.getParent(file), text, "is not in the target's directory");
+        checkArgument(source != file, text, "is the target");
+        checkArgument(!state.isOpenForWriting(source), text, "is open for writing");
+        checkArgument(inodes.getBlockCount(source) > 0, text, "is empty");
+        checkArgument(
+                inodes.getBlockSize(source) <= inodes.getBlockSize(file),
+                text,
+                "has a larger block size than the target");
+        return source;
+    }
+
+    private static void checkArgument(boolean condition, String path, String problem) throws ClientException {
+        if (!condition) {
+            throw new ClientException(ErrorKind.INVALID_ARGUMENT, "Cannot concatenate: " + path + " " + problem);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package org.keelfs.metadata.namespace.change;
+
+import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
+
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.Delete;
+import org.keelfs.metadata.api.ClientRequest.Mkdirs;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.namespace.access.PathResolver;
+import org.keelfs.metadata.namespace.access.Permissions;
+import org.keelfs.metadata.namespace.access.ResolvedPath;
+import org.keelfs.metadata.namespace.call.Call;
+import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.call.SubtreeCheck;
+import org.keelfs.metadata.namespace.call.SubtreeChecks;
+import org.keelfs.metadata.namespace.proto.DeleteEdit;
+import org.keelfs.metadata.namespace.proto.MkdirsEdit;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.proto.NewPath;
+import org.keelfs.metadata.namespace.tree.DirectoryTree;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+
+/** Creates directories and deletes subtrees. */
+public final class DirectoryCalls {
+    private final InodeTable inodes;
+    private final PathResolver resolver;
+    private final Permissions permissions;
+    private final NewPaths newPaths;
+    private final SubtreeChecks subtreeChecks;
+    private final EditWriter edits;
+
+    public DirectoryCalls(CallSupport support, SubtreeChecks subtreeChecks) {
+        this.inodes = support.state().getInodes();
+        this.resolver = support.resolver();
+        this.permissions = support.permissions();
+        this.newPaths = new NewPaths(support.state());
+        this.subtreeChecks = subtreeChecks;
+        this.edits = support.edits();
+    }
+
+    public boolean mkdirs(Call call, Mkdirs request) throws ClientException {
+        PathResolver.checkPathLength(request.path());
+        ResolvedPath path = resolver.resolveNewPath(call.getUser(), request.path());
+        if (path.getInode() != 0) {
+            if (!inodes.isDirectory(path.getInode())) {
+                throw new ClientException(ErrorKind.FILE_ALREADY_EXISTS, "Path is not a directory: " + path.text());
+            }
+            return true;
+        }
+        permissions.checkAccess(call.getUser(), path.getExistingAncestor(), WRITE);
+        if (!request.createParent()) {
+            NewPaths.checkParentExists(path);
+        }
+        NewPath newPath = newPaths.planPath(call.getUser(), path, request.permission(), request.permission());
+        edits.appendCallEdit(
+                call,
+                NamespaceEdit.newBuilder().setMkdirs(MkdirsEdit.newBuilder().setPath(newPath)));
+        return true;
+    }
+
+    /** Returns null while the call is held. */
+    @Nullable
+    public Boolean delete(Call call, Delete request) throws ClientException {
+        ResolvedPath path = resolver.resolvePath(call.getUser(), request.path());
+        int inode = path.getInode();
+        permissions.checkRemovable(call.getUser(), path);
+        if (!subtreeChecks.checkSubtree(call, SubtreeCheck.Purpose.DELETE, inode)) {
+            return null;
+        }
+        if (inode != 0 && !request.recursive() && inodes.isDirectory(inode) && inodes.getChildCount(inode) > 0) {
+            throw new ClientException(ErrorKind.DIRECTORY_NOT_EMPTY, path.text() + " is not empty");
+        }
+        if (inode == 0 || inode == DirectoryTree.ROOT) {
+            return false;
+        }
+        edits.appendCallEdit(
+                call,
+                NamespaceEdit.newBuilder().setDelete(DeleteEdit.newBuilder().setInode(inode)));
+        return true;
+    }
+}

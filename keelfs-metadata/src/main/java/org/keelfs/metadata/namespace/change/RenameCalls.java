@@ -1,0 +1,142 @@
+package org.keelfs.metadata.namespace.change;
+
+import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.Rename;
+import org.keelfs.metadata.api.ClientRequest.Rename2;
+import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.namespace.access.PathResolver;
+import org.keelfs.metadata.namespace.access.Permissions;
+import org.keelfs.metadata.namespace.access.ResolvedPath;
+import org.keelfs.metadata.namespace.access.User;
+import org.keelfs.metadata.namespace.call.Call;
+import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.call.SubtreeCheck;
+import org.keelfs.metadata.namespace.call.SubtreeChecks;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.proto.RenameEdit;
+import org.keelfs.metadata.namespace.tree.DirectoryTree;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+
+/** The two renames of HDFS, which differ in how they treat an existing target and how they report errors. */
+public final class RenameCalls {
+    private final DirectoryTree tree;
+    private final InodeTable inodes;
+    private final PathResolver resolver;
+    private final Permissions permissions;
+    private final NewPaths newPaths;
+    private final SubtreeChecks subtreeChecks;
+    private final EditWriter edits;
+
+    public RenameCalls(CallSupport support, SubtreeChecks subtreeChecks) {
+        this.tree = support.state().getTree();
+        this.inodes = support.state().getInodes();
+        this.resolver = support.resolver();
+        this.permissions = support.permissions();
+        this.newPaths = new NewPaths(support.state());
+        this.subtreeChecks = subtreeChecks;
+        this.edits = support.edits();
+    }
+
+    public boolean rename(Call call, Rename request) throws ClientException {
+        User user = call.getUser();
+        PathResolver.checkPathLength(request.targetPath());
+        ResolvedPath source = resolver.resolvePath(user, request.sourcePath());
+        ResolvedPath target = resolver.resolveNewPath(user, request.targetPath());
+        int inode = source.getInode();
+        if (inode != DirectoryTree.ROOT && target.getInode() != 0 && inodes.isDirectory(target.getInode())) {
+            target = resolver.resolvePath(
+                    user, target.text() + "/" + getLastName(source).toStringUtf8());
+        }
+        permissions.checkRemovable(user, source);
+        permissions.checkAccess(user, target.getExistingAncestor(), WRITE);
+        if (inode == 0 || inode == DirectoryTree.ROOT) {
+            return false;
+        }
+        if (target.getInode() != 0) {
+            return target.getInode() == inode;
+        }
+        if (target.getParent() == 0 || tree.isWithin(target.deepestInode(), inode)) {
+            return false;
+        }
+        moveInode(call, inode, target);
+        return true;
+    }
+
+    /** Returns null while the call is held. */
+    @Nullable
+    public Done rename2(Call call, Rename2 request) throws ClientException {
+        User user = call.getUser();
+        PathResolver.checkPathLength(request.targetPath());
+        ResolvedPath source = resolver.resolvePath(user, request.sourcePath());
+        ResolvedPath target = resolver.resolveNewPath(user, request.targetPath());
+        permissions.checkRemovable(user, source);
+        if (request.toTrash() && !subtreeChecks.checkSubtree(call, SubtreeCheck.Purpose.DELETE, source.getInode())) {
+            return null;
+        }
+        permissions.checkAccess(user, target.getExistingAncestor(), WRITE);
+        int inode = resolver.requireInode(source);
+        if (inode == DirectoryTree.ROOT) {
+            throw createError(ErrorKind.IO, request, "the source is the root");
+        }
+        if (target.getInode() == inode) {
+            throw createError(ErrorKind.FILE_ALREADY_EXISTS, request, "they are the same");
+        }
+        if (tree.isWithin(target.deepestInode(), inode)) {
+            throw createError(ErrorKind.IO, request, "the target is inside the source");
+        }
+        if (target.getInode() != 0) {
+            checkReplaceable(user, request, inode, target);
+        }
+        NewPaths.checkParentExists(target);
+        moveInode(call, inode, target);
+        return Done.INSTANCE;
+    }
+
+    private void checkReplaceable(User user, Rename2 request, int inode, ResolvedPath target) throws ClientException {
+        int replacedInode = target.getInode();
+        if (replacedInode == DirectoryTree.ROOT) {
+            throw createError(ErrorKind.IO, request, "the target is the root");
+        }
+        if (inodes.isDirectory(replacedInode) != inodes.isDirectory(inode)) {
+            throw createError(ErrorKind.IO, request, "only one of them is a directory");
+        }
+        if (!request.overwrite()) {
+            throw createError(ErrorKind.FILE_ALREADY_EXISTS, request, "the target already exists");
+        }
+        if (inodes.isDirectory(replacedInode) && inodes.getChildCount(replacedInode) > 0) {
+            throw createError(ErrorKind.IO, request, "the target directory is not empty");
+        }
+        // HDFS omits this check, which lets any user destroy another's file in a sticky directory.
+        permissions.checkStickyBit(user, target.getParent(), replacedInode);
+    }
+
+    private void moveInode(Call call, int inode, ResolvedPath target) throws ClientException {
+        ByteString name = getLastName(target);
+        PathResolver.checkNewNames(target.getParent(), List.of(name));
+        newPaths.checkInodeCapacity(target, 1);
+        RenameEdit.Builder edit = RenameEdit.newBuilder()
+                .setInode(inode)
+                .setNewParent(target.getParent())
+                .setNewName(name)
+                .setReplacedInode(target.getInode());
+        edits.appendCallEdit(call, NamespaceEdit.newBuilder().setRename(edit));
+    }
+
+    private ByteString getLastName(ResolvedPath path) {
+        return path.getInode() == 0
+                ? path.missingNames().getLast()
+                : ByteString.copyFrom(inodes.getName(path.getInode()));
+    }
+
+    private static ClientException createError(ErrorKind kind, Rename2 request, String reason) {
+        return new ClientException(
+                kind, "Cannot rename " + request.sourcePath() + " to " + request.targetPath() + ": " + reason);
+    }
+}

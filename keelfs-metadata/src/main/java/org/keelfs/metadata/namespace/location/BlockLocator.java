@@ -1,0 +1,263 @@
+package org.keelfs.metadata.namespace.location;
+
+import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.keelfs.core.runtime.Clock;
+import org.keelfs.core.token.BlockTokens;
+import org.keelfs.metadata.api.BlockTokenSource;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.ReportBadBlocks;
+import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.api.LocatedBlocks;
+import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.namespace.FileBlocks;
+import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+
+/** Builds the block locations in replies. It lists only current replicas, and never calls a block missing too early. */
+public final class BlockLocator {
+    /** A receipt can reach this server after the record that closed its block, so a shortage gets this long to end. */
+    private static final long RECEIPT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private static final int MAX_SHORTAGE_COUNT = 100_000;
+
+    private static final BlockTokenSource PLACEHOLDER_TOKENS =
+            _ -> UnsafeByteOperations.unsafeWrap(BlockTokens.createPlaceholderToken());
+
+    private final NamespaceState state;
+    private final InodeTable inodes;
+    private final FileBlocks blocks;
+    private final StorageCluster cluster;
+    private final BlockTokens tokens;
+    private final BlockTokenSource readTokens;
+    private final Clock clock;
+
+    /** For blocks that a call found short of replicas, when that first happened; oldest first. */
+    private final LinkedHashMap<BlockVersion, Long> shortageNanosByBlock = new LinkedHashMap<>();
+
+    public BlockLocator(NamespaceState state, StorageCluster cluster, BlockTokens tokens, Clock clock) {
+        this.clock = clock;
+        this.state = state;
+        this.inodes = state.getInodes();
+        this.blocks = state.getFileBlocks();
+        this.cluster = cluster;
+        this.tokens = tokens;
+        this.readTokens = block -> UnsafeByteOperations.unsafeWrap(tokens.issueReadToken(block.blockId()));
+    }
+
+    /** Locates the blocks that overlap {@code [offset, endOffset)}, with read tokens. A block may have no locations. */
+    public LocatedBlocks locateForReading(int file, long offset, long endOffset, CallContext context) {
+        return locateBlocks(file, offset, endOffset, context, readTokens);
+    }
+
+    /** Returns the number of blocks before the first that has no locations. */
+    public static int countLeadingLocated(LocatedBlocks located) {
+        int count = 0;
+        while (count < located.blocks().size()
+                && !located.blocks().get(count).nodes().isEmpty()) {
+            count++;
+        }
+        return count;
+    }
+
+    /**
+     * Ends a reader's reply before the first block whose replicas may only be unreported, and makes it retryable if that
+     * leaves nothing (I8).
+     */
+    public LocatedBlocks withholdUnreported(LocatedBlocks located) throws ClientException {
+        List<LocatedBlock> locatedBlocks = located.blocks();
+        int knownCount = countLeadingLocated(located);
+        if (knownCount == locatedBlocks.size()
+                || !mayBeUnreported(locatedBlocks.get(knownCount).block())) {
+            return located;
+        }
+        if (knownCount == 0) {
+            throw createUnreportedError(locatedBlocks.getFirst().block().blockId());
+        }
+        return replaceBlocks(located, locatedBlocks.subList(0, knownCount));
+    }
+
+    /**
+     * Completes the reply that opens a stream. A block whose replicas may only be unreported gets placeholder locations
+     * and a token that they refuse, which makes the stream ask for that block again and receive a retryable error (I8). An
+     * unreported first block makes the open itself retryable.
+     */
+    public LocatedBlocks addPlaceholders(LocatedBlocks located) throws ClientException {
+        List<LocatedBlock> locatedBlocks = new ArrayList<>(located.blocks().size());
+        List<NodeLocation> placeholders = List.of();
+        for (LocatedBlock block : located.blocks()) {
+            if (!block.nodes().isEmpty() || !mayBeUnreported(block.block())) {
+                locatedBlocks.add(block);
+                if (placeholders.isEmpty()) {
+                    placeholders = block.nodes().stream()
+                            .map(NodeLocation::toPlaceholder)
+                            .toList();
+                }
+            } else if (placeholders.isEmpty()) {
+                throw createUnreportedError(block.block().blockId());
+            } else {
+                locatedBlocks.add(new LocatedBlock(block.block(), block.offset(), placeholders, PLACEHOLDER_TOKENS));
+            }
+        }
+        return replaceBlocks(located, locatedBlocks);
+    }
+
+    /** Like {@link #locateForReading}, but grants no access: the locations are a hint for scheduling. */
+    public LocatedBlocks locateForScheduling(int file, long offset, long endOffset, CallContext context) {
+        return locateBlocks(file, offset, endOffset, context, BlockTokenSource.NONE);
+    }
+
+    /** Returns {@code block} with its pipeline, and a token for writing it under its generation stamp. */
+    public LocatedBlock locateForWriting(Lease lease, BlockVersion block, long offset, int[] pipeline) {
+        int minReplicaCount = lease.getMinReplicaCount();
+        BlockTokenSource writeTokens = version -> UnsafeByteOperations.unsafeWrap(
+                tokens.issueWriteToken(version.blockId(), version.generation(), minReplicaCount));
+        return new LocatedBlock(
+                block,
+                offset,
+                Arrays.stream(pipeline).mapToObj(cluster::getLocation).toList(),
+                writeTokens);
+    }
+
+    /** Returns the indexes of the named nodes, without repeats. Unknown names are ignored. */
+    public int[] findNodes(List<String> names) {
+        return names.isEmpty()
+                ? new int[0]
+                : names.stream()
+                        .mapToInt(cluster::findNode)
+                        .filter(node -> node >= 0)
+                        .distinct()
+                        .toArray();
+    }
+
+    /** Returns the holders of a closed block, silent ones last, and fails if there are too few to change it. */
+    public int[] getHoldersForChange(long blockId, int minReplicaCount) throws ClientException {
+        int[] nodes = cluster.getCurrentNodes(blockId);
+        if (nodes.length >= minReplicaCount) {
+            IntArrays.mergeSort(
+                    nodes, (first, second) -> Boolean.compare(cluster.isSilent(first), cluster.isSilent(second)));
+            return nodes;
+        }
+        if (mayBeUnreported(blocks.getVersion(blockId))) {
+            throw createUnreportedError(blockId);
+        }
+        throw new ClientException(
+                ErrorKind.IO,
+                "Block " + blockId + " has " + nodes.length + " replicas, and needs " + minReplicaCount
+                        + " to be changed");
+    }
+
+    /** Has the reported nodes verify their own replicas. A client's report alone never invalidates one. */
+    public Done verifyReplicas(ReportBadBlocks request) {
+        for (ReportBadBlocks.BadBlock badBlock : request.blocks()) {
+            long blockId = badBlock.block().blockId();
+            if (blocks.findOwner(blockId) != 0 && !blocks.isOpen(blockId)) {
+                for (int node : findNodes(badBlock.nodes())) {
+                    cluster.verifyReplica(blocks.getVersion(blockId), node);
+                }
+            }
+        }
+        return Done.INSTANCE;
+    }
+
+    private boolean mayBeUnreported(BlockVersion block) {
+        if (cluster.hasUnaccountedVolume()) {
+            return true;
+        }
+        if (shortageNanosByBlock.size() > MAX_SHORTAGE_COUNT) {
+            shortageNanosByBlock.pollFirstEntry();
+        }
+        long nowNanos = clock.nowNanos();
+        return nowNanos - shortageNanosByBlock.computeIfAbsent(block, _ -> nowNanos) < RECEIPT_TIMEOUT_NANOS;
+    }
+
+    private LocatedBlocks locateBlocks(
+            int file, long offset, long endOffset, CallContext context, BlockTokenSource tokenSource) {
+        boolean underConstruction = state.isOpenForWriting(file);
+        int blockCount = inodes.getBlockCount(file);
+        if (blockCount == 0) {
+            return new LocatedBlocks(0, underConstruction, List.of(), null, false);
+        }
+        long lastBlockId = blocks.getLastBlock(file);
+        long lastOffset = blocks.getLastBlockOffset(file);
+        LocatedBlock lastBlock = locateBlock(lastBlockId, lastOffset, context, tokenSource);
+        List<LocatedBlock> locatedBlocks = new ArrayList<>(Math.min(blockCount, 16));
+        long blockOffset = 0;
+        long blockId = blocks.getFirstBlock(file);
+        for (int index = 0;
+                index < blockCount && blockId != 0 && (locatedBlocks.isEmpty() || blockOffset < endOffset);
+                index++) {
+            long blockEndOffset = blockOffset + blocks.getLength(blockId);
+            if (blockEndOffset > offset || !locatedBlocks.isEmpty()) {
+                locatedBlocks.add(
+                        blockId == lastBlockId ? lastBlock : locateBlock(blockId, blockOffset, context, tokenSource));
+            }
+            blockOffset = blockEndOffset;
+            blockId = blocks.getNextBlock(blockId);
+        }
+        boolean lastBlockOpen = blocks.isOpen(lastBlockId);
+        long fileLength = lastBlockOpen ? lastOffset : inodes.getLength(file);
+        return new LocatedBlocks(fileLength, underConstruction, locatedBlocks, lastBlock, !lastBlockOpen);
+    }
+
+    /** Orders the holders: those on the client's host first, silent ones last, and the rest in an order that varies from call to call. */
+    private LocatedBlock locateBlock(long blockId, long offset, CallContext context, BlockTokenSource tokenSource) {
+        if (blocks.isOpen(blockId)) {
+            return new LocatedBlock(blocks.getVersion(blockId), offset, locateMembers(blockId), tokenSource);
+        }
+        int[] nodes = cluster.getCurrentNodes(blockId);
+        List<NodeLocation> locations = new ArrayList<>(nodes.length);
+        int localCount = 0;
+        int responsiveCount = 0;
+        int rotation = Long.hashCode(context.clientIdLow() + blockId) + context.callId();
+        for (int index = 0; index < nodes.length; index++) {
+            int node = nodes[Math.floorMod((long) rotation + index, nodes.length)];
+            NodeLocation location = cluster.getLocation(node);
+            if (cluster.isSilent(node)) {
+                locations.add(location);
+            } else {
+                locations.add(location.host().equals(context.clientHost()) ? localCount++ : responsiveCount, location);
+                responsiveCount++;
+            }
+        }
+        return new LocatedBlock(blocks.getVersion(blockId), offset, locations, tokenSource);
+    }
+
+    /**
+     * Orders an open block's members by the start of their processes, silent ones last. A reader takes the first length
+     * that it gets, and a member that restarted while the block was open may have lost flushed bytes.
+     */
+    private List<NodeLocation> locateMembers(long blockId) {
+        record Member(NodeLocation location, boolean silent, long processStartNanos) {}
+        return Arrays.stream(blocks.getMembers(blockId))
+                .mapToObj(node -> new Member(
+                        cluster.getLocation(node), cluster.isSilent(node), cluster.getProcessStartNanos(node)))
+                .sorted(Comparator.comparing(Member::silent).thenComparingLong(Member::processStartNanos))
+                .map(Member::location)
+                .toList();
+    }
+
+    private static LocatedBlocks replaceBlocks(LocatedBlocks located, List<LocatedBlock> locatedBlocks) {
+        return new LocatedBlocks(
+                located.fileLength(),
+                located.underConstruction(),
+                locatedBlocks,
+                located.lastBlock(),
+                located.lastBlockComplete());
+    }
+
+    private static ClientException createUnreportedError(long blockId) {
+        return new ClientException(ErrorKind.RETRIABLE, "The replicas of block " + blockId + " are not reported yet");
+    }
+}

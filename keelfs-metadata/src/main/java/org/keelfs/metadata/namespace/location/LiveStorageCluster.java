@@ -1,0 +1,157 @@
+package org.keelfs.metadata.namespace.location;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.net.Port;
+import org.keelfs.core.order.OrderProtocol;
+import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.block.ReplicaLocations;
+import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.placement.BlockPlacement;
+import org.keelfs.metadata.recovery.BlockRecovery;
+import org.keelfs.metadata.recovery.PrefixCopier;
+import org.keelfs.metadata.recovery.RecoveryOutcome;
+import org.keelfs.metadata.recovery.RecoveryRequest;
+import org.keelfs.metadata.recovery.ReplicaVerifier;
+import org.keelfs.metadata.safemode.SafeMode;
+
+/** The {@link StorageCluster} of a running, active server. */
+public final class LiveStorageCluster implements StorageCluster {
+    /** A location, valid for as long as the roster holds the same instance of the node. */
+    private record CachedLocation(RosterNode node, NodeLocation location) {}
+
+    private final Roster roster;
+    private final Liveness liveness;
+    private final VolumeAccounting accounting;
+    private final SafeMode safeMode;
+    private final ReplicaLocations locations;
+    private final BlockPlacement placement;
+    private final BlockRecovery recovery;
+    private final PrefixCopier prefixCopier;
+    private final ReplicaVerifier verifier;
+    /** By node index. Threads race on it without harm: an entry is immutable, and a lost one is made again. */
+    private volatile @Nullable CachedLocation[] cachedLocations = {};
+
+    public LiveStorageCluster(
+            Roster roster,
+            Liveness liveness,
+            VolumeAccounting accounting,
+            SafeMode safeMode,
+            ReplicaLocations locations,
+            BlockPlacement placement,
+            BlockRecovery recovery,
+            PrefixCopier prefixCopier,
+            ReplicaVerifier verifier) {
+        this.roster = roster;
+        this.liveness = liveness;
+        this.accounting = accounting;
+        this.safeMode = safeMode;
+        this.locations = locations;
+        this.placement = placement;
+        this.recovery = recovery;
+        this.prefixCopier = prefixCopier;
+        this.verifier = verifier;
+    }
+
+    @Override
+    public @Nullable String findSafeModeReason() {
+        return safeMode.isOn() ? safeMode.getStatus().describe() : null;
+    }
+
+    @Override
+    public boolean hasUnaccountedVolume() {
+        return accounting.hasUnaccountedVolume();
+    }
+
+    @Override
+    public int findNode(String name) {
+        RosterNode node = roster.findNode(name);
+        return node == null ? -1 : node.index();
+    }
+
+    @Override
+    public NodeLocation getLocation(int nodeIndex) {
+        RosterNode node = roster.getNode(nodeIndex);
+        @Nullable CachedLocation[] cache = cachedLocations;
+        if (nodeIndex >= cache.length) {
+            cache = Arrays.copyOf(cache, roster.getNodeCount());
+            cachedLocations = cache;
+        }
+        CachedLocation cached = cache[nodeIndex];
+        if (cached == null || cached.node() != node) {
+            NodeAddress address = node.address();
+            cached = new CachedLocation(
+                    node,
+                    new NodeLocation(
+                            node.name(),
+                            address.host(),
+                            address.getPort(Port.MAIN),
+                            address.getPort(Port.DATANODE_RPC),
+                            node.rack()));
+            cache[nodeIndex] = cached;
+        }
+        return cached.location();
+    }
+
+    @Override
+    public boolean isSilent(int nodeIndex) {
+        return !liveness.isResponsive(nodeIndex);
+    }
+
+    @Override
+    public long getProcessStartNanos(int nodeIndex) {
+        return liveness.getProcessStartNanos(nodeIndex);
+    }
+
+    @Override
+    public int countReconnectingNodes() {
+        return liveness.countReconnectingNodes(accounting);
+    }
+
+    @Override
+    public int[] getCurrentNodes(long blockId) {
+        return locations.getCurrentNodes(blockId);
+    }
+
+    @Override
+    public int countFinalizedReplicas(BlockVersion block) {
+        return locations.countFinalizedNodes(block.blockId(), block.generation(), block.length());
+    }
+
+    @Override
+    public int[] chooseTargets(
+            int count, long blockBytes, int[] existingNodes, int[] excludedNodes, String clientHost) {
+        return placement.chooseTargets(count, blockBytes, clientHost, existingNodes, excludedNodes);
+    }
+
+    @Override
+    public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
+        recovery.recoverBlock(request, locations.getReplicas(request.blockId()), callback);
+    }
+
+    @Override
+    public void cancelRecovery(long blockId) {
+        recovery.cancelRecovery(blockId);
+    }
+
+    @Override
+    public void copyPrefix(BlockVersion source, BlockVersion target, int[] nodeIndexes, Consumer<int[]> callback) {
+        prefixCopier.copyPrefix(toReplicaVersion(source), toReplicaVersion(target), nodeIndexes, callback);
+    }
+
+    @Override
+    public void verifyReplica(BlockVersion block, int nodeIndex) {
+        verifier.verifyReplica(toReplicaVersion(block), nodeIndex);
+    }
+
+    private static ReplicaVersion toReplicaVersion(BlockVersion block) {
+        return OrderProtocol.createVersion(block.blockId(), block.generation(), block.length());
+    }
+}

@@ -1,0 +1,55 @@
+package org.keelfs.metadata.namespace.location;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.recovery.RecoveryOutcome;
+import org.keelfs.metadata.recovery.RecoveryRequest;
+
+/**
+ * What client calls need to know about the storage nodes, and to ask of them. Nodes are named by roster index. Every
+ * method and callback runs on the apply thread, and no callback runs within the call that it was passed to. {@link #getLocation}, {@link #isSilent} and {@link #getCurrentNodes} are also thread-safe.
+ */
+public interface StorageCluster {
+    /** Returns why the server is in safe mode, or null if it is not. */
+    @Nullable
+    String findSafeModeReason();
+
+    /** Returns whether a volume may hold replicas that this server has not heard of (I8). */
+    boolean hasUnaccountedVolume();
+
+    /** Returns the index of the node called {@code name}, or -1. */
+    int findNode(String name);
+
+    NodeLocation getLocation(int nodeIndex);
+
+    boolean isSilent(int nodeIndex);
+
+    /** Returns when the node's process started, for comparison with other nodes. Thread-safe. */
+    long getProcessStartNanos(int nodeIndex);
+
+    /** Returns the number of nodes that get no blocks now, but have not been away long enough to be called silent. */
+    int countReconnectingNodes();
+
+    /** Returns the nodes with a current replica of a closed block (I7), in a new array. */
+    int[] getCurrentNodes(long blockId);
+
+    /** Returns the number of nodes that have reported a finalized replica of exactly this version of an open block. */
+    int countFinalizedReplicas(BlockVersion block);
+
+    /** Chooses up to {@code count} nodes for a block, other than the existing and excluded ones. */
+    int[] chooseTargets(int count, long blockBytes, int[] existingNodes, int[] excludedNodes, String clientHost);
+
+    /** Starts an attempt to recover an open block. */
+    void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback);
+
+    /** Abandons the block's recovery attempt, whose callback then never runs. */
+    void cancelRecovery(long blockId);
+
+    /** Has each node copy a prefix of {@code source} to {@code target}, and returns those that did. */
+    void copyPrefix(BlockVersion source, BlockVersion target, int[] nodeIndexes, Consumer<int[]> callback);
+
+    /** Has the node verify the checksums of its replica. */
+    void verifyReplica(BlockVersion block, int nodeIndex);
+}

@@ -1,0 +1,252 @@
+package org.keelfs.metadata.namespace.read;
+
+import static org.keelfs.metadata.namespace.access.Permissions.EXECUTE;
+import static org.keelfs.metadata.namespace.access.Permissions.READ;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.CheckAccess;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
+import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
+import org.keelfs.metadata.api.ClientRequest.GetListing;
+import org.keelfs.metadata.api.ClientRequest.GetPreferredBlockSize;
+import org.keelfs.metadata.api.ClientRequest.IsFileClosed;
+import org.keelfs.metadata.api.ClientRequest.ListOpenFiles;
+import org.keelfs.metadata.api.ContentSummary;
+import org.keelfs.metadata.api.DirectoryListing;
+import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.LocatedBlocks;
+import org.keelfs.metadata.api.OpenFileListing;
+import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.namespace.Limits;
+import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.Ownership;
+import org.keelfs.metadata.namespace.access.PathResolver;
+import org.keelfs.metadata.namespace.access.Permissions;
+import org.keelfs.metadata.namespace.access.ResolvedPath;
+import org.keelfs.metadata.namespace.access.User;
+import org.keelfs.metadata.namespace.call.Call;
+import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.call.SubtreeCheck;
+import org.keelfs.metadata.namespace.call.SubtreeChecks;
+import org.keelfs.metadata.namespace.location.BlockLocator;
+import org.keelfs.metadata.namespace.tree.DirectoryTree;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.namespace.tree.Usage;
+
+/** The calls that only read. None of them updates an access time. {@link ConcurrentQueries} runs some on other threads. */
+public final class QueryCalls {
+    /** A stream of Hadoop's client asks for the locations of this many times its own block size setting. */
+    private static final int PREFETCH_BLOCK_COUNT = 10;
+
+    private final NamespaceState state;
+    private final DirectoryTree tree;
+    private final InodeTable inodes;
+    private final PathResolver resolver;
+    private final Permissions permissions;
+    private final BlockLocator locator;
+    private final SubtreeChecks subtreeChecks;
+    private final int pageSize;
+
+    public QueryCalls(CallSupport support, SubtreeChecks subtreeChecks) {
+        this.state = support.state();
+        this.tree = state.getTree();
+        this.inodes = state.getInodes();
+        this.resolver = support.resolver();
+        this.permissions = support.permissions();
+        this.locator = support.locator();
+        this.subtreeChecks = subtreeChecks;
+        this.pageSize = support.configuration().get(NamespaceSettings.LISTING_PAGE_SIZE);
+    }
+
+    public LocatedBlocks getBlockLocations(User user, CallContext context, GetBlockLocations request)
+            throws ClientException {
+        checkRange(request);
+        int file = requireReadableFile(user, resolver.walkPath(user, request.path()));
+        LocatedBlocks located = locateRange(file, request, context);
+        return isFromStream(request) && request.offset() == 0
+                ? locator.addPlaceholders(located)
+                : locator.withholdUnreported(located);
+    }
+
+    /** Returns what {@link #getBlockLocations} would, or null if that depends on state of the apply thread. */
+    @Nullable
+    LocatedBlocks tryGetBlockLocations(User user, CallContext context, GetBlockLocations request, ResolvedPath path)
+            throws ClientException {
+        checkRange(request);
+        LocatedBlocks located = locateRange(requireReadableFile(user, path), request, context);
+        return BlockLocator.countLeadingLocated(located) == located.blocks().size() ? located : null;
+    }
+
+    public Optional<FileStatus> getFileInfo(User user, CallContext context, GetFileInfo request)
+            throws ClientException {
+        return getFileInfo(user, context, request, resolver.walkPath(user, request.path()));
+    }
+
+    public Optional<FileStatus> getFileInfo(User user, CallContext context, GetFileInfo request, ResolvedPath path)
+            throws ClientException {
+        if (!user.superuser()) {
+            resolver.checkTraversable(user, path);
+        }
+        int inode = path.getInode();
+        if (inode == 0) {
+            return Optional.empty();
+        }
+        if (request.needLocations() && request.needTokens() && !inodes.isDirectory(inode)) {
+            permissions.checkAccess(user, inode, READ);
+            LocatedBlocks locations =
+                    locator.addPlaceholders(locator.locateForReading(inode, 0, Long.MAX_VALUE, context));
+            return Optional.of(createStatus(state, inode, ByteString.EMPTY, locations));
+        }
+        return Optional.of(createEntry(context, inode, ByteString.EMPTY, request.needLocations()));
+    }
+
+    public Optional<DirectoryListing> getListing(User user, CallContext context, GetListing request)
+            throws ClientException {
+        return getListing(user, context, request, resolver.walkPath(user, request.path()));
+    }
+
+    public Optional<DirectoryListing> getListing(User user, CallContext context, GetListing request, ResolvedPath path)
+            throws ClientException {
+        resolver.checkTraversable(user, path);
+        int inode = path.getInode();
+        if (inode == 0) {
+            return Optional.empty();
+        }
+        if (!inodes.isDirectory(inode)) {
+            FileStatus entry = createEntry(context, inode, ByteString.EMPTY, request.needLocations());
+            return Optional.of(new DirectoryListing(List.of(entry), 0));
+        }
+        permissions.checkAccess(user, inode, READ | EXECUTE);
+        IntList children = tree.listChildren(inode, request.startAfter().toByteArray(), pageSize + 1);
+        List<FileStatus> entries = new ArrayList<>(children.size());
+        int blockBudget = pageSize;
+        while (entries.size() < Math.min(children.size(), pageSize) && blockBudget > 0) {
+            int child = children.getInt(entries.size());
+            entries.add(createEntry(
+                    context, child, UnsafeByteOperations.unsafeWrap(inodes.getName(child)), request.needLocations()));
+            if (request.needLocations() && !inodes.isDirectory(child)) {
+                blockBudget -= inodes.getBlockCount(child);
+            }
+        }
+        int remainingCount = entries.size() < children.size() ? inodes.getChildCount(inode) - entries.size() : 0;
+        return Optional.of(new DirectoryListing(entries, remainingCount));
+    }
+
+    /** Returns null while the call is held. */
+    @Nullable
+    public ContentSummary getContentSummary(Call call, GetContentSummary request) throws ClientException {
+        int inode = resolver.resolveInode(call.getUser(), request.path(), 0);
+        if (!subtreeChecks.checkSubtree(call, SubtreeCheck.Purpose.SUMMARIZE, inode)) {
+            return null;
+        }
+        Usage usage = state.getFileBlocks().getUsage(inode);
+        return new ContentSummary(usage.length(), usage.fileCount(), usage.directoryCount(), usage.replicatedBytes());
+    }
+
+    public long getPreferredBlockSize(User user, GetPreferredBlockSize request) throws ClientException {
+        return inodes.getBlockSize(resolver.resolveFile(user, request.path(), 0));
+    }
+
+    public boolean isFileClosed(User user, IsFileClosed request) throws ClientException {
+        return !state.isOpenForWriting(resolver.resolveFile(user, request.path(), 0));
+    }
+
+    public Done checkAccess(User user, CheckAccess request) throws ClientException {
+        resolver.resolveInode(user, request.path(), request.access());
+        return Done.INSTANCE;
+    }
+
+    public OpenFileListing listOpenFiles(User user, ListOpenFiles request) throws ClientException {
+        if (!user.superuser()) {
+            throw new ClientException(ErrorKind.ACCESS_DENIED, "User " + user.name() + " is not a superuser");
+        }
+        int ancestor = resolver.walkPath(user, request.pathPrefix()).getInode();
+        List<OpenFileListing.Entry> entries = state.getLeases().getLeases().stream()
+                .filter(lease ->
+                        getFileId(lease) > request.previousFileId() && tree.isWithin(lease.getInode(), ancestor))
+                .sorted(Comparator.comparingLong(this::getFileId))
+                .limit(pageSize)
+                .map(lease -> new OpenFileListing.Entry(
+                        getFileId(lease), tree.getPath(lease.getInode()), lease.getClientName(), lease.getClientHost()))
+                .toList();
+        return new OpenFileListing(entries, entries.size() == pageSize);
+    }
+
+    public static FileStatus createStatus(
+            NamespaceState state, int inode, ByteString name, @Nullable LocatedBlocks locations) {
+        InodeTable inodes = state.getInodes();
+        boolean directory = inodes.isDirectory(inode);
+        Ownership ownership = state.getOwnership(inode);
+        return new FileStatus(
+                inodes.getFileId(inode),
+                name,
+                directory,
+                directory ? 0 : inodes.getLength(inode),
+                directory ? 0 : inodes.getReplication(inode),
+                directory ? 0 : inodes.getBlockSize(inode),
+                inodes.getModificationTime(inode),
+                inodes.getAccessTime(inode),
+                inodes.getPermission(inode),
+                ownership.owner(),
+                ownership.group(),
+                directory ? inodes.getChildCount(inode) : 0,
+                locations);
+    }
+
+    private FileStatus createEntry(CallContext context, int inode, ByteString name, boolean needLocations) {
+        LocatedBlocks locations = needLocations && !inodes.isDirectory(inode)
+                ? locator.locateForScheduling(inode, 0, Long.MAX_VALUE, context)
+                : null;
+        return createStatus(state, inode, name, locations);
+    }
+
+    private long getFileId(Lease lease) {
+        return inodes.getFileId(lease.getInode());
+    }
+
+    private static void checkRange(GetBlockLocations request) throws ClientException {
+        Limits.checkRange(ErrorKind.ILLEGAL_ARGUMENT, "The offset", request.offset(), 0, Long.MAX_VALUE);
+        Limits.checkRange(ErrorKind.ILLEGAL_ARGUMENT, "The length", request.length(), 0, Long.MAX_VALUE);
+    }
+
+    private int requireReadableFile(User user, ResolvedPath path) throws ClientException {
+        resolver.checkAncestorIsDirectory(path, ErrorKind.ACCESS_DENIED);
+        int file = resolver.requireFile(path);
+        resolver.checkSearchable(user, path);
+        permissions.checkAccess(user, file, READ);
+        return file;
+    }
+
+    /**
+     * A stream fetches further locations by path, and would continue in a file that has replaced the one it opened. So it
+     * gets all of them when it opens the file, and no tokens for a later range: to read that, it has to open the file
+     * again, which compares the blocks. See journal/0240-placeholders-for-unreported-blocks.md.
+     */
+    private LocatedBlocks locateRange(int file, GetBlockLocations request, CallContext context) {
+        long offset = request.offset();
+        long endOffset = offset + Math.min(request.length(), Long.MAX_VALUE - offset);
+        if (!isFromStream(request)) {
+            return locator.locateForReading(file, offset, endOffset, context);
+        }
+        return offset == 0
+                ? locator.locateForReading(file, 0, Long.MAX_VALUE, context)
+                : locator.locateForScheduling(file, offset, endOffset, context);
+    }
+
+    private static boolean isFromStream(GetBlockLocations request) {
+        return request.length() > 0 && request.length() % (PREFETCH_BLOCK_COUNT * Limits.MIN_BLOCK_SIZE) == 0;
+    }
+}

@@ -1,0 +1,215 @@
+package org.keelfs.metadata.namespace.write;
+
+import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.function.Function;
+import org.keelfs.core.runtime.Clock;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.RecoverLease;
+import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.lease.LeaseRenewals;
+import org.keelfs.metadata.lease.LeaseTable;
+import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.namespace.FileBlocks;
+import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.namespace.access.PathResolver;
+import org.keelfs.metadata.namespace.access.Permissions;
+import org.keelfs.metadata.namespace.access.User;
+import org.keelfs.metadata.namespace.call.Call;
+import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.location.StorageCluster;
+import org.keelfs.metadata.namespace.proto.BeginRecoveryEdit;
+import org.keelfs.metadata.namespace.proto.CloseEdit;
+import org.keelfs.metadata.namespace.proto.FinishRecoveryEdit;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.tree.DirectoryTree;
+import org.keelfs.metadata.recovery.RecoveryOutcome;
+import org.keelfs.metadata.recovery.RecoveryRequest;
+import org.keelfs.metadata.retry.CallOutcome;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Enforces leases, and closes the files of writers that have lost theirs. The record that begins a recovery fences the
+ * writer for good, so a close and a recovery never both succeed, and a later active server carries the recovery on.
+ */
+public final class LeaseManager {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaseManager.class);
+
+    /** Bounds the work of one check when many leases expire together. */
+    private static final int MAX_RECOVERIES_PER_CHECK = 500;
+
+    private final DirectoryTree tree;
+    private final FileBlocks blocks;
+    private final LeaseTable leases;
+    private final LeaseRenewals renewals;
+    private final StorageCluster cluster;
+    private final PathResolver resolver;
+    private final Permissions permissions;
+    private final EditWriter edits;
+
+    /** The blocks with a running recovery attempt, which a new one must not replace, or a slow one would never end. */
+    private final LongSet recoveringBlockIds = new LongLinkedOpenHashSet();
+
+    /** The blocks that have had an attempt, until they are closed or deleted, which can happen between two attempts. */
+    private final LongSet attemptedBlockIds = new LongLinkedOpenHashSet();
+
+    private int firstDueIndex;
+
+    public LeaseManager(CallSupport support, Clock clock) {
+        this.tree = support.state().getTree();
+        this.blocks = support.state().getFileBlocks();
+        this.leases = support.state().getLeases();
+        this.renewals = new LeaseRenewals(
+                leases,
+                clock,
+                support.configuration().get(NamespaceSettings.LEASE_SOFT_LIMIT),
+                support.configuration().get(NamespaceSettings.LEASE_HARD_LIMIT));
+        this.cluster = support.cluster();
+        this.resolver = support.resolver();
+        this.permissions = support.permissions();
+        this.edits = support.edits();
+    }
+
+    public Done renewLeases(String clientName) {
+        renewals.renewLeases(clientName);
+        return Done.INSTANCE;
+    }
+
+    /** Returns the inode that a writer's call names, or 0. A file id outlasts renames; old clients send only a path. */
+    int findWrittenInode(User user, String path, long fileId) throws ClientException {
+        return fileId != 0
+                ? tree.findLinkedInode(fileId)
+                : resolver.resolvePath(user, path).getInode();
+    }
+
+    /** Returns the lease on {@code inode}, which must be the client's and not be under recovery. */
+    Lease requireLease(int inode, String clientName) throws ClientException {
+        if (inode == 0) {
+            throw new ClientException(
+                    ErrorKind.FILE_NOT_FOUND,
+                    "File does not exist: the file that " + clientName + " writes was deleted");
+        }
+        Lease lease = leases.findLease(inode);
+        if (lease == null || lease.getRecovering() || !lease.getClientName().equals(clientName)) {
+            throw new ClientException(
+                    ErrorKind.LEASE_EXPIRED, clientName + " does not hold the lease on " + tree.getPath(inode));
+        }
+        return lease;
+    }
+
+    /** Fails if {@code file} is open, after starting to take it from a writer that is past the soft limit. */
+    void ensureClosed(int file, String clientName) throws ClientException {
+        Lease lease = leases.findLease(file);
+        if (lease == null) {
+            return;
+        }
+        if (!lease.getRecovering() && (lease.getClientName().equals(clientName) || !renewals.isPastSoftLimit(lease))) {
+            throw new ClientException(
+                    ErrorKind.ALREADY_BEING_CREATED,
+                    tree.getPath(file) + " is being written by " + lease.getClientName() + " on "
+                            + lease.getClientHost());
+        }
+        if (!recoverFile(lease, edits::appendServerEdit)) {
+            throw new ClientException(
+                    ErrorKind.RECOVERY_IN_PROGRESS,
+                    "The lease on " + tree.getPath(file) + " is being recovered; try again");
+        }
+    }
+
+    public boolean recoverLease(Call call, RecoverLease request) throws ClientException {
+        int file = resolver.resolveFile(call.getUser(), request.path(), 0);
+        Lease lease = leases.findLease(file);
+        if (lease == null) {
+            return true;
+        }
+        permissions.checkAccess(call.getUser(), file, WRITE);
+        return recoverFile(lease, edit -> edits.appendCallEdit(call, edit));
+    }
+
+    /** Recovers expired leases, and restarts recoveries that failed or that an earlier active server began. */
+    public void checkLeases() {
+        renewals.removeFormerHolders();
+        for (long blockId : attemptedBlockIds.toLongArray()) {
+            if (blocks.findWrittenFile(blockId) == 0) {
+                attemptedBlockIds.remove(blockId);
+                recoveringBlockIds.remove(blockId);
+                cluster.cancelRecovery(blockId);
+            }
+        }
+        List<Lease> dueLeases = leases.getLeases().stream()
+                .filter(lease -> lease.getRecovering() || renewals.isPastHardLimit(lease))
+                .filter(lease -> tree.isWithin(lease.getInode(), DirectoryTree.ROOT))
+                .filter(lease -> !recoveringBlockIds.contains(blocks.getLastBlock(lease.getInode())))
+                .toList();
+        // Successive checks start at different leases, so that recoveries that keep failing cannot starve the others.
+        firstDueIndex = dueLeases.size() > MAX_RECOVERIES_PER_CHECK
+                ? (firstDueIndex + MAX_RECOVERIES_PER_CHECK) % dueLeases.size()
+                : 0;
+        for (int offset = 0; offset < Math.min(dueLeases.size(), MAX_RECOVERIES_PER_CHECK); offset++) {
+            recoverFile(dueLeases.get((firstDueIndex + offset) % dueLeases.size()), edits::appendServerEdit);
+        }
+    }
+
+    /** Returns whether the file is closed already, which it is unless it has an open block to recover. */
+    private boolean recoverFile(Lease lease, Function<NamespaceEdit.Builder, CallOutcome> editAppender) {
+        int file = lease.getInode();
+        long blockId = blocks.findOpenBlock(file);
+        if (blockId != 0 && !recoveringBlockIds.add(blockId)) {
+            return false;
+        }
+        LOG.info("Recovering the lease of {} on file {}", escape(lease.getClientName()), escape(tree.getPath(file)));
+        NamespaceEdit.Builder edit = blockId == 0
+                ? NamespaceEdit.newBuilder().setClose(CloseEdit.newBuilder().setInode(file))
+                : NamespaceEdit.newBuilder()
+                        .setBeginRecovery(BeginRecoveryEdit.newBuilder().setInode(file));
+        long generation = editAppender.apply(edit).value();
+        if (blockId != 0) {
+            RecoveryRequest request = new RecoveryRequest(
+                    blockId,
+                    blocks.getVersion(blockId).generation(),
+                    generation,
+                    lease.getSavedBlockLength(),
+                    blocks.getLength(blockId),
+                    blocks.getMembers(blockId),
+                    lease.getMinReplicaCount());
+            attemptedBlockIds.add(blockId);
+            cluster.recoverBlock(request, outcome -> finishRecovery(request, outcome));
+        }
+        return blockId == 0;
+    }
+
+    private void finishRecovery(RecoveryRequest request, RecoveryOutcome outcome) {
+        recoveringBlockIds.remove(request.blockId());
+        int file = blocks.findWrittenFile(request.blockId());
+        if (!tree.isWithin(file, DirectoryTree.ROOT) || cluster.findSafeModeReason() != null) {
+            return;
+        }
+        FinishRecoveryEdit.Builder edit = FinishRecoveryEdit.newBuilder().setInode(file);
+        switch (outcome) {
+            case RecoveryOutcome.Recovered(long length, int[] nodeIndexes) ->
+                edit.setGeneration(request.recoveryStamp())
+                        .setLastLength(length)
+                        .addAllMembers(IntList.of(nodeIndexes));
+            case RecoveryOutcome.Empty _ -> edit.setLastLength(0);
+            case RecoveryOutcome.Failed(String reason) -> {
+                LOG.warn("The recovery of block {} failed, and will be repeated: {}", request.blockId(), reason);
+                return;
+            }
+        }
+        edits.appendServerEdit(NamespaceEdit.newBuilder().setFinishRecovery(edit));
+    }
+
+    /** Keeps a client's text on one log line. */
+    private static String escape(String text) {
+        return TextFormat.escapeBytes(ByteString.copyFromUtf8(text));
+    }
+}

@@ -1,0 +1,171 @@
+package org.keelfs.metadata.namespace.write;
+
+import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import org.keelfs.metadata.api.AppendResult;
+import org.keelfs.metadata.api.BlockTokenSource;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.Append;
+import org.keelfs.metadata.api.ClientRequest.Create;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.namespace.FileBlocks;
+import org.keelfs.metadata.namespace.Limits;
+import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.Ownership;
+import org.keelfs.metadata.namespace.access.PathResolver;
+import org.keelfs.metadata.namespace.access.Permissions;
+import org.keelfs.metadata.namespace.access.ResolvedPath;
+import org.keelfs.metadata.namespace.access.User;
+import org.keelfs.metadata.namespace.call.Call;
+import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.change.NewPaths;
+import org.keelfs.metadata.namespace.location.BlockLocator;
+import org.keelfs.metadata.namespace.proto.AppendEdit;
+import org.keelfs.metadata.namespace.proto.CreateEdit;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.read.QueryCalls;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.retry.CallOutcome;
+
+/** The calls that open a file for writing, and so grant a lease. */
+public final class OpenFileCalls {
+    private final NamespaceState state;
+    private final InodeTable inodes;
+    private final FileBlocks blocks;
+    private final PathResolver resolver;
+    private final Permissions permissions;
+    private final BlockLocator locator;
+    private final NewPaths newPaths;
+    private final LeaseManager leaseManager;
+    private final EditWriter edits;
+
+    public OpenFileCalls(CallSupport support, LeaseManager leaseManager) {
+        this.state = support.state();
+        this.inodes = state.getInodes();
+        this.blocks = state.getFileBlocks();
+        this.resolver = support.resolver();
+        this.permissions = support.permissions();
+        this.locator = support.locator();
+        this.newPaths = new NewPaths(state);
+        this.leaseManager = leaseManager;
+        this.edits = support.edits();
+    }
+
+    public FileStatus create(Call call, Create request) throws ClientException {
+        User user = call.getUser();
+        PathResolver.checkPathLength(request.path());
+        ResolvedPath path = resolver.resolveNewPath(user, request.path());
+        permissions.checkAccess(user, path.getExistingAncestor(), WRITE);
+        checkCreateFlags(user, request, path);
+        Limits.checkRange(
+                ErrorKind.IO, "The block size", request.blockSize(), Limits.MIN_BLOCK_SIZE, Limits.MAX_BLOCK_SIZE);
+        Limits.checkReplication(request.replication());
+        if (path.getInode() != 0 && !request.overwrite()) {
+            leaseManager.ensureClosed(path.getInode(), request.clientName());
+            throw new ClientException(ErrorKind.FILE_ALREADY_EXISTS, path.text() + " already exists");
+        }
+        checkNewLease(request.clientName());
+        int ancestorPermission = inodes.getPermission(path.getExistingAncestor());
+        CreateEdit.Builder edit = CreateEdit.newBuilder()
+                .setPath(newPaths.planPath(user, path, request.permission(), ancestorPermission))
+                .setReplication(request.replication())
+                .setBlockSize(request.blockSize())
+                .setClientName(request.clientName())
+                .setClientHost(call.getContext().clientHost())
+                .setReplacedInode(path.getInode());
+        return createReply(
+                request, edits.appendCallEdit(call, NamespaceEdit.newBuilder().setCreate(edit)));
+    }
+
+    /** Returns the status that the file had when it was created, whatever has happened to it since. */
+    public FileStatus createReply(Create request, CallOutcome outcome) {
+        leaseManager.renewLeases(request.clientName());
+        Ownership ownership = state.getOwnerships().getOwnership(outcome.detail());
+        return new FileStatus(
+                outcome.id(),
+                ByteString.EMPTY,
+                false,
+                0,
+                request.replication(),
+                request.blockSize(),
+                outcome.value(),
+                outcome.value(),
+                request.permission() & Limits.PERMISSION_MASK,
+                ownership.owner(),
+                ownership.group(),
+                0,
+                null);
+    }
+
+    public AppendResult append(Call call, Append request) throws ClientException {
+        ResolvedPath path = resolver.resolvePath(call.getUser(), request.path());
+        checkNotDirectory(path);
+        permissions.checkAccess(call.getUser(), path.getInode(), WRITE);
+        int file = resolver.requireFile(path);
+        checkNewLease(request.clientName());
+        leaseManager.ensureClosed(file, request.clientName());
+        AppendEdit.Builder edit = AppendEdit.newBuilder()
+                .setInode(file)
+                .setClientName(request.clientName())
+                .setClientHost(call.getContext().clientHost());
+        long lastBlockId = blocks.getLastBlock(file);
+        if (lastBlockId != 0 && !request.newBlock() && blocks.getLength(lastBlockId) < inodes.getBlockSize(file)) {
+            edit.addAllMembers(IntList.of(locator.getHoldersForChange(lastBlockId, blocks.getMinReplicaCount(file))));
+        }
+        return createReply(
+                request, edits.appendCallEdit(call, NamespaceEdit.newBuilder().setAppend(edit)));
+    }
+
+    /** Describes the reopened file, which cannot have changed while its writer has not had this reply. */
+    public AppendResult createReply(Append request, CallOutcome outcome) throws ClientException {
+        int file = state.getTree().findLinkedInode(outcome.id());
+        Lease lease = leaseManager.requireLease(file, request.clientName());
+        leaseManager.renewLeases(request.clientName());
+        long blockId = blocks.getLastBlock(file);
+        LocatedBlock lastBlock = null;
+        if (blockId != 0 && blocks.isOpen(blockId)) {
+            lastBlock = locator.locateForWriting(
+                    lease, blocks.getVersion(blockId), blocks.getLastBlockOffset(file), blocks.getMembers(blockId));
+        } else if (blockId != 0 && request.newBlock()) {
+            lastBlock = new LocatedBlock(blocks.getVersion(blockId), -1, List.of(), BlockTokenSource.NONE);
+        }
+        return new AppendResult(lastBlock, QueryCalls.createStatus(state, file, ByteString.EMPTY, null));
+    }
+
+    private void checkCreateFlags(User user, Create request, ResolvedPath path) throws ClientException {
+        checkNotDirectory(path);
+        if (path.getInode() != 0) {
+            permissions.checkAccess(user, path.getInode(), request.overwrite() ? WRITE : 0);
+            if (request.overwrite()) {
+                // HDFS omits this check, although an overwrite deletes the file.
+                permissions.checkStickyBit(user, path.getParent(), path.getInode());
+            }
+            return;
+        }
+        if (!request.createParent()) {
+            NewPaths.checkParentExists(path);
+        }
+        if (!request.create()) {
+            resolver.requireInode(path);
+        }
+    }
+
+    private void checkNotDirectory(ResolvedPath path) throws ClientException {
+        if (path.getInode() != 0 && inodes.isDirectory(path.getInode())) {
+            throw new ClientException(ErrorKind.FILE_ALREADY_EXISTS, path.text() + " already exists as a directory");
+        }
+    }
+
+    private void checkNewLease(String clientName) throws ClientException {
+        Limits.checkPrincipal("The length of a client name", clientName);
+        Limits.checkRange(
+                ErrorKind.IO, "The number of open files", state.getOpenFileCount() + 1L, 0, Limits.MAX_OPEN_FILE_COUNT);
+    }
+}

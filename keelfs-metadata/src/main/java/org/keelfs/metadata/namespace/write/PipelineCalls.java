@@ -1,0 +1,280 @@
+package org.keelfs.metadata.namespace.write;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
+import org.keelfs.metadata.api.ClientRequest.AddBlock;
+import org.keelfs.metadata.api.ClientRequest.Fsync;
+import org.keelfs.metadata.api.ClientRequest.GetAdditionalNodes;
+import org.keelfs.metadata.api.ClientRequest.UpdateBlockForPipeline;
+import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
+import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.namespace.FileBlocks;
+import org.keelfs.metadata.namespace.Limits;
+import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.namespace.call.Call;
+import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.location.BlockLocator;
+import org.keelfs.metadata.namespace.location.StorageCluster;
+import org.keelfs.metadata.namespace.proto.AbandonBlockEdit;
+import org.keelfs.metadata.namespace.proto.AddBlockEdit;
+import org.keelfs.metadata.namespace.proto.FsyncEdit;
+import org.keelfs.metadata.namespace.proto.IssueGenerationEdit;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.proto.UpdatePipelineEdit;
+import org.keelfs.metadata.namespace.tree.DirectoryTree;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.retry.CallOutcome;
+
+/** The calls by which a lease holder adds blocks to its file and recovers their pipelines. */
+public final class PipelineCalls {
+    private static final int[] NO_NODES = {};
+
+    /** Fewer disconnected nodes are more likely to have failed, and a usable pipeline does not wait for them. */
+    private static final int MASS_RECONNECT_NODE_COUNT = 3;
+
+    private final DirectoryTree tree;
+    private final InodeTable inodes;
+    private final FileBlocks blocks;
+    private final StorageCluster cluster;
+    private final BlockLocator locator;
+    private final LeaseManager leaseManager;
+    private final EditWriter edits;
+    private final int maxBlockCount;
+
+    public PipelineCalls(CallSupport support, LeaseManager leaseManager) {
+        this.tree = support.state().getTree();
+        this.inodes = support.state().getInodes();
+        this.blocks = support.state().getFileBlocks();
+        this.cluster = support.cluster();
+        this.locator = support.locator();
+        this.leaseManager = leaseManager;
+        this.edits = support.edits();
+        this.maxBlockCount = support.configuration().get(NamespaceSettings.MAX_BLOCKS_PER_FILE);
+    }
+
+    /** Never waits for the previous block's receipts; {@link CompleteCalls} does, once per file. */
+    public LocatedBlock addBlock(Call call, AddBlock request) throws ClientException {
+        int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
+        Lease lease = leaseManager.requireLease(file, request.clientName());
+        if (isRepeatedAddBlock(lease, request.previous())) {
+            return locateOpenBlock(lease);
+        }
+        long previousLength = getFinalLength(blocks, lease, request.previous());
+        Limits.checkRange(
+                ErrorKind.IO, "The number of blocks in a file", inodes.getBlockCount(file) + 1L, 0, maxBlockCount);
+        blocks.checkCapacity();
+        int[] excludedNodes = locator.findNodes(request.excludedNodes());
+        int[] members = cluster.chooseTargets(
+                inodes.getReplication(file), inodes.getBlockSize(file), NO_NODES, excludedNodes, lease.getClientHost());
+        int minReplicaCount = blocks.getMinReplicaCount(file);
+        checkNotReconnecting(members.length, minReplicaCount, inodes.getReplication(file));
+        if (members.length < minReplicaCount) {
+            throw new ClientException(
+                    excludedNodes.length == 0 && cluster.hasUnaccountedVolume() ? ErrorKind.RETRIABLE : ErrorKind.IO,
+                    "A block of " + tree.getPath(file) + " needs " + minReplicaCount
+                            + " storage nodes, but only " + members.length + " can take it, with "
+                            + excludedNodes.length + " excluded by the client");
+        }
+        AddBlockEdit.Builder edit = AddBlockEdit.newBuilder()
+                .setInode(file)
+                .setPreviousLength(previousLength)
+                .addAllMembers(IntList.of(members));
+        edits.appendCallEdit(call, NamespaceEdit.newBuilder().setAddBlock(edit));
+        return locateOpenBlock(leaseManager.requireLease(file, request.clientName()));
+    }
+
+    public LocatedBlock createReply(AddBlock request, CallOutcome outcome) throws ClientException {
+        return locateOpenBlock(requireWriterOfBlock(outcome.id(), request.clientName()));
+    }
+
+    public Done abandonBlock(Call call, AbandonBlock request) throws ClientException {
+        int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
+        Lease lease = leaseManager.requireLease(file, request.clientName());
+        if (blocks.findWrittenFile(request.block().blockId()) == file) {
+            checkBlockLength(blocks, lease, 0);
+            edits.appendCallEdit(
+                    call,
+                    NamespaceEdit.newBuilder()
+                            .setAbandonBlock(AbandonBlockEdit.newBuilder().setInode(file)));
+        }
+        return Done.INSTANCE;
+    }
+
+    public Done fsync(Call call, Fsync request) throws ClientException {
+        int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
+        Lease lease = leaseManager.requireLease(file, request.clientName());
+        long blockId = blocks.findOpenBlock(file);
+        if (blockId != 0 && request.lastBlockLength() > blocks.getLength(blockId)) {
+            checkBlockLength(blocks, lease, request.lastBlockLength());
+            FsyncEdit.Builder edit = FsyncEdit.newBuilder().setInode(file).setLastLength(request.lastBlockLength());
+            edits.appendCallEdit(call, NamespaceEdit.newBuilder().setFsync(edit));
+        }
+        return Done.INSTANCE;
+    }
+
+    public LocatedBlock getAdditionalNodes(Call call, GetAdditionalNodes request) throws ClientException {
+        int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
+        leaseManager.requireLease(file, request.clientName());
+        Lease lease = requireWriterOfBlock(request.block().blockId(), request.clientName());
+        checkIssued(request.block());
+        Limits.checkRange(
+                ErrorKind.IO, "The number of additional nodes", request.additionalCount(), 0, Limits.MAX_REPLICATION);
+        int[] existingNodes = requireNodes(request.existingNodes());
+        int[] newNodes = cluster.chooseTargets(
+                request.additionalCount(),
+                inodes.getBlockSize(file),
+                existingNodes,
+                locator.findNodes(request.excludedNodes()),
+                lease.getClientHost());
+        int[] pipeline = IntStream.concat(Arrays.stream(existingNodes), Arrays.stream(newNodes))
+                .toArray();
+        checkNotReconnecting(
+                pipeline.length, lease.getMinReplicaCount(), existingNodes.length + request.additionalCount());
+        return locator.locateForWriting(lease, request.block(), -1, pipeline);
+    }
+
+    /** The new stamp invalidates no replica until {@link #updatePipeline} commits it, which some clients never do. */
+    public LocatedBlock updateBlockForPipeline(Call call, UpdateBlockForPipeline request) throws ClientException {
+        Lease lease = requireWriterOfBlock(request.block().blockId(), request.clientName());
+        IssueGenerationEdit.Builder edit = IssueGenerationEdit.newBuilder().setInode(lease.getInode());
+        return createReply(
+                request, edits.appendCallEdit(call, NamespaceEdit.newBuilder().setIssueGeneration(edit)));
+    }
+
+    public LocatedBlock createReply(UpdateBlockForPipeline request, CallOutcome outcome) throws ClientException {
+        Lease lease = requireWriterOfBlock(outcome.id(), request.clientName());
+        BlockVersion block =
+                new BlockVersion(outcome.id(), outcome.value(), request.block().length());
+        return locator.locateForWriting(lease, block, -1, NO_NODES);
+    }
+
+    public Done updatePipeline(Call call, UpdatePipeline request) throws ClientException {
+        long blockId = request.oldBlock().blockId();
+        Lease lease = requireWriterOfBlock(blockId, request.clientName());
+        BlockVersion newBlock = request.newBlock();
+        if (newBlock.blockId() != blockId
+                || newBlock.generation() <= blocks.getVersion(blockId).generation()) {
+            throw new ClientException(
+                    ErrorKind.IO, newBlock + " is not a later version of " + blocks.getVersion(blockId));
+        }
+        checkIssued(newBlock);
+        checkBlockLength(blocks, lease, newBlock.length());
+        int[] members = requireNodes(request.newNodes());
+        Limits.checkRange(
+                ErrorKind.IO,
+                "The number of pipeline members",
+                members.length,
+                lease.getMinReplicaCount(),
+                Limits.MAX_REPLICATION);
+        UpdatePipelineEdit.Builder edit = UpdatePipelineEdit.newBuilder()
+                .setInode(lease.getInode())
+                .setGeneration(newBlock.generation())
+                .setLastLength(newBlock.length())
+                .addAllMembers(IntList.of(members));
+        edits.appendCallEdit(call, NamespaceEdit.newBuilder().setUpdatePipeline(edit));
+        return Done.INSTANCE;
+    }
+
+    /** Checks that {@code last} is the file's last block, and returns the length to close it at; 0 if it is closed. */
+    static long getFinalLength(FileBlocks blocks, Lease lease, @Nullable BlockVersion last) throws ClientException {
+        int file = lease.getInode();
+        long openBlockId = blocks.findOpenBlock(file);
+        if (last == null ? openBlockId != 0 : !blocks.isVersionOf(last, blocks.getLastBlock(file))) {
+            throw new ClientException(
+                    ErrorKind.IO,
+                    "The client's last block is " + last + ", but the file's is " + blocks.getLastBlock(file));
+        }
+        if (last == null || openBlockId == 0) {
+            return 0;
+        }
+        checkBlockLength(blocks, lease, last.length());
+        return last.length();
+    }
+
+    /** Fails if {@code length} would cut off saved bytes of the open block, or exceeds the block size. */
+    private static void checkBlockLength(FileBlocks blocks, Lease lease, long length) throws ClientException {
+        Limits.checkRange(
+                ErrorKind.IO,
+                "The block's length",
+                length,
+                lease.getSavedBlockLength(),
+                blocks.getBlockSize(lease.getInode()));
+    }
+
+    /** Recognizes a repeat from its arguments, for a client that sends it under a new call id. */
+    private boolean isRepeatedAddBlock(Lease lease, @Nullable BlockVersion previous) {
+        int file = lease.getInode();
+        long openBlockId = blocks.findOpenBlock(file);
+        if (openBlockId == 0 || blocks.getLength(openBlockId) > 0) {
+            return false;
+        }
+        int openBlockIndex = inodes.getBlockCount(file) - 1;
+        if (previous == null) {
+            return openBlockIndex == lease.getFirstWrittenBlockIndex();
+        }
+        return previous.blockId() != openBlockId
+                && openBlockIndex > 0
+                && blocks.isVersionOf(previous, blocks.getBlockAt(file, openBlockIndex - 1));
+    }
+
+    /**
+     * Makes the client wait instead of failing or writing short, if its pipeline lacks nodes only because they are
+     * reconnecting, as all are after this server was paused.
+     */
+    private void checkNotReconnecting(int nodeCount, int minNodeCount, int expectedNodeCount) throws ClientException {
+        if (nodeCount < expectedNodeCount) {
+            int reconnectingCount = cluster.countReconnectingNodes();
+            if (reconnectingCount >= (nodeCount < minNodeCount ? 1 : MASS_RECONNECT_NODE_COUNT)) {
+                throw new ClientException(ErrorKind.RETRIABLE, reconnectingCount + " storage nodes are reconnecting");
+            }
+        }
+    }
+
+    private Lease requireWriterOfBlock(long blockId, String clientName) throws ClientException {
+        int file = blocks.findWrittenFile(blockId);
+        if (!tree.isWithin(file, DirectoryTree.ROOT)) {
+            // A writer whose file was deleted gets the same error whether or not its replicas are gone yet.
+            boolean deleted = !tree.isWithin(blocks.findOwner(blockId), DirectoryTree.ROOT);
+            throw new ClientException(
+                    deleted ? ErrorKind.FILE_NOT_FOUND : ErrorKind.IO,
+                    "Block " + blockId + " is not the open block of any file");
+        }
+        return leaseManager.requireLease(file, clientName);
+    }
+
+    private void checkIssued(BlockVersion block) throws ClientException {
+        Limits.checkRange(
+                ErrorKind.IO,
+                "The generation stamp",
+                block.generation(),
+                0,
+                blocks.getLastIssuedGeneration(block.blockId()));
+    }
+
+    private int[] requireNodes(List<String> names) throws ClientException {
+        int[] nodes = locator.findNodes(names);
+        if (nodes.length != names.size()) {
+            throw new ClientException(ErrorKind.IO, "Pipeline " + names + " has an unknown or repeated storage node");
+        }
+        return nodes;
+    }
+
+    private LocatedBlock locateOpenBlock(Lease lease) {
+        long blockId = blocks.getLastBlock(lease.getInode());
+        return locator.locateForWriting(
+                lease,
+                blocks.getVersion(blockId),
+                blocks.getLastBlockOffset(lease.getInode()),
+                blocks.getMembers(blockId));
+    }
+}
