@@ -1,21 +1,17 @@
 package org.keelfs.reference;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import javax.xml.stream.XMLOutputFactory;
-import javax.xml.stream.XMLStreamException;
-import javax.xml.stream.XMLStreamWriter;
+import org.keelfs.reference.client.ClientSettings;
 
 /** The jars of Apache HDFS 3.5.0, from which any of its daemons or tools can be started. */
 public record HdfsInstallation(Path libraryDirectory) {
@@ -51,7 +47,7 @@ public record HdfsInstallation(Path libraryDirectory) {
         for (String name : List.of("hdfs", "datanode", "journal", "static")) {
             Files.createDirectories(configurationDirectory.resolve("webapps").resolve(name));
         }
-        writeSettings(configurationDirectory.resolve("hdfs-site.xml"), settings);
+        ClientSettings.writeFile(configurationDirectory.resolve("hdfs-site.xml"), settings);
         try (InputStream input = requireNonNull(HdfsInstallation.class.getResourceAsStream("log4j.properties"))) {
             Files.copy(input, configurationDirectory.resolve("log4j.properties"), StandardCopyOption.REPLACE_EXISTING);
         }
@@ -75,21 +71,5 @@ public record HdfsInstallation(Path libraryDirectory) {
         return ChildProcess.start(
                 prepareCommand(directory, settings, jvmOptions, extraClassPath, mainClass, arguments),
                 directory.resolve("daemon.log"));
-    }
-
-    private static void writeSettings(Path file, Map<String, String> settings) throws IOException {
-        try (Writer output = Files.newBufferedWriter(file, UTF_8)) {
-            XMLStreamWriter xml = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(output);
-            xml.writeStartElement("configuration");
-            for (Map.Entry<String, String> setting : settings.entrySet()) {
-                xml.writeEmptyElement("property");
-                xml.writeAttribute("name", setting.getKey());
-                xml.writeAttribute("value", setting.getValue());
-            }
-            xml.writeEndDocument();
-            xml.close();
-        } catch (XMLStreamException error) {
-            throw new IOException("cannot write " + file, error);
-        }
     }
 }
