@@ -97,7 +97,12 @@ public final class MetadataMonitor implements NodeMonitor {
                 .addCounter(
                         "rpc_call_seconds",
                         "The time from decoding a call to answering it.",
-                        rpc.totalCallNanos() / 1e9);
+                        rpc.totalCallNanos() / 1e9)
+                .addLatencies(
+                        "rpc_latency_seconds",
+                        "The time from decoding a call to answering it, by method.",
+                        rpc.latenciesByMethod())
+                .addCounter("rpc_user_calls", "Answered Hadoop RPC calls by user.", "user", rpc.callCountsByUser());
         collectBlockMetrics(status, metrics);
         collectRepairMetrics(status, metrics);
     }

@@ -28,4 +28,19 @@ record RpcReply<R>(RpcCall call, BiConsumer<MessageWriter, R> encoder) implement
     public boolean isAbandoned() {
         return call.isAbandoned();
     }
+
+    @Override
+    public Runnable prepare(R result) {
+        return call.prepareResponse(output -> encoder.accept(output, result));
+    }
+
+    @Override
+    public boolean isBackpressured() {
+        return call.isBackpressured();
+    }
+
+    @Override
+    public void runWhenWritable(Runnable task) {
+        call.resume(task);
+    }
 }

@@ -23,7 +23,7 @@ final class FatalRpcException extends IOException {
         return switch (errorCode) {
             case FATAL_VERSION_MISMATCH -> "org.apache.hadoop.ipc.RPC$VersionMismatch";
             case FATAL_UNAUTHORIZED -> "org.apache.hadoop.security.AccessControlException";
-            default -> RpcConnection.SERVER_EXCEPTION;
+            default -> ResponseWriter.SERVER_EXCEPTION;
         };
     }
 }

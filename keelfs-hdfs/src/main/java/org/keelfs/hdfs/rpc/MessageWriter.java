@@ -16,7 +16,7 @@ import org.apache.hadoop.thirdparty.protobuf.MessageLite;
  */
 public final class MessageWriter {
     private static final int INITIAL_BYTES = 16 << 10;
-    private static final int MAX_RETAINED_BYTES = 1 << 20;
+    private static final int MAX_RETAINED_BYTES = 8 << 20;
     private static final int MAX_VARINT_BYTES = 10;
 
     private byte[] buffer = new byte[INITIAL_BYTES];

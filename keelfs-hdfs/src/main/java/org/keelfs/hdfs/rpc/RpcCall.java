@@ -12,6 +12,7 @@ public final class RpcCall {
     private final RpcRequestHeaderProto header;
     private final int requestBytes;
     private final long startNanos = System.nanoTime();
+    private String methodName = "unsupported";
 
     RpcCall(RpcConnection connection, RpcRequestHeaderProto header, int requestBytes) {
         this.connection = connection;
@@ -44,7 +45,30 @@ public final class RpcCall {
 
     /** Like {@link #respond}, with an encoder that writes the response's fields itself. */
     public void respondWithFields(Consumer<MessageWriter> encoder) {
-        connection.execute(() -> connection.writeResponse(this, encoder));
+        connection.execute(() -> connection.getResponses().writeResponse(this, encoder));
+    }
+
+    /**
+     * Encodes a response now, so that its size counts against the client at once, and returns the thread-safe action
+     * that completes the call with it. Completing or resuming the call in another way discards that response. Call
+     * this on the connection's network thread.
+     */
+    public Runnable prepareResponse(Consumer<MessageWriter> encoder) {
+        connection.getResponses().prepareResponse(this, encoder);
+        return () -> connection.execute(() -> connection.getResponses().writePreparedResponse(this));
+    }
+
+    /** Runs {@code task} on the network thread once there is memory for a response, unless the client leaves first. */
+    public void resume(Runnable task) {
+        connection.execute(() -> {
+            connection.getResponses().discardPreparedResponse(this);
+            connection.resumeCall(task);
+        });
+    }
+
+    /** Returns whether the client or its user has too many unsent responses. */
+    public boolean isBackpressured() {
+        return connection.isBackpressured();
     }
 
     /** Fails the call. Hadoop clients act on the exact {@code exceptionClassName}. */
@@ -53,7 +77,15 @@ public final class RpcCall {
     }
 
     void fail(RpcErrorCodeProto errorCode, String exceptionClassName, String message) {
-        connection.execute(() -> connection.writeError(this, errorCode, exceptionClassName, message));
+        connection.execute(() -> connection.getResponses().writeError(this, errorCode, exceptionClassName, message));
+    }
+
+    String getMethodName() {
+        return methodName;
+    }
+
+    void setMethodName(String methodName) {
+        this.methodName = methodName;
     }
 
     int getRequestBytes() {

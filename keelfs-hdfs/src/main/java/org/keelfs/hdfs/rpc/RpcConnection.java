@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.ERROR_APPLICATION;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.ERROR_NO_SUCH_METHOD;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.ERROR_NO_SUCH_PROTOCOL;
-import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.ERROR_SERIALIZING_RESPONSE;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_DESERIALIZING_REQUEST;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_INVALID_RPC_HEADER;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_UNAUTHORIZED;
@@ -20,9 +19,10 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Consumer;
 import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.IpcConnectionContextProto;
 import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcKindProto;
@@ -32,33 +32,34 @@ import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.Rpc
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcSaslProto;
 import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
-import org.apache.hadoop.thirdparty.protobuf.CodedOutputStream;
 import org.apache.hadoop.thirdparty.protobuf.ExtensionRegistryLite;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client connection: handshake, request decoding, backpressure and response encoding. Apart
- * from {@link #execute}, it runs on the channel's event loop.
+ * One client connection: handshake, request decoding and backpressure. Unless a method says
+ * otherwise, it runs on the channel's event loop.
  *
  * <p>It accumulates input itself, because {@link ByteToMessageDecoder} keeps reading the socket
  * while its decoder consumes nothing, which would defeat backpressure.
  */
 final class RpcConnection extends ChannelInboundHandlerAdapter {
-    static final String SERVER_EXCEPTION = "org.apache.hadoop.ipc.RpcServerException";
-
     private static final Logger LOG = LoggerFactory.getLogger(RpcConnection.class);
     private static final ExtensionRegistryLite NO_EXTENSIONS = ExtensionRegistryLite.getEmptyRegistry();
     private static final int CLIENT_ID_BYTES = 16;
     private static final int MAX_USER_BYTES = 255;
     private static final int INVALID_CALL_ID = -1;
 
-    private static final FastThreadLocal<MessageWriter> WRITERS = new FastThreadLocal<>() {
-        @Override
-        protected MessageWriter initialValue() {
-            return new MessageWriter();
-        }
-    };
+    /** The input that is read ahead. A larger frame is read only once its user has memory for all of it. */
+    static final int READ_AHEAD_BYTES = 16 << 10;
+
+    /** The estimated size of the objects that stand for a call in flight. */
+    private static final int CALL_OVERHEAD_BYTES = 768;
+
+    /** A connection with this many bytes of unsent responses starts no call. */
+    private static final int MAX_RESPONSE_BYTES = 256 << 10;
+
+    private static final int BULK_RESPONSE_BYTES = 64 << 10;
 
     private static final FastThreadLocal<MethodHeaderCache> METHOD_HEADERS = new FastThreadLocal<>() {
         @Override
@@ -66,6 +67,10 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
             return new MethodHeaderCache();
         }
     };
+
+    private interface Decoder {
+        void decode() throws IOException;
+    }
 
     private enum State {
         AWAITING_PREAMBLE,
@@ -79,14 +84,27 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
     private final Map<String, RpcProtocol> protocols;
     private final RpcLimits limits;
     private final RpcStatistics.Counters counters;
-    private final Runnable flushTask = this::flushResponses;
+    private final CallScheduler scheduler;
+    private final ResponseWriter responses;
+
+    /** Calls in flight that wait to be computed again. They go before new calls. */
+    private final Queue<Runnable> resumedCalls = new ArrayDeque<>(0);
 
     private State state = State.AWAITING_PREAMBLE;
     private String user = "";
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private int pendingCallCount;
-    private long pendingRequestBytes;
-    private boolean flushScheduled;
+    private CallScheduler.UserAccount account;
+    private long requestBytes;
+    private long responseBytes;
+
+    /** The size of the next frame with its length field, if it is large and counts in {@code requestBytes}; otherwise 0. */
+    private int reservedFrameBytes;
+
+    private long reservationNanos;
+    private boolean enqueued;
+    private boolean bulk;
+    private volatile boolean backpressured;
 
     /** Creates the handler of {@code channel}. {@code protocols} is keyed by protocol name. */
     RpcConnection(
@@ -94,12 +112,29 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
             String clientHost,
             Map<String, RpcProtocol> protocols,
             RpcLimits limits,
-            RpcStatistics.Counters counters) {
+            RpcStatistics.Counters counters,
+            CallScheduler scheduler) {
         this.counters = counters;
         this.channel = channel;
         this.clientHost = clientHost;
         this.protocols = protocols;
         this.limits = limits;
+        this.scheduler = scheduler;
+        responses = new ResponseWriter(channel, this);
+        account = scheduler.addConnection(user, this);
+    }
+
+    CallScheduler.UserAccount getAccount() {
+        return account;
+    }
+
+    ResponseWriter getResponses() {
+        return responses;
+    }
+
+    /** Returns whether the connection or its user lately had too many unsent responses. Thread-safe. */
+    boolean isBackpressured() {
+        return backpressured;
     }
 
     String getUser() {
@@ -133,18 +168,23 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), input, (ByteBuf) message);
-        decodeInput();
-    }
-
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-        scheduleFlush();
+        if (state != State.OPEN) {
+            decodeInput(this::decodeHandshake);
+        }
+        updateReading();
+        requestTurn();
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         state = State.CLOSED;
         releaseInput();
+        resumedCalls.clear();
+        responses.discardPreparedResponses();
+        scheduler.removeConnection(this);
+        account.responseMemory.addBytes(-responseBytes);
+        account.requestMemory.addBytes(-requestBytes);
+        scheduler.onMemoryReleased();
     }
 
     @Override
@@ -163,33 +203,105 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private boolean canAcceptCall() {
-        return state != State.CLOSED
-                && pendingCallCount < limits.maxCallsPerConnection()
-                && pendingRequestBytes < limits.maxFrameBytes()
-                && channel.isWritable();
+    /** Runs {@code task} in the connection's turn, once there is memory for its response. */
+    void resumeCall(Runnable task) {
+        if (state == State.OPEN) {
+            resumedCalls.add(task);
+            requestTurn();
+        }
     }
 
-    private void decodeInput() {
+    /** Queues this connection in the scheduler if it has a call to start. */
+    void requestTurn() {
+        if (!enqueued && hasNextCall()) {
+            enqueued = true;
+            scheduler.enqueueConnection(this, bulk);
+        }
+    }
+
+    private boolean hasNextCall() {
+        if (state != State.OPEN || responseBytes >= MAX_RESPONSE_BYTES) {
+            return false;
+        } else if (!resumedCalls.isEmpty()) {
+            return true;
+        } else if (reservedFrameBytes > 0) {
+            return input.isReadable(reservedFrameBytes);
+        } else if (!input.isReadable(Integer.BYTES)
+                || pendingCallCount >= limits.maxCallsPerConnection()
+                || requestBytes - (long) pendingCallCount * CALL_OVERHEAD_BYTES >= limits.maxFrameBytes()) {
+            return false;
+        }
+        long frameBytes = Integer.BYTES + input.getUnsignedInt(input.readerIndex());
+        return frameBytes > Math.min(READ_AHEAD_BYTES, Integer.BYTES + limits.maxFrameBytes())
+                || frameBytes <= input.readableBytes();
+    }
+
+    boolean hasMemoryForNextCall() {
+        return !account.responseMemory.isExhausted()
+                && (!resumedCalls.isEmpty() || reservedFrameBytes > 0 || !account.requestMemory.isExhausted());
+    }
+
+    void startNextCall() {
+        enqueued = false;
+        if (!hasNextCall() || !isOpen()) {
+            return;
+        }
+        if (!hasMemoryForNextCall()) {
+            scheduler.blockConnection(this);
+            return;
+        }
+        updateBackpressure();
+        decodeInput(this::decodeNextCall);
+        updateReading();
+        requestTurn();
+    }
+
+    private void decodeNextCall() throws IOException {
+        if (!resumedCalls.isEmpty()) {
+            resumedCalls.remove().run();
+        } else if (hasCompleteFrame()) {
+            addRequestBytes(-reservedFrameBytes);
+            reservedFrameBytes = 0;
+            decodeFrame();
+        } else {
+            reservedFrameBytes = Integer.BYTES + input.getInt(input.readerIndex());
+            reservationNanos = System.nanoTime();
+            addRequestBytes(reservedFrameBytes);
+        }
+    }
+
+    private void decodeHandshake() throws IOException {
+        if (state == State.AWAITING_PREAMBLE && input.isReadable(RpcFrames.PREAMBLE_BYTES)) {
+            decodePreamble();
+        }
+        while (state == State.AWAITING_CONTEXT && hasCompleteFrame()) {
+            decodeFrame();
+        }
+    }
+
+    /** Runs {@code decoder}, whose failure closes this connection only. */
+    private void decodeInput(Decoder decoder) {
         try {
-            if (state == State.AWAITING_PREAMBLE && input.isReadable(RpcFrames.PREAMBLE_BYTES)) {
-                decodePreamble();
-            }
-            while (state != State.AWAITING_PREAMBLE && canAcceptCall() && hasCompleteFrame()) {
-                decodeFrame();
-            }
+            decoder.decode();
         } catch (FatalRpcException e) {
             abort(e);
         } catch (IOException e) {
             abort(FATAL_DESERIALIZING_REQUEST, "malformed frame: " + e.getMessage());
+        } catch (RuntimeException | OutOfMemoryError e) {
+            // Netty reports exhausted direct memory as an error, which must not stop the scheduler.
+            channel.pipeline().fireExceptionCaught(e);
         }
+    }
+
+    private void updateReading() {
         if (state == State.CLOSED || !input.isReadable()) {
             releaseInput();
         } else {
             input.discardSomeReadBytes();
         }
-        if (channel.config().isAutoRead() != canAcceptCall()) {
-            channel.config().setAutoRead(canAcceptCall());
+        boolean reading = state != State.CLOSED && !input.isReadable(Math.max(READ_AHEAD_BYTES, reservedFrameBytes));
+        if (channel.config().isAutoRead() != reading) {
+            channel.config().setAutoRead(reading);
         }
     }
 
@@ -269,7 +381,9 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
                     FATAL_UNAUTHORIZED,
                     "the user name must be 1 to " + MAX_USER_BYTES + " bytes without control characters");
         }
+        scheduler.removeConnection(this);
         user = statedUser;
+        account = scheduler.addConnection(user, this);
         state = State.OPEN;
     }
 
@@ -278,7 +392,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
         RequestHeaderProto target = readMethodHeader(frame, length);
         RpcCall call = new RpcCall(this, header, length);
         pendingCallCount++;
-        pendingRequestBytes += length;
+        addRequestBytes(length + CALL_OVERHEAD_BYTES);
         RpcProtocol protocol = protocols.get(target.getDeclaringClassProtocolName());
         if (protocol == null) {
             call.fail(
@@ -295,6 +409,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
                     "KeelFS does not support the call " + target.getMethodName());
             return;
         }
+        call.setMethodName(target.getMethodName());
         try {
             method.invoke(call, frame);
         } catch (IllegalArgumentException e) {
@@ -326,73 +441,55 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    void writeResponse(RpcCall call, Consumer<MessageWriter> encoder) {
-        if (state == State.CLOSED) {
-            return;
-        }
-        MessageWriter output = WRITERS.get();
-        output.endMessage(beginHeader(output, call, RpcStatusProto.SUCCESS));
-        try {
-            int response = output.beginDelimitedMessage();
-            encoder.accept(output);
-            output.endMessage(response);
-        } catch (RuntimeException e) {
-            output.clear();
-            LOG.error("Could not encode a response to {}", clientHost, e);
-            writeError(call, ERROR_SERIALIZING_RESPONSE, SERVER_EXCEPTION, e.toString());
-            return;
-        }
-        writeFrame(call, output);
-    }
-
-    void writeError(RpcCall call, RpcErrorCodeProto errorCode, String exceptionClassName, String message) {
-        if (state != State.CLOSED) {
-            counters.recordError();
-            MessageWriter output = WRITERS.get();
-            int header = beginHeader(output, call, RpcStatusProto.ERROR);
-            output.writeInteger(RpcResponseHeaderProto.ERRORDETAIL_FIELD_NUMBER, errorCode.getNumber());
-            output.writeString(RpcResponseHeaderProto.EXCEPTIONCLASSNAME_FIELD_NUMBER, exceptionClassName);
-            output.writeString(RpcResponseHeaderProto.ERRORMSG_FIELD_NUMBER, message);
-            output.endMessage(header);
-            writeFrame(call, output);
-        }
-    }
-
-    /** Starts the response's header, and returns the argument of {@link MessageWriter#endMessage}. */
-    private static int beginHeader(MessageWriter output, RpcCall call, RpcStatusProto status) {
-        RpcRequestHeaderProto request = call.getHeader();
-        int header = output.beginDelimitedMessage();
-        output.writeInteger(RpcResponseHeaderProto.CALLID_FIELD_NUMBER, request.getCallId());
-        output.writeInteger(RpcResponseHeaderProto.STATUS_FIELD_NUMBER, status.getNumber());
-        output.writeInteger(RpcResponseHeaderProto.SERVERIPCVERSIONNUM_FIELD_NUMBER, RpcFrames.VERSION);
-        output.writeBytes(RpcResponseHeaderProto.CLIENTID_FIELD_NUMBER, request.getClientId());
-        // The field is a sint32.
-        output.writeInteger(
-                RpcResponseHeaderProto.RETRYCOUNT_FIELD_NUMBER,
-                Integer.toUnsignedLong(CodedOutputStream.encodeZigZag32(request.getRetryCount())));
-        return header;
-    }
-
-    private void writeFrame(RpcCall call, MessageWriter output) {
-        channel.write(output.takeFrame(channel.alloc()), channel.voidPromise());
-        counters.recordCall(System.nanoTime() - call.getStartNanos());
+    /** Accounts for a call whose response has been handed to the channel. */
+    void onCallAnswered(RpcCall call, boolean failed) {
+        counters.recordCall(call.getMethodName(), user, System.nanoTime() - call.getStartNanos(), failed);
         pendingCallCount--;
-        pendingRequestBytes -= call.getRequestBytes();
-        scheduleFlush();
+        addRequestBytes(-call.getRequestBytes() - CALL_OVERHEAD_BYTES);
+        requestTurn();
     }
 
-    /** Queues one flush behind the responses already queued, so that they share a system call. */
-    private void scheduleFlush() {
-        if (!flushScheduled) {
-            flushScheduled = true;
-            execute(flushTask);
+    void addResponseBytes(long deltaBytes) {
+        if (state == State.OPEN) {
+            responseBytes += deltaBytes;
+            account.responseMemory.addBytes(deltaBytes);
+            updateBackpressure();
+            if (deltaBytes < 0) {
+                scheduler.onMemoryReleased();
+                requestTurn();
+            } else {
+                bulk = deltaBytes > BULK_RESPONSE_BYTES;
+            }
         }
     }
 
-    private void flushResponses() {
-        flushScheduled = false;
-        channel.flush();
-        decodeInput();
+    private void updateBackpressure() {
+        boolean exhausted = responseBytes >= MAX_RESPONSE_BYTES || account.responseMemory.isExhausted();
+        if (backpressured != exhausted) {
+            backpressured = exhausted;
+        }
+    }
+
+    private void addRequestBytes(long deltaBytes) {
+        requestBytes += deltaBytes;
+        account.requestMemory.addBytes(deltaBytes);
+        if (deltaBytes < 0) {
+            scheduler.onMemoryReleased();
+        }
+    }
+
+    /** Closes the connection if it has neither taken a response nor completed a large request since {@code nanos}. */
+    void closeIfStalledSince(long nanos) {
+        if (responses.isStalledSince(nanos)
+                || (reservedFrameBytes > input.readableBytes() && reservationNanos - nanos < 0)) {
+            LOG.warn(
+                    "Closing the RPC connection from {}: it has stalled for {}, and user {} has exhausted its share of {}",
+                    clientHost,
+                    limits.stallTimeout(),
+                    user,
+                    RpcSettings.BUFFER_MEMORY.name());
+            closeChannel();
+        }
     }
 
     private void abort(RpcErrorCodeProto errorCode, String message) {

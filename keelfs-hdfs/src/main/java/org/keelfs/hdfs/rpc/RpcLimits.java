@@ -10,5 +10,13 @@ import java.time.Duration;
  * @param maxCallsPerConnection a connection with this many unanswered calls is not read
  * @param maxConnections further connections are closed at once
  * @param handshakeTimeout a connection that has not sent its context by then is closed
+ * @param bufferBytes the memory for all unanswered requests and unsent responses
+ * @param stallTimeout a connection that stalls for this long is closed if its user is out of memory
  */
-record RpcLimits(int maxFrameBytes, int maxCallsPerConnection, int maxConnections, Duration handshakeTimeout) {}
+record RpcLimits(
+        int maxFrameBytes,
+        int maxCallsPerConnection,
+        int maxConnections,
+        Duration handshakeTimeout,
+        long bufferBytes,
+        Duration stallTimeout) {}

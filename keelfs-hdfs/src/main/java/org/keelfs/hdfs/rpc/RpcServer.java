@@ -1,6 +1,9 @@
 package org.keelfs.hdfs.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -8,14 +11,16 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.netty.DescriptorTable;
@@ -30,18 +35,35 @@ public final class RpcServer implements AutoCloseable {
     /** The listener shares its thread with connections. With Netty's 16, new clients would queue behind their backlog. */
     private static final int MAX_ACCEPTS_PER_POLL = 512;
 
+    /** Holds an ordinary call. A read that fills its buffer costs a second system call. */
+    private static final int MIN_READ_BYTES = 1024;
+
     private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
     private final RpcStatistics.Counters counters = new RpcStatistics.Counters();
     private final Map<String, RpcProtocol> protocolsByName;
     private final TrustedNetworks trustedNetworks;
     private final RpcLimits limits;
+    private final Map<EventExecutor, CallScheduler> schedulersByThread = new HashMap<>();
     private @Nullable Channel listener;
 
     /** Creates a server that does not bind {@code address}, and has only the connections of {@link #acceptConnection}. */
-    public RpcServer(InetSocketAddress address, Configuration configuration, List<RpcProtocol> protocols) {
+    public RpcServer(
+            InetSocketAddress address,
+            Configuration configuration,
+            List<RpcProtocol> protocols,
+            EventLoopGroup eventLoops) {
         protocolsByName = protocols.stream().collect(Collectors.toMap(RpcProtocol::getName, protocol -> protocol));
         trustedNetworks = TrustedNetworks.forListener(address, configuration);
         limits = RpcSettings.getLimits(configuration);
+        long threadCount = StreamSupport.stream(eventLoops.spliterator(), false).count();
+        for (EventExecutor thread : eventLoops) {
+            schedulersByThread.put(
+                    thread,
+                    new CallScheduler(
+                            thread,
+                            limits.bufferBytes() / threadCount,
+                            limits.stallTimeout().toNanos()));
+        }
     }
 
     /**
@@ -55,7 +77,7 @@ public final class RpcServer implements AutoCloseable {
             Configuration configuration,
             List<RpcProtocol> protocols)
             throws IOException {
-        this(address, configuration, protocols);
+        this(address, configuration, protocols, eventLoops);
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(NettyTransport.SERVER_CHANNEL)
@@ -65,6 +87,10 @@ public final class RpcServer implements AutoCloseable {
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childOption(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new AdaptiveRecvByteBufAllocator(
+                                MIN_READ_BYTES, MIN_READ_BYTES, RpcConnection.READ_AHEAD_BYTES))
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
@@ -81,7 +107,7 @@ public final class RpcServer implements AutoCloseable {
     }
 
     public InetSocketAddress getAddress() {
-        return (InetSocketAddress) Objects.requireNonNull(listener).localAddress();
+        return (InetSocketAddress) requireNonNull(listener).localAddress();
     }
 
     /**
@@ -129,7 +155,12 @@ public final class RpcServer implements AutoCloseable {
             channel.closeFuture().addListener(future -> connections.remove(channel));
             channel.pipeline()
                     .addLast(new RpcConnection(
-                            channel, peer.getAddress().getHostAddress(), protocolsByName, limits, counters));
+                            channel,
+                            peer.getAddress().getHostAddress(),
+                            protocolsByName,
+                            limits,
+                            counters,
+                            requireNonNull(schedulersByThread.get(channel.eventLoop()))));
         }
     }
 }

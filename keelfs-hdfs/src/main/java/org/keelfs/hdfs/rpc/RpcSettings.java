@@ -33,6 +33,16 @@ public final class RpcSettings {
     static final ConfigKey<Duration> HANDSHAKE_TIMEOUT = ConfigKey.ofPositiveDuration(
             "rpc.handshake-timeout", "30s", "A Hadoop RPC connection that has not named its user by then is closed.");
 
+    static final ConfigKey<Long> BUFFER_MEMORY = ConfigKey.ofBytes(
+            "rpc.buffer-memory",
+            "512MiB",
+            1 << 20,
+            "The memory for unanswered Hadoop RPC requests and unsent responses. One user gets at most half of it, and"
+                    + " then waits.");
+    static final ConfigKey<Duration> STALL_TIMEOUT = ConfigKey.ofPositiveDuration(
+            "rpc.stall-timeout",
+            "2s",
+            "While a user waits for buffer memory, its connections that take no response for this long are closed.");
     static final ConfigKey<Integer> THREADS = ConfigKey.ofInt(
             "rpc.threads",
             0,
@@ -41,7 +51,14 @@ public final class RpcSettings {
             "The network threads of a metadata server's Hadoop RPC; 0 means a third of the processors.");
 
     public static final List<ConfigKey<?>> KEYS = List.of(
-            TRUSTED_NETWORKS, THREADS, MAX_REQUEST_SIZE, MAX_CALLS_PER_CONNECTION, MAX_CONNECTIONS, HANDSHAKE_TIMEOUT);
+            TRUSTED_NETWORKS,
+            THREADS,
+            MAX_REQUEST_SIZE,
+            MAX_CALLS_PER_CONNECTION,
+            MAX_CONNECTIONS,
+            HANDSHAKE_TIMEOUT,
+            BUFFER_MEMORY,
+            STALL_TIMEOUT);
 
     private RpcSettings() {}
 
@@ -50,7 +67,9 @@ public final class RpcSettings {
                 (int) Math.min(configuration.get(MAX_REQUEST_SIZE), 1 << 30),
                 configuration.get(MAX_CALLS_PER_CONNECTION),
                 configuration.get(MAX_CONNECTIONS),
-                configuration.get(HANDSHAKE_TIMEOUT));
+                configuration.get(HANDSHAKE_TIMEOUT),
+                configuration.get(BUFFER_MEMORY),
+                configuration.get(STALL_TIMEOUT));
     }
 
     public static int getThreadCount(Configuration configuration, int processorCount) {

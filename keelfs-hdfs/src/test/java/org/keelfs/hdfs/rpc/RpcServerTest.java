@@ -4,6 +4,7 @@ import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderPr
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto.FATAL;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.ByteArrayOutputStream;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcSaslProto;
@@ -35,9 +37,13 @@ import org.keelfs.core.netty.NettyTransport;
 class RpcServerTest {
     private static final String PROTOCOL = "test";
 
+    /** More than the sockets' buffers hold. */
+    private static final int HUGE_RESPONSE_BYTES = 24 << 20;
+
     private final EventLoopGroup eventLoops = NettyTransport.createGroup("rpc-test", 1);
     private final BlockingQueue<RpcCall> heldCalls = new LinkedBlockingQueue<>();
     private final List<AutoCloseable> resources = new ArrayList<>();
+    private final AtomicInteger hugeCallCount = new AtomicInteger();
     private RpcServer server;
 
     @BeforeEach
@@ -172,9 +178,7 @@ class RpcServerTest {
     void stopsDecodingAtCallLimitAndResumesAfterResponse() throws Exception {
         startServer(Map.of("rpc.max-calls-per-connection", "2"));
         RawRpcClient greedyClient = connect().sendHandshake("ana");
-        ByteArrayOutputStream calls = new ByteArrayOutputStream();
-        IntStream.range(0, 3).forEach(callId -> calls.writeBytes(encodeCall(callId, "hold", "")));
-        greedyClient.sendBytes(calls.toByteArray());
+        greedyClient.sendBytes(encodeCalls(3, "hold", ""));
         heldCalls.take();
         RpcCall secondCall = heldCalls.take();
 
@@ -214,6 +218,91 @@ class RpcServerTest {
         assertServes(connect().sendHandshake("ana"));
     }
 
+    @Test
+    void computesOneLargeResponseAtATimeForClientThatDoesNotRead() throws IOException {
+        RawRpcClient stalledClient = connect().sendHandshake("ana");
+        stalledClient.sendBytes(encodeCalls(4, "huge", ""));
+        await().until(() -> hugeCallCount.get() > 0);
+
+        RawRpcClient healthyClient = connect().sendHandshake("ana");
+        for (int round = 0; round < 5; round++) {
+            assertServes(healthyClient);
+        }
+        assertThat(hugeCallCount).hasValue(1);
+        for (int callId = 0; callId < 4; callId++) {
+            assertThat(stalledClient.readResponse().header().getCallId()).isEqualTo(callId);
+        }
+    }
+
+    @Test
+    void blocksOnlyTheUserAboveItsShareAndSkipsCallersThatLeft() throws IOException {
+        startServer(Map.of("rpc.buffer-memory", "80MiB", "rpc.stall-timeout", "1h"));
+        RawRpcClient stalledClient = connect().sendHandshake("ana");
+        stalledClient.sendBytes(encodeCall(0, "huge", ""));
+        await().until(() -> hugeCallCount.get() == 1);
+        RawRpcClient leavingClient = connect().sendHandshake("ana");
+        leavingClient.sendBytes(encodeCall(0, "huge", ""));
+        RawRpcClient waitingClient = connect().sendHandshake("ana");
+        waitingClient.sendBytes(encodeCall(5, "huge", ""));
+
+        assertServes(connect().sendHandshake("ben"));
+        leavingClient.close();
+        await().until(() -> server.getStatistics().connectionCount() == 3);
+        assertThat(hugeCallCount).hasValue(1);
+
+        stalledClient.close();
+        assertThat(waitingClient.readResponse().header().getCallId()).isEqualTo(5);
+        assertThat(hugeCallCount).hasValue(2);
+    }
+
+    @Test
+    void closesStalledConnectionOfUserAboveItsShare() throws IOException {
+        startServer(Map.of("rpc.buffer-memory", "80MiB", "rpc.stall-timeout", "50ms"));
+        connect().sendHandshake("ana").sendBytes(encodeCall(0, "huge", ""));
+        await().until(() -> hugeCallCount.get() == 1);
+
+        assertServes(connect().sendHandshake("ana"));
+        assertThat(server.getStatistics().connectionCount()).isEqualTo(1);
+    }
+
+    @Test
+    void resumesCallWhileRequestsExhaustTheUsersShare() throws Exception {
+        startServer(Map.of("rpc.buffer-memory", "4MiB"));
+        RawRpcClient client = connect().sendHandshake("ana");
+        client.sendBytes(encodeCall(1, "hold", "x".repeat(1_200_000)));
+        client.sendBytes(encodeCall(2, "hold", ""));
+        RpcCall firstCall = heldCalls.take();
+        assertServes(connect().sendHandshake("ben"));
+        assertThat(heldCalls).isEmpty();
+
+        firstCall.resume(() -> firstCall.respond(StringValue::getDefaultInstance));
+        assertThat(client.readResponse().header().getCallId()).isEqualTo(1);
+        assertThat(heldCalls.take().getHeader().getCallId()).isEqualTo(2);
+    }
+
+    @Test
+    void countsCallsByMethodAndUser() throws IOException {
+        RawRpcClient client = connect().sendHandshake("ana");
+        assertServes(client);
+        client.sendBytes(encodeCall(1, "noSuchMethod", ""));
+        client.readResponse();
+        assertServes(connect().sendHandshake("ben"));
+
+        RpcStatistics statistics = server.getStatistics();
+        assertThat(statistics.callCountsByUser()).isEqualTo(Map.of("ana", 2L, "ben", 1L));
+        assertThat(statistics.latenciesByMethod()).containsOnlyKeys("echo", "unsupported");
+        assertThat(statistics.latenciesByMethod().get("echo").bucketCounts().stream()
+                        .mapToLong(Long::longValue)
+                        .sum())
+                .isEqualTo(2);
+    }
+
+    private static byte[] encodeCalls(int callCount, String method, String argument) {
+        ByteArrayOutputStream calls = new ByteArrayOutputStream();
+        IntStream.range(0, callCount).forEach(callId -> calls.writeBytes(encodeCall(callId, method, argument)));
+        return calls.toByteArray();
+    }
+
     private void startServer(Map<String, String> settings) throws IOException {
         StringValue largeValue = StringValue.of("x".repeat(100_000));
         RpcProtocol protocol = new RpcProtocol(PROTOCOL)
@@ -223,6 +312,11 @@ class RpcServerTest {
                         (call, request) ->
                                 call.respond(() -> StringValue.of(call.getUser() + ":" + request.getValue())))
                 .addMethod("large", StringValue.parser(), (call, request) -> call.respond(() -> largeValue))
+                .addMethod("huge", StringValue.parser(), (call, request) -> {
+                    hugeCallCount.incrementAndGet();
+                    call.prepareResponse(output -> output.writeBytes(1, new byte[HUGE_RESPONSE_BYTES]))
+                            .run();
+                })
                 .addMethod("hold", StringValue.parser(), (call, request) -> heldCalls.add(call));
         server = new RpcServer(
                 eventLoops,

@@ -10,4 +10,30 @@ public interface Reply<R> {
     default boolean isAbandoned() {
         return false;
     }
+
+    /**
+     * Does the work of {@link #succeed} short of sending, and returns the thread-safe action that sends {@code result}.
+     * The call may still get another outcome instead. Only the thread that submitted the call may use this.
+     */
+    default Runnable prepare(R result) {
+        return () -> succeed(result);
+    }
+
+    /** Returns whether the client has too many unsent replies, so that no further result should be computed yet (I14). */
+    default boolean isBackpressured() {
+        return false;
+    }
+
+    /** Runs {@code task} on the thread that submitted the call once backpressure ends, or never if the client leaves. */
+    default void runWhenWritable(Runnable task) {
+        task.run();
+    }
+
+    /**
+     * Starts a query that has waited again from the beginning, on the thread that submitted it, and returns true. If it
+     * returns false, the caller must answer the query itself.
+     */
+    default boolean tryResubmit() {
+        return false;
+    }
 }

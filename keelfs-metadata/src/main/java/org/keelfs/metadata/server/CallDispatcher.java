@@ -11,6 +11,7 @@ import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.FairQueue;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -23,15 +24,12 @@ import org.keelfs.metadata.namespace.read.QueryResult;
  * Moves client calls to the apply thread, and there runs, holds or refuses each according to the server's role.
  *
  * <p>A client backs off after every refusal, so a server that may be about to become active holds calls instead. The
- * front end bounds the calls in flight on each connection, which bounds the queues and keeps them fair.
+ * front end bounds the calls in flight, and so the queues. Users share the apply thread's time equally (I14).
  *
  * <p>The apply thread is the bottleneck, and waking another thread costs it as much as an edit. So it passes the queries
  * that the callers' threads have computed through the commit gate as a whole list, and another thread hands out replies.
  */
 final class CallDispatcher implements ClientService {
-    /** The calls run between two polls of the journal's connections. */
-    private static final int MAX_BATCH_CALL_COUNT = 256;
-
     private static final Duration HELD_CALL_CHECK_INTERVAL = Duration.ofMillis(2);
 
     /** Scanning every client's held calls at each check would take much of the apply thread away from a replay. */
@@ -59,6 +57,7 @@ final class CallDispatcher implements ClientService {
     private final AtomicReference<@Nullable ComputedCalls> computedCalls = new AtomicReference<>();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final Queue<HeldCall> heldCalls = new ArrayDeque<>();
+    private final FairQueue<String, QueuedCall<?>> callsByUser;
     private boolean checkScheduled;
     private Route.@Nullable Hold scannedHold;
     private long nextScanNanos;
@@ -71,6 +70,7 @@ final class CallDispatcher implements ClientService {
         this.applyLoop = applyLoop;
         this.clock = clock;
         this.router = router;
+        callsByUser = new FairQueue<>(clock::nowNanos);
     }
 
     @Override
@@ -106,15 +106,19 @@ final class CallDispatcher implements ClientService {
             servingGate = handler;
         }
         confirmComputedCalls(handler);
-        for (int callCount = 0; callCount < MAX_BATCH_CALL_COUNT; callCount++) {
-            QueuedCall<?> call =
-                    heldCalls.isEmpty() ? arrivals.poll() : heldCalls.remove().call();
-            if (call == null) {
-                return;
+        for (HeldCall held = heldCalls.poll(); held != null; held = heldCalls.poll()) {
+            // The callers' threads work through a backlog of queries in parallel, and within their memory limits.
+            if (!held.call().tryResubmit()) {
+                callsByUser.add(held.call().context.user(), held.call());
             }
-            call.runWith(handler);
         }
-        scheduleDrain();
+        for (QueuedCall<?> call = arrivals.poll(); call != null; call = arrivals.poll()) {
+            callsByUser.add(call.context.user(), call);
+        }
+        callsByUser.runSlice(call -> call.runWith(handler));
+        if (!callsByUser.isEmpty()) {
+            scheduleDrain();
+        }
     }
 
     private void confirmComputedCalls(CommitGate handler) {
@@ -143,6 +147,9 @@ final class CallDispatcher implements ClientService {
             arrivals.add(rest.call());
         }
         long nowNanos = clock.nowNanos();
+        while (!callsByUser.isEmpty()) {
+            callsByUser.runSlice(call -> holdOrRefuse(new HeldCall(call, nowNanos), hold, nowNanos));
+        }
         for (QueuedCall<?> call = arrivals.poll(); call != null; call = arrivals.poll()) {
             holdOrRefuse(new HeldCall(call, nowNanos), hold, nowNanos);
         }
@@ -182,8 +189,8 @@ final class CallDispatcher implements ClientService {
         private final Reply<R> reply;
         private final @Nullable CommitGate resultGate;
 
-        /** Computed by {@code resultGate}, and valid only in that gate's epoch. */
-        private final @Nullable QueryResult<R> result;
+        /** Sends what {@code resultGate} computed, which is valid only in that gate's epoch. */
+        private final @Nullable QueryResult<Runnable> result;
 
         QueuedCall(
                 CallContext context,
@@ -195,7 +202,8 @@ final class CallDispatcher implements ClientService {
             this.request = request;
             this.reply = reply;
             this.resultGate = resultGate;
-            this.result = result;
+            this.result =
+                    result == null ? null : new QueryResult<>(reply.prepare(result.value()), result.transactionId());
         }
 
         @Override
@@ -213,11 +221,20 @@ final class CallDispatcher implements ClientService {
             return reply.isAbandoned();
         }
 
+        @Override
+        public boolean tryResubmit() {
+            if (!(request instanceof ClientRequest.Query)) {
+                return false;
+            }
+            replyThread.execute(() -> reply.runWhenWritable(() -> submit(context, request, reply)));
+            return true;
+        }
+
         boolean tryRelease(CommitGate confirmedGate, long committedId) {
             if (result == null || resultGate != confirmedGate || result.transactionId() > committedId) {
                 return false;
             }
-            reply.succeed(result.value());
+            result.value().run();
             return true;
         }
 
@@ -226,8 +243,9 @@ final class CallDispatcher implements ClientService {
             if (isAbandoned()) {
                 refuse("The client closed its connection");
             } else if (result != null && resultGate == handler) {
-                handler.releaseResult(result.value(), this);
-            } else {
+                Runnable sender = result.value();
+                handler.releaseResult(() -> replyThread.execute(sender));
+            } else if (!(reply.isBackpressured() && tryResubmit())) {
                 handler.submit(context, request, this);
             }
         }

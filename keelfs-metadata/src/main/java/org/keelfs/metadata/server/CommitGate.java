@@ -58,9 +58,13 @@ final class CommitGate {
         return confirming;
     }
 
-    /** Answers with a result from this gate's {@link #tryQuery}, once every record applied so far has committed. */
-    <R> void releaseResult(R result, Reply<R> reply) {
-        new GatedReply<>(reply, false).succeed(result);
+    /** Runs {@code sender} of a result of this gate's {@link #tryQuery}, once every record applied so far has committed. */
+    void releaseResult(Runnable sender) {
+        uncommittedReplyCount++;
+        editLog.runWhenCommitted(() -> {
+            uncommittedReplyCount--;
+            sender.run();
+        });
     }
 
     <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
@@ -114,6 +118,15 @@ final class CommitGate {
         @Override
         public boolean isAbandoned() {
             return reply.isAbandoned();
+        }
+
+        @Override
+        public boolean tryResubmit() {
+            if (!answered && reply.tryResubmit()) {
+                answered = true;
+                heldReplies.remove(this);
+            }
+            return answered;
         }
 
         @Override

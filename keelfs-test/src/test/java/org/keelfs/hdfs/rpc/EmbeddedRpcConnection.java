@@ -17,7 +17,8 @@ public final class EmbeddedRpcConnection implements AutoCloseable {
                 "127.0.0.1",
                 protocols.stream().collect(Collectors.toMap(RpcProtocol::getName, protocol -> protocol)),
                 RpcSettings.getLimits(configuration),
-                new RpcStatistics.Counters());
+                new RpcStatistics.Counters(),
+                new CallScheduler(channel.eventLoop(), Long.MAX_VALUE, Long.MAX_VALUE));
         channel.pipeline().addLast(connection);
     }
 
