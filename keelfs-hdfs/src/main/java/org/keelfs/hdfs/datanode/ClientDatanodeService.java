@@ -2,11 +2,16 @@ package org.keelfs.hdfs.datanode;
 
 import java.io.IOException;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.hdfs.protocol.proto.ClientDatanodeProtocolProtos.GetDatanodeInfoRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientDatanodeProtocolProtos.GetDatanodeInfoResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientDatanodeProtocolProtos.GetReplicaVisibleLengthRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientDatanodeProtocolProtos.GetReplicaVisibleLengthResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeLocalInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.keelfs.hdfs.rpc.RpcCall;
@@ -28,23 +33,39 @@ public final class ClientDatanodeService {
     private record Deferral(ByteString clientId, long blockId) {}
 
     private final ReplicaAccess replicas;
+    private final long startNanos = System.nanoTime();
     private final SequencedSet<Deferral> deferrals = new LinkedHashSet<>();
 
     private ClientDatanodeService(ReplicaAccess replicas) {
         this.replicas = replicas;
     }
 
-    /** Returns the protocol for one node. Its calls touch the disk, so they run on {@code workers}. */
+    /** Returns the protocol for one node. Calls that touch the disk run on {@code workers}. */
     public static RpcProtocol createProtocol(ReplicaAccess replicas, Executor workers) {
         ClientDatanodeService service = new ClientDatanodeService(replicas);
         return new RpcProtocol(PROTOCOL_NAME)
                 .addMethod(
                         "getReplicaVisibleLength",
                         GetReplicaVisibleLengthRequestProto.parser(),
-                        (call, request) -> workers.execute(() -> service.answerCall(call, request.getBlock())));
+                        (call, request) -> workers.execute(() -> service.sendVisibleLength(call, request.getBlock())))
+                .addMethod(
+                        "getDatanodeInfo",
+                        GetDatanodeInfoRequestProto.parser(),
+                        (call, _) -> call.respond(service::describeNode));
     }
 
-    private void answerCall(RpcCall call, ExtendedBlockProto block) {
+    /** A client with dead node detection avoids a node until this call succeeds. */
+    private GetDatanodeInfoResponseProto describeNode() {
+        String version = Objects.requireNonNullElse(getClass().getPackage().getImplementationVersion(), "(unpackaged)");
+        return GetDatanodeInfoResponseProto.newBuilder()
+                .setLocalInfo(DatanodeLocalInfoProto.newBuilder()
+                        .setSoftwareVersion("KeelFS " + version)
+                        .setConfigVersion("")
+                        .setUptime(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos)))
+                .build();
+    }
+
+    private void sendVisibleLength(RpcCall call, ExtendedBlockProto block) {
         try {
             long length = getVisibleLength(call.getHeader().getClientId(), block);
             call.respond(() -> GetReplicaVisibleLengthResponseProto.newBuilder()

@@ -40,7 +40,8 @@ final class BlockTransfer {
             if (request.getTargetsCount() != 1) {
                 throw new ProtocolException("A transfer needs 1 target, got " + request.getTargetsCount());
             }
-            try (ReplicaReader reader = context.replicas().openReader(block, block.getNumBytes())) {
+            // hdfs-native names the length that it has buffered. The resumed pipeline checks the acknowledged one.
+            try (ReplicaReader reader = context.replicas().openReader(block, 0)) {
                 if (context.replicas().store().findReplica(block.getBlockId()) == null) {
                     throw new ReplicaException(Reason.NOT_FOUND, reader.getReplica() + " has been deleted");
                 }

@@ -70,7 +70,8 @@ final class PacketLoop {
                 acks.reportLocalFailure(e);
             }
             writer.close();
-            boolean complete = acks.isComplete();
+            // The end of the input says nothing about the acks: a client may half-close after its last packet.
+            boolean complete = acks.awaitEnd();
             if (target != null && complete && !ackThreadStarted) {
                 target.markReusable();
             }

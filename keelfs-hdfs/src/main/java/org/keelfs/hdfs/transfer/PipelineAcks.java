@@ -113,8 +113,15 @@ final class PipelineAcks {
         }
     }
 
-    /** Returns whether the block's last packet has been acknowledged upstream. */
-    synchronized boolean isComplete() {
+    /** Waits for the last ack or a failure, and returns whether the block's last packet was acknowledged upstream. */
+    synchronized boolean awaitEnd() {
+        try {
+            while (!ended) {
+                wait();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
         return complete;
     }
 
@@ -158,6 +165,9 @@ final class PipelineAcks {
             complete = ended;
         }
         storedCount -= readyCount;
+        if (ended) {
+            notifyAll();
+        }
         upstream.writeFully(ByteBuffer.wrap(acks.toByteArray()));
     }
 
@@ -166,6 +176,7 @@ final class PipelineAcks {
             return;
         }
         ended = true;
+        notifyAll();
         LOG.warn("The pipeline of block {} ended at length {}: {}", blockId, writer.getLength(), cause);
         try {
             upstream.writeMessage(createAck(UNKNOWN_SEQUENCE_NUMBER, replies));

@@ -50,6 +50,7 @@ import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,6 +120,27 @@ final class DataTransferServerTest {
             assertThat(readRange(node, 1, 0, contents.length)).isEqualTo(contents);
         }
         assertThat(readRange(0, 1, 524_000, 1000)).isEqualTo(Arrays.copyOfRange(contents, 523_776, 525_312));
+    }
+
+    /** hdfs-native shuts down its sending side after the last packet. */
+    @RepeatedTest(5)
+    void acknowledgesLastPacketAfterClientHalfCloses() throws IOException {
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2);
+        pipeline.sendPacket(contents, 0, 65_536);
+        pipeline.sendBytes(pipeline.encodePacket(contents, 65_536, 65_536));
+        pipeline.shutdownOutput();
+
+        assertThat(pipeline.readAck().getReplyList()).containsExactly(SUCCESS, SUCCESS, SUCCESS);
+    }
+
+    /** hdfs-native names the length that it has buffered, which the source need not have received. */
+    @Test
+    void transfersReplicaShorterThanRequestedLength() throws IOException {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1).sendPacket(contents, 0, 1024);
+
+        transferReplica(70_000);
+
+        assertThat(stores.get(2).findReplica(BLOCK_ID).length()).isEqualTo(1024);
     }
 
     @Test

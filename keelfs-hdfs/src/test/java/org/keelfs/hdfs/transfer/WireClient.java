@@ -66,6 +66,10 @@ final class WireClient implements Closeable {
         return Packet.parseFrame(frame.clear(), ChecksumFormat.DEFAULT);
     }
 
+    void shutdownOutput() throws IOException {
+        socket.shutdownOutput();
+    }
+
     boolean isClosedByPeer() throws IOException {
         return input.read() < 0;
     }

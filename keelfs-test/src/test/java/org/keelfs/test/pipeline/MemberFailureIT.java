@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.client.HdfsDataOutputStream.SyncFlag;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
@@ -170,6 +172,36 @@ class MemberFailureIT {
         cluster.writeFile(path, FLUSHED_LENGTH);
 
         assertThat(visibleLength).hasValue(0);
+    }
+
+    @Test
+    void deadNodeDetectionReadmitsRestartedNodes() throws IOException {
+        cluster.writeFile(path, FLUSHED_LENGTH);
+        org.apache.hadoop.conf.Configuration configuration = cluster.processes.createClientConfiguration();
+        configuration.setBoolean("dfs.client.deadnode.detection.enabled", true);
+        configuration.setInt("dfs.client.deadnode.detection.probe.deadnode.interval.ms", 100);
+        configuration.setInt("dfs.client.deadnode.detection.idle.sleep.ms", 100);
+        configuration.setInt("dfs.client.max.block.acquire.failures", 1);
+        configuration.setInt("ipc.client.connect.max.retries", 0);
+        configuration.set("dfs.client.context", "dead-node-detection");
+        try (DFSClient client =
+                        new DFSClient(org.apache.hadoop.fs.FileSystem.getDefaultUri(configuration), configuration);
+                DFSInputStream input = client.open(path)) {
+            cluster.processes.kill(
+                    cluster.getNodeNames(cluster.getBlocks(path).getFirst().getLocations())
+                            .toArray(String[]::new));
+            assertThatIOException().isThrownBy(input::read);
+            awaitCluster()
+                    .until(() -> client.getDeadNodeDetector()
+                                    .clearAndGetDetectedDeadNodes()
+                                    .size()
+                            == 3);
+
+            cluster.processes.startAll();
+
+            awaitCluster().until(() -> client.getDeadNodes(input).isEmpty());
+            assertThat(input.readAllBytes()).isEqualTo(createContents(FLUSHED_LENGTH));
+        }
     }
 
     /** HDFS-13840. */
