@@ -1,8 +1,8 @@
 /*
- * An election that needs the answer of every journal node, and excuses those that do not vote (Election.excused).
+ * An election that needs the answer of every journal node, and exempts those that do not vote (Election.exempted).
  *
  * The writer of epoch 1 commits one record, and a candidate tries to win epoch 2. The candidate trusts no node's disk and
- * has no witness. Disks fail any number of times, on a minority of the nodes at a time. -DJOURNAL_NODES is 3 or 5.
+ * has no watermark. Disks fail any number of times, on a minority of the nodes at a time. -DJOURNAL_NODES is 3 or 5.
  * A node lacks its vote only while its disk is one of those.
  *
  * As in journal.pml, a request and its reply are one step, which a server may take at any time or never. Each -DBUG_*
@@ -27,7 +27,7 @@
 #define NOT_VOTING 3
 #define QUERIED 4
 #define REFUSED 5
-#define EXCUSED 6
+#define EXEMPTED 6
 
 #define PREPARING 0
 #define CONFIRMING 1
@@ -66,9 +66,9 @@ hidden byte swapped;
 #define IS_NOT_VOTING(k) (node[k].view == NOT_VOTING)
 
 #ifdef BUG_TRUST_STALE_REPORT
-#define IS_EXCUSED(k) (node[k].view >= NOT_VOTING)
+#define IS_EXEMPTED(k) (node[k].view >= NOT_VOTING)
 #else
-#define IS_EXCUSED(k) (node[k].view == EXCUSED)
+#define IS_EXEMPTED(k) (node[k].view == EXEMPTED)
 #endif
 
 /* Election.isQuorum, without verified nodes */
@@ -102,7 +102,7 @@ inline finish_step() {
 
 /* No further answer arrives on them. The candidate may not notice, and keep relying on a final one. */
 inline close_connections() {
-    N.view = (N.view == CONFIRMED || N.view == EXCUSED -> N.view : UNKNOWN);
+    N.view = (N.view == CONFIRMED || N.view == EXEMPTED -> N.view : UNKNOWN);
     N.admission_sent = 0
 }
 
@@ -136,7 +136,7 @@ end:
     :: d_step { phase == PREPARING -> N.view = UNKNOWN; finish_step() } /* a reconnection, or the report of a vote */
     :: d_step { /* Election.onReport */
         !IS_VOTING && (N.view == UNKNOWN || N.view == REFUSED) ->
-        N.view = (N.view == REFUSED -> EXCUSED : NOT_VOTING);
+        N.view = (N.view == REFUSED -> EXEMPTED : NOT_VOTING);
         finish_step()
     }
     :: d_step { /* prepare */
@@ -167,7 +167,7 @@ end:
         }
         finish_step()
     }
-    :: d_step { phase == CONFIRMING && IS_QUORUM(HAS_CONFIRMED, IS_EXCUSED) -> phase = WON; finish_step() }
+    :: d_step { phase == CONFIRMING && IS_QUORUM(HAS_CONFIRMED, IS_EXEMPTED) -> phase = WON; finish_step() }
     od
 }
 

@@ -6,8 +6,8 @@
  * no timeouts (invariant I2). A log entry is its epoch, and 0 is no entry.
  *
  * Server 0 starts as the writer of epoch 1. A run has one round, which is enough for one stale read or one admission.
- * -DEMPTY_DISK or -DOLD_DISK lets node 0 lose its disk once. Only an old disk needs the servers' witnesses, so the other
- * runs leave them out and commit on any majority. -DLOST_WITNESS lets one server lose its witness. Each -DBUG_* removes
+ * -DEMPTY_DISK or -DOLD_DISK lets node 0 lose its disk once. Only an old disk needs the servers' watermarks, so the other
+ * runs leave them out and commit on any majority. -DLOST_WATERMARK lets one server lose its watermark. Each -DBUG_* removes
  * one rule.
  */
 
@@ -64,8 +64,8 @@ typedef Server {
     byte round_floor;      /* the committed length when the round began */
     bit round_after_loss;  /* the round began after node 0 returned */
     bit may_admit;
-    byte witness_epoch;
-    byte witness_position;
+    byte watermark_epoch;
+    byte watermark_position;
     byte admission_length  /* the log length when node 0 returned */
 }
 
@@ -74,10 +74,10 @@ Server server[2];
 Node old_disk;
 bit has_old_disk;
 bit disk_lost;
-bit witness_lost;
-byte witness_senders;    /* the servers whose witnesses node 0 has received since it returned */
-byte witnessed_position; /* the highest of them */
-byte witnessed_epoch;
+bit watermark_lost;
+byte watermark_senders;    /* the servers whose watermarks node 0 has received since it returned */
+byte watermark_position; /* the highest of them */
+byte watermark_epoch;
 bit round_used;
 byte election_count;
 byte record_count;
@@ -104,13 +104,13 @@ hidden byte commit_length;
 #define IS_ADMITTED(n) (!node[n].restarted)
 #endif
 
-#ifdef BUG_TRUST_ONE_WITNESS
-#define IS_WITNESSED (witness_senders != 0)
+#ifdef BUG_TRUST_ONE_WATERMARK
+#define HAS_WATERMARKS (watermark_senders != 0)
 #else
-#define IS_WITNESSED (witness_senders == 3)
+#define HAS_WATERMARKS (watermark_senders == 3)
 #endif
 
-#define IS_VOTER(n) (IS_VOTING(n) && (IS_ADMITTED(n) || HAS(S.connections, n) || IS_WITNESSED))
+#define IS_VOTER(n) (IS_VOTING(n) && (IS_ADMITTED(n) || HAS(S.connections, n) || HAS_WATERMARKS))
 
 #ifdef BUG_COMMIT_ON_MINORITY
 #define MAJORITY_LENGTH MAX(S.matched[0], MAX(S.matched[1], S.matched[2]))
@@ -121,16 +121,16 @@ hidden byte commit_length;
 /* A restarted node need not be a voter to count here, so the model leaves it out. */
 #define UNANIMOUS_LENGTH MIN((disk_lost -> MAX_LENGTH : S.matched[0]), MIN(S.matched[1], S.matched[2]))
 
-#ifdef BUG_REUSE_WITNESSED_EPOCH
+#ifdef BUG_REUSE_WATERMARK_EPOCH
 #define EPOCH_IS_NEW true
 #else
-#define EPOCH_IS_NEW (S.epoch > witnessed_epoch)
+#define EPOCH_IS_NEW (S.epoch > watermark_epoch)
 #endif
 
 /* Election.isQuorum */
 #define IS_QUORUM (IS_MAJORITY(S.admitted_answers) || S.answers == ALL_NODES || \
-        (IS_MAJORITY(S.answers) && HAS(S.connections, 0) && IS_WITNESSED && EPOCH_IS_NEW && \
-        END(S.log) >= witnessed_position))
+        (IS_MAJORITY(S.answers) && HAS(S.connections, 0) && HAS_WATERMARKS && EPOCH_IS_NEW && \
+        END(S.log) >= watermark_position))
 
 #ifdef BUG_CONFIRM_WITH_RESTARTED_NODE
 #define IS_CONFIRMED IS_MAJORITY(S.answers)
@@ -246,24 +246,24 @@ inline commit() {
     committed.length = MAX(committed.length, commit_length)
 }
 
-#ifdef BUG_SKIP_COMMIT_WITNESS
-#define NEEDS_WITNESS false
+#ifdef BUG_SKIP_COMMIT_WATERMARK
+#define NEEDS_WATERMARK false
 #else
-#define NEEDS_WITNESS (S.phase == WRITING && MAJORITY_LENGTH > UNANIMOUS_LENGTH)
+#define NEEDS_WATERMARK (S.phase == WRITING && MAJORITY_LENGTH > UNANIMOUS_LENGTH)
 #endif
 
-inline save_witness() {
-    S.witness_epoch = MAX(S.witness_epoch, S.epoch);
-    S.witness_position = MAX(S.witness_position, POSITION(S.epoch, MAJORITY_LENGTH));
+inline save_watermark() {
+    S.watermark_epoch = MAX(S.watermark_epoch, S.epoch);
+    S.watermark_position = MAX(S.watermark_position, POSITION(S.epoch, MAJORITY_LENGTH));
     commit_length = MAJORITY_LENGTH; commit()
 }
 
-/* WitnessStore.completeFrom, after a restart with an empty disk. Until then the server sends no witness. */
-inline rebuild_witness(first, second) {
-    witness_lost = 1;
+/* WatermarkStore.completeFrom, after a restart with an empty disk. Until then the server sends no watermark. */
+inline rebuild_watermark(first, second) {
+    watermark_lost = 1;
     reset_server(IDLE, 0);
-    S.witness_epoch = MAX(node[first].promised, node[second].promised);
-    S.witness_position = MAX(END(node[first].log), END(node[second].log))
+    S.watermark_epoch = MAX(node[first].promised, node[second].promised);
+    S.watermark_position = MAX(END(node[first].log), END(node[second].log))
 }
 
 /* The requests of server s to node n. */
@@ -297,7 +297,7 @@ end:
         :: IS_VOTER(n) && LAST_EPOCH(N.log) == S.epoch ->
             S.matched[n] = N.log.length;
 #endif
-#if defined(OLD_DISK) && !defined(BUG_SKIP_COMMIT_WITNESS)
+#if defined(OLD_DISK) && !defined(BUG_SKIP_COMMIT_WATERMARK)
             commit_length = UNANIMOUS_LENGTH; commit()
 #else
             commit_length = MAJORITY_LENGTH; commit()
@@ -327,7 +327,7 @@ end:
     }
     :: d_step { /* admit */
         n == 0 && N.restarted && S.phase == WRITING && ACCEPTS_EPOCH && EPOCH_IS_CONFIRMED && NODE_IS_CAUGHT_UP ->
-        witness_senders = 0; witnessed_position = 0; witnessed_epoch = 0;
+        watermark_senders = 0; watermark_position = 0; watermark_epoch = 0;
         N.recovering = 0; N.restarted = 0; raise_promise(S.epoch)
     }
     od
@@ -346,8 +346,8 @@ end:
     }
     :: d_step {
         S.phase == PREPARING && IS_QUORUM ->
-#if defined(OLD_DISK) && !defined(BUG_SKIP_EPOCH_WITNESS)
-        S.witness_epoch = (S.answers == ALL_NODES -> S.witness_epoch : MAX(S.witness_epoch, S.epoch));
+#if defined(OLD_DISK) && !defined(BUG_SKIP_EPOCH_WATERMARK)
+        S.watermark_epoch = (S.answers == ALL_NODES -> S.watermark_epoch : MAX(S.watermark_epoch, S.epoch));
 #endif
 #ifndef BUG_SKIP_CONFIRMATION
         clear_answers();
@@ -368,27 +368,27 @@ end:
         round_used = 1; S.round_open = 1; S.round_floor = committed.length; S.round_after_loss = node[0].restarted
     }
 #ifdef OLD_DISK
-    :: d_step { NEEDS_WITNESS -> save_witness() }
-    :: d_step { /* WitnessCollector. The server has by now seen the old connection close. */
-        node[0].restarted && !node[0].recovering && !HAS(witness_senders, s) ->
-#ifndef BUG_WITNESS_BEFORE_DISCONNECT
+    :: d_step { NEEDS_WATERMARK -> save_watermark() }
+    :: d_step { /* WatermarkCollector. The server has by now seen the old connection close. */
+        node[0].restarted && !node[0].recovering && !HAS(watermark_senders, s) ->
+#ifndef BUG_WATERMARK_BEFORE_DISCONNECT
         if
-        :: NEEDS_WITNESS -> save_witness()
+        :: NEEDS_WATERMARK -> save_watermark()
         :: else
         fi;
         S.matched[0] = 0;
 #endif
         S.answers = S.answers & (S.connections | ~BIT(0));
         S.admitted_answers = S.admitted_answers & ~BIT(0);
-        witness_senders = witness_senders | BIT(s);
-        witnessed_position = MAX(witnessed_position, S.witness_position);
-        witnessed_epoch = MAX(witnessed_epoch, S.witness_epoch);
-        node[0].promised = MAX(node[0].promised, S.witness_epoch)
+        watermark_senders = watermark_senders | BIT(s);
+        watermark_position = MAX(watermark_position, S.watermark_position);
+        watermark_epoch = MAX(watermark_epoch, S.watermark_epoch);
+        node[0].promised = MAX(node[0].promised, S.watermark_epoch)
     }
 #endif
-#ifdef LOST_WITNESS
-    :: d_step { !witness_lost -> rebuild_witness(1, 2) }
-    :: d_step { !witness_lost && !node[0].restarted -> rebuild_witness(0, 1) }
+#ifdef LOST_WATERMARK
+    :: d_step { !watermark_lost -> rebuild_watermark(1, 2) }
+    :: d_step { !watermark_lost && !node[0].restarted -> rebuild_watermark(0, 1) }
 #endif
     od
 }

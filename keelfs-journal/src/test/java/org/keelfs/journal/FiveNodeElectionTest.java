@@ -12,7 +12,7 @@ import org.keelfs.sim.SimulatedNetwork;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
 
-/** Elections without the last writer's witness, in which nodes 0 to 2 promise and nodes 3 and 4 report no vote. */
+/** Elections without the last writer's watermark, in which nodes 0 to 2 promise and nodes 3 and 4 report no vote. */
 class FiveNodeElectionTest {
     private static final Duration LONGER_THAN_ANY_TIMEOUT = Duration.ofMinutes(2);
 
@@ -26,7 +26,7 @@ class FiveNodeElectionTest {
     private final SimulatedNode candidate = cluster.serverMachines.get(1);
 
     @BeforeEach
-    void completeWitnesses() {
+    void completeWatermarks() {
         cluster.runPastTimeouts();
     }
 

@@ -27,7 +27,7 @@ class MembershipTest {
         assertThat(server.isActive()).isFalse();
     }
 
-    /** A restarted node would not wait for this server's witness. */
+    /** A restarted node would not wait for this server's watermark. */
     @Test
     void serverThatNodesDoNotListIsNeverElected() {
         cluster.serverMachines.forEach(machine -> machine.crash());

@@ -11,7 +11,7 @@ import org.keelfs.cli.support.Output;
 import org.keelfs.cli.support.Polling;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.netty.ProcessRuntime;
-import org.keelfs.journal.client.WitnessWaiver;
+import org.keelfs.journal.client.WatermarkWaiver;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,7 +48,7 @@ final class TrustJournalCommand implements Callable<Integer> {
                 """);
         try (ProcessRuntime runtime = new ProcessRuntime(configuration)) {
             CompletableFuture<List<Integer>> indexes =
-                    WitnessWaiver.send(runtime, configuration, System.getProperty("user.name"), reason);
+                    WatermarkWaiver.send(runtime, configuration, System.getProperty("user.name"), reason);
             Polling.waitUntil(timeout, Duration.ofMillis(50), "a majority of the journal nodes", indexes::isDone);
             output.print(
                     new Result(indexes.join().stream()

@@ -19,7 +19,7 @@ import org.keelfs.journal.protocol.Ticks;
  * <p>A majority promises the epoch, and then confirms it on the same connections. Without the confirmation, a node could
  * promise, lose its disk and be readmitted by the old writer before the rest of the majority had promised.
  *
- * <p>Unless every node has promised, the epoch is won only once the server's witness covers it.
+ * <p>Unless every node has promised, the epoch is won only once the server's watermark covers it.
  */
 final class Election {
     enum Phase {
@@ -34,7 +34,7 @@ final class Election {
 
     private final NodeLinks links;
     private final long epoch;
-    private final WitnessStore witness;
+    private final WatermarkStore watermark;
     private final BitSet asked = new BitSet();
     private final BitSet promised = new BitSet();
     private final BitSet promisedLate = new BitSet();
@@ -49,17 +49,17 @@ final class Election {
      * The queried nodes that have sent that report. They were all without a vote at one moment after the promises, and so
      * count against the minority that may have lost data.
      */
-    private final BitSet excused = new BitSet();
+    private final BitSet exempted = new BitSet();
 
     private Phase phase = Phase.PREPARING;
     private Position bestPosition = Positions.ORIGIN;
     private long tickCount;
 
-    Election(NodeLinks links, WitnessStore witness) {
+    Election(NodeLinks links, WatermarkStore watermark) {
         this.links = links;
         this.epoch =
-                Math.max(links.getHighestPromisedEpoch(), witness.getCurrent().getEpoch()) + 1;
-        this.witness = witness;
+                Math.max(links.getHighestPromisedEpoch(), watermark.getCurrent().getEpoch()) + 1;
+        this.watermark = watermark;
         links.getAll().stream().filter(NodeLink::isVoting).forEach(this::requestPromise);
     }
 
@@ -86,7 +86,7 @@ final class Election {
         updatePhase();
     }
 
-    void onWitnessSaved() {
+    void onWatermarkSaved() {
         updatePhase();
     }
 
@@ -102,9 +102,9 @@ final class Election {
     void onReport(NodeLink link) {
         NodeReport report = link.getReport();
         if (report.getVoting()) {
-            forgetQuery(link);
+            clearQuery(link);
         } else if (refused.get(link.getIndex())) {
-            excused.set(link.getIndex());
+            exempted.set(link.getIndex());
         }
         if (phase == Phase.PREPARING
                 && link.isVoting()
@@ -125,7 +125,7 @@ final class Election {
             return;
         }
         if (!promise.getGranted()) {
-            forget(link);
+            clearPromise(link);
         } else if (promise.getConfirmation()) {
             confirmed.set(index, promised.get(index));
         } else if (phase == Phase.PREPARING) {
@@ -138,22 +138,22 @@ final class Election {
     }
 
     void onDisconnected(NodeLink link) {
-        forgetQuery(link);
-        forget(link);
+        clearQuery(link);
+        clearPromise(link);
         updatePhase();
     }
 
-    private void forget(NodeLink link) {
+    private void clearPromise(NodeLink link) {
         asked.clear(link.getIndex());
         promised.clear(link.getIndex());
         promisedLate.clear(link.getIndex());
         confirmed.clear(link.getIndex());
     }
 
-    private void forgetQuery(NodeLink link) {
+    private void clearQuery(NodeLink link) {
         queried.clear(link.getIndex());
         refused.clear(link.getIndex());
-        excused.clear(link.getIndex());
+        exempted.clear(link.getIndex());
     }
 
     private void updatePhase() {
@@ -166,9 +166,9 @@ final class Election {
             phase = Phase.CONFIRMING;
             getVoters().forEach(link -> sendPrepare(link, true));
             queryNonVoters();
-            witness.raise(epoch, Positions.ORIGIN);
+            watermark.raise(epoch, Positions.ORIGIN);
         } else if (phase == Phase.CONFIRMING
-                && isQuorum(confirmed, link -> excused.get(link.getIndex()))
+                && isQuorum(confirmed, link -> exempted.get(link.getIndex()))
                 && isEpochRecorded()) {
             phase = Phase.WON;
         }
@@ -190,8 +190,8 @@ final class Election {
         }
         boolean retryCanHelp =
                 links.count(NodeLink::isReachable) == links.getAll().size()
-                        || links.count(link -> link.getReport().getWitnessedEpoch() >= epoch) > 0;
-        return tickCount > TIMEOUT_TICK_COUNT || (retryCanHelp && (!isQuorum(possibleVoters) || witness.isFailing()));
+                        || links.count(link -> link.getReport().getWatermarkEpoch() >= epoch) > 0;
+        return tickCount > TIMEOUT_TICK_COUNT || (retryCanHelp && (!isQuorum(possibleVoters) || watermark.isFailing()));
     }
 
     /** Returns whether {@code answered} would be a quorum if the reports of the other nodes were current. */
@@ -204,7 +204,7 @@ final class Election {
     /**
      * A restarted node may have an old disk that no mark reveals, and so have forgotten records or a promise. If the
      * majority depends on one, it needs the answers of the other nodes that are not {@code exempt}, or every server's
-     * witness. No timeout replaces them (invariant I2).
+     * watermark. No timeout replaces them (invariant I2).
      */
     private boolean isQuorum(BitSet answered, Predicate<NodeLink> exempt) {
         int verifiedCount = links.count(link -> answered.get(link.getIndex()) && isVerified(link.getReport()));
@@ -219,15 +219,15 @@ final class Election {
 
     private boolean isVerified(NodeReport report) {
         return report.getAdmitted()
-                || (report.hasWitnessed()
-                        && report.getWitnessedEpoch() < epoch
-                        && !Positions.isBefore(bestPosition, report.getWitnessed()));
+                || (report.hasWatermark()
+                        && report.getWatermarkEpoch() < epoch
+                        && !Positions.isBefore(bestPosition, report.getWatermark()));
     }
 
     private boolean isEpochRecorded() {
         return promised.cardinality() + promisedLate.cardinality()
                         == links.getAll().size()
-                || witness.getDurable().getEpoch() >= epoch;
+                || watermark.getDurable().getEpoch() >= epoch;
     }
 
     private void requestPromise(NodeLink link) {

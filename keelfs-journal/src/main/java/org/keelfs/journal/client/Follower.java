@@ -52,7 +52,7 @@ final class Follower {
     /** Returns whether the node's acknowledgements count towards a majority. */
     boolean isVoter() {
         NodeReport report = link.getReport();
-        return report.getVoting() && (trusted || report.getAdmitted() || report.hasWitnessed());
+        return report.getVoting() && (trusted || report.getAdmitted() || report.hasWatermark());
     }
 
     /** Returns the last transaction up to which the node's durable log equals the writer's, or 0 if that is unknown. */

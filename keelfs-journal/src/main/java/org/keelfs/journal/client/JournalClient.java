@@ -37,7 +37,7 @@ public final class JournalClient implements Journal {
     private final int serverIndex;
     private final JournalListener listener;
     private final MarkStore markStore;
-    private final WitnessStore witness;
+    private final WatermarkStore watermark;
     private final NodeLinks links;
     private final LogReader reader;
     private final Tailer tailer;
@@ -61,7 +61,7 @@ public final class JournalClient implements Journal {
         MarkTable marks =
                 new MarkTable(configuration.get(ClusterSettings.JOURNAL_NODES).size());
         markStore = new MarkStore(runtime, eventLoop, stateDirectory, marks);
-        witness = new WitnessStore(runtime, eventLoop, stateDirectory, this::handleWitnessSaved);
+        watermark = new WatermarkStore(runtime, eventLoop, stateDirectory, this::handleWatermarkSaved);
         links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new EventDispatcher());
         reader = new LogReader(links);
         tailer = new Tailer(eventLoop, reader, listener, this::advanceRole, this::handleTailingFailure);
@@ -71,7 +71,7 @@ public final class JournalClient implements Journal {
     /**
      * Connects to the journal nodes. Call {@link #startFetching} once the checkpoint is chosen.
      *
-     * @param stateDirectory where the high-water marks and the witness are kept; its loss is tolerated
+     * @param stateDirectory where the high-water marks and the watermark are kept; its loss is tolerated
      */
     public static Journal start(
             NodeRuntime runtime,
@@ -82,7 +82,7 @@ public final class JournalClient implements Journal {
             JournalListener listener) {
         JournalClient client =
                 new JournalClient(runtime, eventLoop, configuration, serverIndex, stateDirectory, listener);
-        client.markStore.load(() -> client.witness.load(client.links::start));
+        client.markStore.load(() -> client.watermark.load(client.links::start));
         return client;
     }
 
@@ -198,7 +198,7 @@ public final class JournalClient implements Journal {
             writing.writer.close();
         }
         role = new Inactive();
-        witness.close();
+        watermark.close();
         tailer.close();
         links.close();
     }
@@ -214,14 +214,14 @@ public final class JournalClient implements Journal {
         role.advance();
     }
 
-    private void handleWitnessSaved() {
-        role.onWitnessSaved();
+    private void handleWatermarkSaved() {
+        role.onWatermarkSaved();
         advanceRole();
     }
 
     private boolean isEligible() {
         return readiness != Readiness.NOT_ELIGIBLE
-                && (!witness.isFailing()
+                && (!watermark.isFailing()
                         || links.count(NodeLink::isVoting) == links.getAll().size());
     }
 
@@ -286,7 +286,7 @@ public final class JournalClient implements Journal {
                 listener.onCaughtUp();
                 advanceRole();
             } else if (isEligible() && candidacy.isElectionDue()) {
-                role = new Candidate(new Election(links, witness));
+                role = new Candidate(new Election(links, watermark));
             }
         }
     }
@@ -327,8 +327,8 @@ public final class JournalClient implements Journal {
         }
 
         @Override
-        public void onWitnessSaved() {
-            election.onWitnessSaved();
+        public void onWatermarkSaved() {
+            election.onWatermarkSaved();
         }
 
         @Override
@@ -371,7 +371,7 @@ public final class JournalClient implements Journal {
             batches.add(Positions.startBatch(election.getEpoch(), best)
                     .addRecords(ByteString.EMPTY)
                     .build());
-            role = new Elected(new QuorumWriter(eventLoop, links, witness, batches, election.getVoters()), batches);
+            role = new Elected(new QuorumWriter(eventLoop, links, watermark, batches, election.getVoters()), batches);
         }
     }
 
@@ -470,7 +470,7 @@ public final class JournalClient implements Journal {
                     .setServerIndex(serverIndex)
                     .setFeatureVersion(featureVersion)
                     .setRank(caughtUp && isEligible() ? readiness.getRank() : 0)
-                    .setWitness(witness.getCurrent()));
+                    .setWatermark(watermark.getCurrent()));
         }
 
         @Override
@@ -478,7 +478,7 @@ public final class JournalClient implements Journal {
             if (++tickCount % TICKS_PER_MARK_SAVE == 0) {
                 markStore.save();
             }
-            witness.onTick();
+            watermark.onTick();
             candidacy.onTick();
             role.onTick();
             advanceRole();
@@ -486,7 +486,7 @@ public final class JournalClient implements Journal {
 
         @Override
         public void onReport(NodeLink link) {
-            witness.completeFrom(links);
+            watermark.completeFrom(links);
             role.onReport(link);
             advanceRole();
         }

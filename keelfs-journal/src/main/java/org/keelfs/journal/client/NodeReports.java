@@ -21,7 +21,7 @@ final class NodeReports {
 
     static NodeStatus describeNode(NodeLink link) {
         NodeReport report = link.getReport();
-        NodeState votingState = report.getAdmitted() || report.hasWitnessed() ? NodeState.VOTING : NodeState.UNVERIFIED;
+        NodeState votingState = report.getAdmitted() || report.hasWatermark() ? NodeState.VOTING : NodeState.UNVERIFIED;
         NodeState reachableState = report.getVoting() ? votingState : NodeState.RECOVERING;
         return new NodeStatus(
                 link.getIndex(),

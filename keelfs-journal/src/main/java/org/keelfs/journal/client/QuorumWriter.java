@@ -24,7 +24,7 @@ import org.keelfs.journal.protocol.Ticks;
  * Replicates the records of one epoch in pipelined rounds, and releases the actions that wait for them (invariant I1).
  * The caller passes in events, and then reads the state.
  *
- * <p>A position is committed when every node has it, or a majority has it and the server's witness covers it. So one
+ * <p>A position is committed when every node has it, or a majority has it and the server's watermark covers it. So one
  * node that later returns with an old disk cannot hide it from a majority (invariant I11).
  */
 final class QuorumWriter {
@@ -33,8 +33,8 @@ final class QuorumWriter {
 
     private static final int MAX_ROUNDS_IN_FLIGHT = 8;
 
-    /** How long the slowest node is awaited before the witness is saved instead. A healthy node answers sooner. */
-    private static final Duration WITNESS_DELAY = Duration.ofMillis(1);
+    /** How long the slowest node is awaited before the watermark is saved instead. A healthy node answers sooner. */
+    private static final Duration WATERMARK_DELAY = Duration.ofMillis(1);
 
     /** An action that waits for one round, and for no record. */
     private record Confirmation(long round, Runnable action) {}
@@ -45,7 +45,7 @@ final class QuorumWriter {
     private final EventLoop eventLoop;
     private final NodeLinks links;
     private final long epoch;
-    private final WitnessStore witness;
+    private final WatermarkStore watermark;
     private final BatchWindow window;
     private final NavigableMap<Integer, Follower> followers = new TreeMap<>();
     private final Queue<Gate> gates = new ArrayDeque<>();
@@ -58,7 +58,7 @@ final class QuorumWriter {
     /** The last transaction that every node has had at one time. */
     private long unanimousId;
 
-    private boolean witnessScheduled;
+    private boolean watermarkScheduled;
     private long appendedBytes;
     private long committedBytes;
     private long round;
@@ -80,12 +80,12 @@ final class QuorumWriter {
     QuorumWriter(
             EventLoop eventLoop,
             NodeLinks links,
-            WitnessStore witness,
+            WatermarkStore watermark,
             List<Batch> initialBatches,
             List<NodeLink> voters) {
         this.eventLoop = eventLoop;
         this.links = links;
-        this.witness = witness;
+        this.watermark = watermark;
         this.epoch = initialBatches.getLast().getEpoch();
         this.committed = Positions.getPrevious(initialBatches.getFirst());
         this.window = new BatchWindow(committed);
@@ -110,10 +110,10 @@ final class QuorumWriter {
         return appendedBytes - committedBytes;
     }
 
-    /** A writer that needs its witness and cannot save it has no quorum either, so that another server takes over. */
+    /** A writer that needs its watermark and cannot save it has no quorum either, so that another server takes over. */
     boolean hasQuorum() {
         return unconfirmedTickCount <= Ticks.PER_ELECTION_TIMEOUT
-                && !(witness.isFailing() && uncommittedTickCount > Ticks.PER_ELECTION_TIMEOUT);
+                && !(watermark.isFailing() && uncommittedTickCount > Ticks.PER_ELECTION_TIMEOUT);
     }
 
     /** Returns whether a node has promised a higher epoch. */
@@ -122,7 +122,7 @@ final class QuorumWriter {
     }
 
     /**
-     * Returns whether only a new election can restore the majority: restarted nodes wait for an absent server's witness,
+     * Returns whether only a new election can restore the majority: restarted nodes wait for an absent server's watermark,
      * which an election that every node answers does not need.
      */
     boolean needsElection() {
@@ -179,7 +179,7 @@ final class QuorumWriter {
 
     void onDisconnected(NodeLink link) {
         followers.remove(link.getIndex());
-        // The witness must cover the node's acknowledgements before its next process can hear from this server.
+        // The watermark must cover the node's acknowledgements before its next process can hear from this server.
         advanceCommit();
     }
 
@@ -198,7 +198,7 @@ final class QuorumWriter {
         flush();
     }
 
-    void onWitnessSaved() {
+    void onWatermarkSaved() {
         advanceCommit();
         releaseGates();
         flush();
@@ -273,44 +273,44 @@ final class QuorumWriter {
             lowestMatchedId = Math.min(lowestMatchedId, follower.getMatchedId());
         }
         unanimousId = Math.max(unanimousId, lowestMatchedId);
-        Position witnessed = witness.getDurable().getPosition();
-        long witnessedId = witnessed.getEpoch() == epoch ? witnessed.getTransactionId() : 0;
-        long committedId = Math.min(majorityId, Math.max(unanimousId, witnessedId));
+        Position saved = watermark.getDurable().getPosition();
+        long watermarkId = saved.getEpoch() == epoch ? saved.getTransactionId() : 0;
+        long committedId = Math.min(majorityId, Math.max(unanimousId, watermarkId));
         if (committedId > committed.getTransactionId()) {
             committed = Positions.of(epoch, committedId);
             uncommittedTickCount = 0;
         }
         if (majorityId > committed.getTransactionId()) {
-            if (followers.size() < links.getAll().size() || unanimousId < witnessedId) {
-                raiseWitness();
+            if (followers.size() < links.getAll().size() || unanimousId < watermarkId) {
+                raiseWatermark();
             } else {
-                scheduleWitness();
+                scheduleWatermark();
             }
         }
         window.trim(lowestMatchedId, committed.getTransactionId());
     }
 
-    private void scheduleWitness() {
-        if (witnessScheduled) {
+    private void scheduleWatermark() {
+        if (watermarkScheduled) {
             return;
         }
-        witnessScheduled = true;
+        watermarkScheduled = true;
         long awaitedId = majorityId;
-        eventLoop.schedule(WITNESS_DELAY, () -> {
-            witnessScheduled = false;
+        eventLoop.schedule(WATERMARK_DELAY, () -> {
+            watermarkScheduled = false;
             if (closed) {
                 return;
             }
             if (awaitedId > committed.getTransactionId()) {
-                raiseWitness();
+                raiseWatermark();
             } else if (majorityId > committed.getTransactionId()) {
-                scheduleWitness();
+                scheduleWatermark();
             }
         });
     }
 
-    private void raiseWitness() {
-        witness.raise(epoch, Positions.of(epoch, majorityId));
+    private void raiseWatermark() {
+        watermark.raise(epoch, Positions.of(epoch, majorityId));
     }
 
     /** Returns the highest value that a majority of all nodes has reached, counting only voters. */

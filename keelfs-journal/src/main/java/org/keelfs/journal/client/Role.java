@@ -4,7 +4,7 @@ import org.keelfs.journal.protocol.LinkObserver;
 
 /** A state of {@link JournalClient}, which receives the events of the links. After each, {@link #advance} decides on the next role. */
 interface Role extends LinkObserver {
-    default void onWitnessSaved() {}
+    default void onWatermarkSaved() {}
 
     default void advance() {}
 }

@@ -39,7 +39,7 @@ abstract class WritingRole implements Role {
     }
 
     @Override
-    public void onWitnessSaved() {
-        writer.onWitnessSaved();
+    public void onWatermarkSaved() {
+        writer.onWatermarkSaved();
     }
 }

@@ -174,7 +174,7 @@ public final class JournalNode implements AutoCloseable {
     private final class ReplicaObserver implements LogReplica.Observer {
         @Override
         public void onCommitAdvanced() {
-            reads.answerWaitingReads();
+            reads.serveWaitingReads();
         }
 
         @Override

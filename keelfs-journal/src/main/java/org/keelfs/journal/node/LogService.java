@@ -30,7 +30,7 @@ final class LogService {
     private final LogReplica replica;
     private final ReadService reads;
     private final int serverCount;
-    private final WitnessCollector witnesses;
+    private final WatermarkCollector watermarks;
 
     /** Gates the formats that this node writes. It is not stored, so it is 1 until a metadata server connects. */
     private final FeatureVersion featureVersion = new FeatureVersion();
@@ -42,7 +42,7 @@ final class LogService {
         this.replica = replica;
         this.reads = reads;
         this.serverCount = serverCount;
-        this.witnesses = new WitnessCollector(replica, serverCount);
+        this.watermarks = new WatermarkCollector(replica, serverCount);
     }
 
     ConnectionHandler<LogRequest> accept(Connection<LogReply> connection) {
@@ -70,7 +70,7 @@ final class LogService {
                 .filter(session -> session.getSilentTickCount() > IDLE_TICK_COUNT)
                 .toList()
                 .forEach(this::closeSession);
-        reads.answerWaitingReads();
+        reads.serveWaitingReads();
     }
 
     void closeSessions() {
@@ -98,7 +98,7 @@ final class LogService {
     }
 
     private void handleHeartbeat(Session session, Heartbeat heartbeat) {
-        // After a restart, this node would not wait for an unlisted server's witness (invariant I11).
+        // After a restart, this node would not wait for an unlisted server's watermark (invariant I11).
         if (heartbeat.getServerIndex() >= serverCount) {
             throw new ProtocolViolationException("metadata-" + heartbeat.getServerIndex() + " is not among the "
                     + serverCount + " entries of this node's cluster.metadata-servers");
@@ -109,7 +109,7 @@ final class LogService {
         if (session.isClosed()) {
             return;
         }
-        witnesses.onHeartbeat(heartbeat);
+        watermarks.onHeartbeat(heartbeat);
         if (heartbeat.getClaimedEpoch() != replica.getPromisedEpoch()) {
             releaseWriter(session);
         } else if (heartbeat.getClaimedEpoch() > 0) {
@@ -202,7 +202,7 @@ final class LogService {
     private NodeReport createReport() {
         NodeReport.Builder report = replica.createReport();
         writerMonitor.completeReport(report);
-        witnesses.completeReport(report);
+        watermarks.completeReport(report);
         return report.build();
     }
 }

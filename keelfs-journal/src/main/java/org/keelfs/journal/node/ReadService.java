@@ -30,19 +30,19 @@ final class ReadService {
                 && read.getFromTransactionId() > replica.getCommitted().getTransactionId()) {
             waitingReads.add(new WaitingRead(session, read));
         } else {
-            answerRead(session, read);
+            serveRead(session, read);
         }
     }
 
-    void answerWaitingReads() {
+    void serveWaitingReads() {
         if (!waitingReads.isEmpty()) {
             List<WaitingRead> reads = waitingReads;
             waitingReads = new ArrayList<>();
-            reads.forEach(waiting -> answerRead(waiting.session(), waiting.read()));
+            reads.forEach(waiting -> serveRead(waiting.session(), waiting.read()));
         }
     }
 
-    private void answerRead(Session session, Read read) {
+    private void serveRead(Session session, Read read) {
         long fromId = read.getFromTransactionId();
         long lastId = (read.hasAnchor() ? read.getAnchor() : replica.getCommitted()).getTransactionId();
         if (fromId <= log.getBase().getTransactionId()) {

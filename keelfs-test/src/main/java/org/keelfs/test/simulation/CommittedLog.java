@@ -31,11 +31,11 @@ import org.keelfs.sim.SimulatedNode;
 
 /**
  * Derives the committed log from the journal's messages, independently of any server's opinion: a position is committed
- * once every node has called it durable in its own epoch, or a majority has and it is in the writer's witness file. There
+ * once every node has called it durable in its own epoch, or a majority has and it is in the writer's watermark file. There
  * must be only one such log (I1, I11).
  */
 final class CommittedLog {
-    private static final Path WITNESS_FILE = SimulatedCluster.DATA_DIRECTORY.resolve("journal-witness");
+    private static final Path WATERMARK_FILE = SimulatedCluster.DATA_DIRECTORY.resolve("journal-witness");
 
     private record Transaction(long epoch, long transactionId) {}
 
@@ -46,8 +46,8 @@ final class CommittedLog {
     private final Map<Transaction, Entry> proposedEntries = new HashMap<>();
     private final Map<Long, SimulatedNode> writersByEpoch = new HashMap<>();
     private final Map<Long, long[]> durableIdsByEpoch = new HashMap<>();
-    private final Map<Long, Long> witnessedIdsByEpoch = new HashMap<>();
-    private final Set<SimulatedNode> serversWithChangedWitness = new LinkedHashSet<>();
+    private final Map<Long, Long> watermarkIdsByEpoch = new HashMap<>();
+    private final Set<SimulatedNode> serversWithChangedWatermark = new LinkedHashSet<>();
 
     /** The epoch of each committed transaction, by id. */
     private final List<Long> committedEpochs = new ArrayList<>(List.of(0L));
@@ -57,14 +57,14 @@ final class CommittedLog {
         this.recordConsumer = recordConsumer;
         for (SimulatedNode server : cluster.serverMachines) {
             server.getDisk().setChangeListener(path -> {
-                if (path.toString().startsWith(WITNESS_FILE.toString())) {
-                    serversWithChangedWitness.add(server);
+                if (path.toString().startsWith(WATERMARK_FILE.toString())) {
+                    serversWithChangedWatermark.add(server);
                 }
             });
         }
         cluster.simulation.addInvariant(() -> {
-            serversWithChangedWitness.forEach(this::readWitness);
-            serversWithChangedWitness.clear();
+            serversWithChangedWatermark.forEach(this::readWatermark);
+            serversWithChangedWatermark.clear();
         });
     }
 
@@ -119,22 +119,22 @@ final class CommittedLog {
         }
     }
 
-    private void readWitness(SimulatedNode server) {
-        if (server.getDisk().findFiles(WITNESS_FILE).isEmpty()) {
+    private void readWatermark(SimulatedNode server) {
+        if (server.getDisk().findFiles(WATERMARK_FILE).isEmpty()) {
             return;
         }
-        ByteBuffer buffer = server.getDisk().inspectFile(WITNESS_FILE);
+        ByteBuffer buffer = server.getDisk().inspectFile(WATERMARK_FILE);
         byte[] contents = new byte[buffer.remaining()];
         buffer.get(contents);
         try {
             Position position =
-                    Envelope.decode(WITNESS_FILE, contents, Witness.parser()).getPosition();
+                    Envelope.decode(WATERMARK_FILE, contents, Witness.parser()).getPosition();
             if (writersByEpoch.get(position.getEpoch()) == server) {
-                witnessedIdsByEpoch.merge(position.getEpoch(), position.getTransactionId(), Math::max);
+                watermarkIdsByEpoch.merge(position.getEpoch(), position.getTransactionId(), Math::max);
                 advanceCommit(position.getEpoch());
             }
         } catch (IOException e) {
-            // A torn or corrupted witness commits nothing.
+            // A torn or corrupted watermark commits nothing.
         }
     }
 
@@ -142,7 +142,7 @@ final class CommittedLog {
         long[] sortedIds = durableIdsByEpoch.getOrDefault(epoch, new long[1]).clone();
         Arrays.sort(sortedIds);
         long committedId = Math.min(
-                sortedIds[sortedIds.length / 2], Math.max(sortedIds[0], witnessedIdsByEpoch.getOrDefault(epoch, 0L)));
+                sortedIds[sortedIds.length / 2], Math.max(sortedIds[0], watermarkIdsByEpoch.getOrDefault(epoch, 0L)));
         if (committedId > 0) {
             commitUpTo(new Transaction(epoch, committedId));
         }

@@ -15,7 +15,7 @@ import org.keelfs.sim.SimulatedNode;
 
 /**
  * Keeps the empty, old and corrupt disks of the journal within the fault model: they affect a minority of the nodes at a
- * time, and no seed combines them with an old disk on a metadata server, which holds a witness.
+ * time, and no seed combines them with an old disk on a metadata server, which holds a watermark.
  */
 final class JournalDamage {
     private record CorruptChunk(Path file, ByteBuffer contents) {}

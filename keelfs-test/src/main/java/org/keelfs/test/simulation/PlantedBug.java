@@ -52,14 +52,14 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "verifiedCount >= links.getMajority() || awaitedCount == 0",
                     "true"),
             new PlantedBug(
-                    "An election ignores the witnessed position",
+                    "An election ignores the watermark position",
                     "journal.client.Election",
-                    "&& !Positions.isBefore(bestPosition, report.getWitnessed())",
+                    "&& !Positions.isBefore(bestPosition, report.getWatermark())",
                     ""),
             new PlantedBug(
-                    "A commit does not wait for the witness",
+                    "A commit does not wait for the watermark",
                     "journal.client.QuorumWriter",
-                    "Math.min(majorityId, Math.max(unanimousId, witnessedId))",
+                    "Math.min(majorityId, Math.max(unanimousId, watermarkId))",
                     "majorityId"),
             new PlantedBug(
                     "Replies do not wait for the commit",

@@ -61,16 +61,16 @@ class StoredDataIT {
         }
     }
 
-    /** A server rebuilds a witness that it cannot decode, so a running cluster would not show the failure. */
+    /** A server rebuilds a watermark that it cannot decode, so a running cluster would not show the failure. */
     @Test
-    void decodesWitness() throws IOException {
+    void decodesWatermark() throws IOException {
         try (FileSystem archive = FileSystems.newFileSystem(FIXTURE_DIRECTORY.resolve("0.1.0-with-witness.zip"))) {
             Path file = archive.getPath("metadata-0", "journal-witness");
 
-            Witness witness = Envelope.decode(file, Files.readAllBytes(file), Witness.parser());
+            Witness watermark = Envelope.decode(file, Files.readAllBytes(file), Witness.parser());
 
-            assertThat(witness.getComplete()).isTrue();
-            assertThat(witness.getEpoch()).isPositive();
+            assertThat(watermark.getComplete()).isTrue();
+            assertThat(watermark.getEpoch()).isPositive();
         }
     }
 

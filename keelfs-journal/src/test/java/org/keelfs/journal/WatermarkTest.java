@@ -11,14 +11,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.journal.client.JournalStatus.NodeState;
 import org.keelfs.journal.client.JournalStatus.NodeStatus;
-import org.keelfs.journal.client.WitnessWaiver;
+import org.keelfs.journal.client.WatermarkWaiver;
 import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
 
 /** Restarted journal nodes that must form a majority while another is unreachable (invariants I2 and I11). */
-class WitnessTest {
+class WatermarkTest {
     private static final Duration LONGER_THAN_ANY_TIMEOUT = Duration.ofMinutes(2);
     private static final Path ROOT = Path.of("/");
 
@@ -28,28 +28,28 @@ class WitnessTest {
     private final SimulatedDisk activeDisk = cluster.serverMachines.get(0).getDisk();
 
     @BeforeEach
-    void completeWitnesses() {
+    void completeWatermarks() {
         cluster.runPastTimeouts();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"intact", "empty", "damaged", "absent"})
-    void oldDiskThatNoMarkRevealsFormsNoMajorityWithLaggingNode(String witnessState) {
+    void oldDiskThatNoMarkRevealsFormsNoMajorityWithLaggingNode(String watermarkState) {
         simulation.getNetwork().isolate(cluster.journalMachines.get(1));
         SimulatedDisk.Snapshot oldDisk = firstDisk.createSnapshot();
         long lastId = cluster.writeRecords(1);
         simulation.getNodes().forEach(SimulatedNode::losePower);
         simulation.getNetwork().heal();
         firstDisk.restore(oldDisk);
-        if (witnessState.equals("empty")) {
+        if (watermarkState.equals("empty")) {
             activeDisk.erase();
-        } else if (witnessState.equals("damaged")) {
+        } else if (watermarkState.equals("damaged")) {
             activeDisk.findFiles(ROOT).forEach(file -> activeDisk.corrupt(file, 13));
         }
 
         startFirstTwoNodes();
         cluster.startServer(1);
-        if (!witnessState.equals("absent")) {
+        if (!watermarkState.equals("absent")) {
             cluster.startServer(0);
         }
         simulation.runFor(LONGER_THAN_ANY_TIMEOUT);
@@ -92,7 +92,7 @@ class WitnessTest {
     }
 
     @Test
-    void restartedNodesElectWithoutEveryWitnessWhileTheThirdHasAnEmptyDisk() {
+    void restartedNodesElectWithoutEveryWatermarkWhileTheThirdHasAnEmptyDisk() {
         long lastId = cluster.writeRecords(10);
         simulation.getNodes().forEach(SimulatedNode::losePower);
         cluster.journalMachines.get(2).getDisk().erase();
@@ -125,7 +125,7 @@ class WitnessTest {
     }
 
     @Test
-    void epochIsNotWonTwiceWhenItsWitnessArrivesAfterThePromise() {
+    void epochIsNotWonTwiceWhenItsWatermarkArrivesAfterThePromise() {
         simulation.getNetwork().isolate(cluster.journalMachines.get(1));
         SimulatedDisk.Snapshot oldDisk = firstDisk.createSnapshot();
         simulation.getNetwork().setSendObserver((source, target, message) -> {
@@ -182,7 +182,7 @@ class WitnessTest {
     }
 
     @Test
-    void operatorStartsMajorityWithoutWitnessOfLostServer() {
+    void operatorStartsMajorityWithoutWatermarkOfLostServer() {
         long lastId = cluster.writeRecords(10);
         simulation.getNodes().forEach(SimulatedNode::losePower);
         startFirstTwoNodes();
@@ -193,14 +193,14 @@ class WitnessTest {
                 .containsExactly(NodeState.UNVERIFIED, NodeState.UNVERIFIED, NodeState.UNREACHABLE);
 
         var trustedIndexes =
-                WitnessWaiver.send(simulation.getNode("operator").start(), cluster.configuration, "root", "fire");
+                WatermarkWaiver.send(simulation.getNode("operator").start(), cluster.configuration, "root", "fire");
 
         assertThat(simulation.awaitResult(trustedIndexes)).containsExactly(0, 1);
         assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
     }
 
     @Test
-    void commitsWithoutWitnessWhileEveryNodeAnswers() {
+    void commitsWithoutWatermarkWhileEveryNodeAnswers() {
         activeDisk.failOperations(ROOT);
 
         cluster.writeRecords(100);
@@ -209,7 +209,7 @@ class WitnessTest {
     }
 
     @Test
-    void activeThatCannotSaveNeededWitnessIsReplaced() {
+    void activeThatCannotSaveNeededWatermarkIsReplaced() {
         activeDisk.failOperations(ROOT);
         cluster.journalMachines.get(2).crash();
 

@@ -13,28 +13,28 @@ import org.slf4j.LoggerFactory;
  * Collects one complete {@link Witness} from each metadata server after this node has started. Together they bound what
  * an old disk can have forgotten and some other node never had (invariant I11). Confined to one event loop.
  */
-final class WitnessCollector {
-    private static final Logger LOG = LoggerFactory.getLogger(WitnessCollector.class);
+final class WatermarkCollector {
+    private static final Logger LOG = LoggerFactory.getLogger(WatermarkCollector.class);
 
     private final LogReplica replica;
     private final BitSet awaitedServers = new BitSet();
-    private Position witnessedPosition = Positions.ORIGIN;
-    private long witnessedEpoch;
+    private Position watermarkPosition = Positions.ORIGIN;
+    private long watermarkEpoch;
     private boolean waived;
 
-    WitnessCollector(LogReplica replica, int serverCount) {
+    WatermarkCollector(LogReplica replica, int serverCount) {
         this.replica = replica;
         awaitedServers.set(0, serverCount);
     }
 
     void onHeartbeat(Heartbeat heartbeat) {
-        Witness witness = heartbeat.getWitness();
+        Witness watermark = heartbeat.getWatermark();
         int serverIndex = heartbeat.getServerIndex();
-        if (witness.getComplete() && serverIndex >= 0 && awaitedServers.get(serverIndex)) {
+        if (watermark.getComplete() && serverIndex >= 0 && awaitedServers.get(serverIndex)) {
             awaitedServers.clear(serverIndex);
-            witnessedPosition = Positions.max(witnessedPosition, witness.getPosition());
-            witnessedEpoch = Math.max(witnessedEpoch, witness.getEpoch());
-            replica.promise(witnessedEpoch);
+            watermarkPosition = Positions.max(watermarkPosition, watermark.getPosition());
+            watermarkEpoch = Math.max(watermarkEpoch, watermark.getEpoch());
+            replica.promise(watermarkEpoch);
         }
         if (heartbeat.hasWaiver() && !waived) {
             waived = true;
@@ -47,7 +47,7 @@ final class WitnessCollector {
 
     void completeReport(NodeReport.Builder report) {
         if (awaitedServers.isEmpty() || waived) {
-            report.setWitnessed(witnessedPosition).setWitnessedEpoch(witnessedEpoch);
+            report.setWatermark(watermarkPosition).setWatermarkEpoch(watermarkEpoch);
         }
     }
 }

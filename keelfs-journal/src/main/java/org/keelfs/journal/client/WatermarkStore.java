@@ -23,10 +23,10 @@ import org.slf4j.LoggerFactory;
  * journal node. It is what reveals a journal node's old disk while another node is unreachable (invariants I2 and I11).
  *
  * <p>The file is one sector that is overwritten in place, so a save is one sync. A missing or damaged file makes the
- * witness incomplete, which delays an election at worst. Confined to one event loop.
+ * watermark incomplete, which delays an election at worst. Confined to one event loop.
  */
-final class WitnessStore {
-    private static final Logger LOG = LoggerFactory.getLogger(WitnessStore.class);
+final class WatermarkStore {
+    private static final Logger LOG = LoggerFactory.getLogger(WatermarkStore.class);
     private static final int SAVE_TIMEOUT_TICK_COUNT = 4 * Ticks.PER_ELECTION_TIMEOUT;
 
     private final Disk disk;
@@ -45,11 +45,11 @@ final class WitnessStore {
     private boolean initialized;
 
     /** {@code saveListener} runs on the event loop when {@link #getDurable} has changed. */
-    WitnessStore(NodeRuntime runtime, EventLoop eventLoop, Path directory, Runnable saveListener) {
+    WatermarkStore(NodeRuntime runtime, EventLoop eventLoop, Path directory, Runnable saveListener) {
         this.disk = runtime.getDisk();
         this.eventLoop = eventLoop;
         // One thread for the whole process, so that a load follows the last save of a closed store.
-        this.worker = runtime.getWorkerPool("journal-witness", 1);
+        this.worker = runtime.getWorkerPool("journal-watermark", 1);
         this.directory = directory;
         this.file = directory.resolve("journal-witness");
         this.saveListener = saveListener;
@@ -80,12 +80,12 @@ final class WitnessStore {
         return lastSaveFailed || savingTickCount > SAVE_TIMEOUT_TICK_COUNT;
     }
 
-    /** Raises the witness to at least {@code epoch} and {@code position}, and starts saving it. */
+    /** Raises the watermark to at least {@code epoch} and {@code position}, and starts saving it. */
     void raise(long epoch, Position position) {
         update(createRaised(epoch, position).build());
     }
 
-    /** Completes the witness once the admitted nodes bound all that this server did before it lost its file. */
+    /** Completes the watermark once the admitted nodes bound all that this server did before it lost its file. */
     void completeFrom(NodeLinks links) {
         if (current.getComplete()
                 || links.count(link -> link.isVoting() && link.getReport().getAdmitted()) < links.getMajority()) {
@@ -116,8 +116,8 @@ final class WitnessStore {
                 .setPosition(Positions.max(current.getPosition(), position));
     }
 
-    private void update(Witness witness) {
-        current = witness;
+    private void update(Witness watermark) {
+        current = watermark;
         if (!lastSaveFailed) {
             startSave();
         }

@@ -11,10 +11,10 @@ import org.keelfs.journal.protocol.NodeLinks;
 
 /**
  * An operator's statement that the disks of the running journal nodes are not old copies. Until it restarts, each node
- * then counts in a majority without the witnesses of the unreachable metadata servers.
+ * then counts in a majority without the watermarks of the unreachable metadata servers.
  */
-public final class WitnessWaiver {
-    private WitnessWaiver() {}
+public final class WatermarkWaiver {
+    private WatermarkWaiver() {}
 
     /** Sends the waiver, and returns the indexes of the nodes that have logged it, once they are a majority. */
     public static CompletableFuture<List<Integer>> send(
