@@ -32,6 +32,7 @@ public final class SimulatedNetwork {
     private final Map<String, SimulatedListener<?, ?>> listenersByAddress = new HashMap<>();
 
     private final Map<SimulatedNode, Integer> maxWireVersions = new HashMap<>();
+    private final Map<String, String> hostsByAlias = new HashMap<>();
     private DelayRange delay = new DelayRange(50_000, 2_000_000);
     private MessageObserver observer = (_, _, _) -> {};
     private MessageObserver sendObserver = (_, _, _) -> {};
@@ -64,6 +65,11 @@ public final class SimulatedNetwork {
     /** Sets what sees each message that is sent on an accepted connection, even if it is closed by then. */
     public void setSendObserver(MessageObserver observer) {
         sendObserver = observer;
+    }
+
+    /** Makes {@code alias} a second host name of {@code node}. */
+    public void addHostAlias(String alias, SimulatedNode node) {
+        hostsByAlias.put(alias, node.getName());
     }
 
     /** Blocks one direction: {@code source} still hears {@code target}, but no new connection succeeds. */
@@ -138,7 +144,8 @@ public final class SimulatedNetwork {
 
     @Nullable
     SimulatedListener<?, ?> findListener(String address) {
-        return listenersByAddress.get(address);
+        String host = address.substring(0, address.lastIndexOf(':'));
+        return listenersByAddress.get(hostsByAlias.getOrDefault(host, host) + address.substring(host.length()));
     }
 
     void addListener(String address, SimulatedListener<?, ?> listener) {

@@ -19,6 +19,7 @@ import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.proto.Promise;
 import org.keelfs.journal.proto.Resign;
 import org.keelfs.journal.protocol.LinkObserver;
+import org.keelfs.journal.protocol.LogProtocol;
 import org.keelfs.journal.protocol.LogReader;
 import org.keelfs.journal.protocol.MarkTable;
 import org.keelfs.journal.protocol.NodeLink;
@@ -33,7 +34,9 @@ public final class JournalClient implements Journal {
     private static final Logger LOG = LoggerFactory.getLogger(JournalClient.class);
     private static final int TICKS_PER_MARK_SAVE = 2 * Ticks.PER_ELECTION_TIMEOUT;
 
+    private final NodeRuntime runtime;
     private final EventLoop eventLoop;
+    private final long processId;
     private final int serverIndex;
     private final JournalListener listener;
     private final MarkStore markStore;
@@ -55,7 +58,9 @@ public final class JournalClient implements Journal {
             int serverIndex,
             Path stateDirectory,
             JournalListener listener) {
+        this.runtime = runtime;
         this.eventLoop = eventLoop;
+        this.processId = runtime.createRandom().nextLong(1, Long.MAX_VALUE);
         this.serverIndex = serverIndex;
         this.listener = listener;
         MarkTable marks =
@@ -469,6 +474,7 @@ public final class JournalClient implements Journal {
             role.completeHeartbeat(heartbeat
                     .setServerIndex(serverIndex)
                     .setFeatureVersion(featureVersion)
+                    .setProcessId(processId)
                     .setRank(caughtUp && isEligible() ? readiness.getRank() : 0)
                     .setWatermark(watermark.getCurrent()));
         }
@@ -486,6 +492,10 @@ public final class JournalClient implements Journal {
 
         @Override
         public void onReport(NodeLink link) {
+            if (link.getReport().hasOriginalAddress()
+                    && links.count(other -> other.getReport().hasOriginalAddress()) >= links.getMajority()) {
+                throw runtime.halt(LogProtocol.describeDuplicate("metadata-" + serverIndex, link.getReport()));
+            }
             watermark.completeFrom(links);
             role.onReport(link);
             advanceRole();

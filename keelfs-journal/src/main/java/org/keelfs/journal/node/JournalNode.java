@@ -16,9 +16,11 @@ import org.keelfs.journal.JournalSettings;
 import org.keelfs.journal.checkpoint.CheckpointDirectory;
 import org.keelfs.journal.checkpoint.CheckpointService;
 import org.keelfs.journal.log.SegmentedLog;
+import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.StoredNodeState;
 import org.keelfs.journal.protocol.LogProtocol;
 import org.keelfs.journal.protocol.MarkTable;
+import org.keelfs.journal.protocol.NodeLink;
 import org.keelfs.journal.protocol.Ticks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,7 @@ public final class JournalNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(JournalNode.class);
     private static final int TICKS_PER_STATE_SAVE = 2 * Ticks.PER_ELECTION_TIMEOUT;
 
+    private final NodeRuntime runtime;
     private final EventLoop eventLoop;
     private final Closeable directoryLock;
     private final CheckpointDirectory checkpoints;
@@ -54,6 +57,7 @@ public final class JournalNode implements AutoCloseable {
         List<NodeAddress> addresses = configuration.get(ClusterSettings.JOURNAL_NODES);
         NodeAddress address = addresses.get(state.getNodeIndex());
         MarkTable marks = new MarkTable(addresses.size());
+        this.runtime = runtime;
         eventLoop = runtime.getEventLoop("journal");
         directoryLock = lock;
         checkpoints = CheckpointDirectory.open(runtime.getDisk(), directory.getCheckpointDirectory());
@@ -150,12 +154,27 @@ public final class JournalNode implements AutoCloseable {
 
     private void tick() {
         logService.tick();
+        verifyIdentity();
         if (++tickCount % TICKS_PER_STATE_SAVE == 0) {
             replica.trim(checkpoints.getTrimTransactionId());
             replica.saveState();
         }
         status = createStatus();
         restoreEpoch = replica.getRestoreEpoch();
+    }
+
+    private void verifyIdentity() {
+        for (NodeLink link : catchUp.getLinks().getAll()) {
+            NodeReport report = link.getReport();
+            if (report.getReplacedProcessIdsList().contains(replica.getProcessId())) {
+                LOG.warn(
+                        "Another process has run as journal-{}, so this one must be verified again",
+                        replica.getNodeIndex());
+                logService.renewProcess();
+            } else if (report.hasOriginalAddress() && !replica.isAdmitted()) {
+                throw runtime.halt(LogProtocol.describeDuplicate("journal-" + replica.getNodeIndex(), report));
+            }
+        }
     }
 
     private JournalNodeStatus createStatus() {

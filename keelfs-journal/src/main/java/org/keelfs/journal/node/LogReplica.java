@@ -47,6 +47,7 @@ final class LogReplica {
     private Position clusterCommitted;
 
     private boolean admitted;
+    private long processId;
 
     LogReplica(
             NodeRuntime runtime,
@@ -65,6 +66,7 @@ final class LogReplica {
         this.durablePromisedEpoch = storedState.getPromisedEpoch();
         this.durablyRecovering = storedState.getRecovering();
         this.clusterCommitted = storedState.getCommitted();
+        renewProcessId();
         marks.merge(storedState.getMarks());
         log.setDamageListener(this::handleDamage);
         if (log.getLast().getTransactionId() < clusterCommitted.getTransactionId()) {
@@ -75,6 +77,20 @@ final class LogReplica {
 
     SegmentedLog getLog() {
         return log;
+    }
+
+    int getNodeIndex() {
+        return state.getNodeIndex();
+    }
+
+    long getProcessId() {
+        return processId;
+    }
+
+    /** Takes a new process id, for which no admission holds. */
+    void renewProcessId() {
+        processId = runtime.createRandom().nextLong(1, Long.MAX_VALUE);
+        admitted = false;
     }
 
     long getPromisedEpoch() {
@@ -122,6 +138,7 @@ final class LogReplica {
                 .setCommitted(getCommitted())
                 .setVoting(isVoting())
                 .setAdmitted(admitted)
+                .setProcessId(processId)
                 .setMarks(marks.getMarks())
                 .setRestoreEpoch(getRestoreEpoch());
     }

@@ -30,13 +30,14 @@ final class LogService {
     private final LogReplica replica;
     private final ReadService reads;
     private final int serverCount;
-    private final WatermarkCollector watermarks;
 
     /** Gates the formats that this node writes. It is not stored, so it is 1 until a metadata server connects. */
     private final FeatureVersion featureVersion = new FeatureVersion();
 
     private final List<Session> sessions = new ArrayList<>();
     private final WriterMonitor writerMonitor = new WriterMonitor(sessions);
+    private final ProcessRegistry processes = new ProcessRegistry();
+    private WatermarkCollector watermarks;
 
     LogService(LogReplica replica, ReadService reads, int serverCount) {
         this.replica = replica;
@@ -62,6 +63,7 @@ final class LogService {
     }
 
     void tick() {
+        processes.tick();
         if (writerMonitor.tick()) {
             LOG.info("The writer of epoch {} is silent", replica.getPromisedEpoch());
             broadcastReport();
@@ -77,6 +79,13 @@ final class LogService {
         sessions.forEach(Session::close);
         sessions.forEach(writerMonitor::release);
         sessions.clear();
+    }
+
+    /** Continues as a process that has just started, and so is unverified. */
+    void renewProcess() {
+        replica.renewProcessId();
+        watermarks = new WatermarkCollector(replica, serverCount);
+        closeSessions();
     }
 
     private void closeSession(Session session) {
@@ -103,24 +112,35 @@ final class LogService {
             throw new ProtocolViolationException("metadata-" + heartbeat.getServerIndex() + " is not among the "
                     + serverCount + " entries of this node's cluster.metadata-servers");
         }
+        // The end of a second connection from the writer would look like the end of the writer.
+        if (heartbeat.hasTargetIndex() && heartbeat.getTargetIndex() != replica.getNodeIndex()) {
+            throw new ProtocolViolationException("the sender's cluster.journal-nodes lists journal-"
+                    + heartbeat.getTargetIndex() + " at an address of journal-" + replica.getNodeIndex());
+        }
         session.setHeartbeat(heartbeat);
         featureVersion.raiseTo(heartbeat.getFeatureVersion());
         replica.verifyDisk(heartbeat);
         if (session.isClosed()) {
             return;
         }
-        watermarks.onHeartbeat(heartbeat);
-        if (heartbeat.getClaimedEpoch() != replica.getPromisedEpoch()) {
+        processes.registerProcess(session);
+        if (processes.isDuplicate(session)) {
+            session.clearRank();
+        } else {
+            watermarks.onHeartbeat(heartbeat);
+        }
+        if (processes.isDuplicate(session) || heartbeat.getClaimedEpoch() != replica.getPromisedEpoch()) {
             releaseWriter(session);
         } else if (heartbeat.getClaimedEpoch() > 0) {
             writerMonitor.setWriter(session);
         }
-        session.send(LogReply.newBuilder().setReport(createReport()));
+        sendReport(session);
     }
 
     private void handlePrepare(Session session, Prepare prepare) {
         long epoch = prepare.getEpoch();
         boolean granted = replica.isVoting()
+                && !processes.isDuplicate(session)
                 && (prepare.getConfirmation()
                         ? epoch == session.getGrantedEpoch() && epoch == replica.getPromisedEpoch()
                         : epoch > replica.getPromisedEpoch() && writerMonitor.acceptsCandidate(session));
@@ -191,18 +211,14 @@ final class LogService {
     }
 
     private void broadcastReport() {
-        NodeReport report = createReport();
-        for (Session session : sessions) {
-            if (session.isMetadataServer()) {
-                session.send(LogReply.newBuilder().setReport(report));
-            }
-        }
+        sessions.stream().filter(Session::isMetadataServer).forEach(this::sendReport);
     }
 
-    private NodeReport createReport() {
+    private void sendReport(Session session) {
         NodeReport.Builder report = replica.createReport();
         writerMonitor.completeReport(report);
         watermarks.completeReport(report);
-        return report.build();
+        processes.completeReport(report, session);
+        session.send(LogReply.newBuilder().setReport(report));
     }
 }

@@ -51,13 +51,20 @@ final class PeerCatchUp implements LinkObserver {
         links.start();
     }
 
+    NodeLinks getLinks() {
+        return links;
+    }
+
     void close() {
         links.close();
     }
 
     @Override
     public void completeHeartbeat(Heartbeat.Builder heartbeat) {
-        heartbeat.setRestoreEpoch(Math.max(heartbeat.getRestoreEpoch(), replica.getRestoreEpoch()));
+        heartbeat
+                .setRestoreEpoch(Math.max(heartbeat.getRestoreEpoch(), replica.getRestoreEpoch()))
+                .setNodeIndex(replica.getNodeIndex())
+                .setProcessId(replica.getProcessId());
     }
 
     @Override

@@ -58,6 +58,24 @@ final class Session {
         return heartbeat.getServerIndex();
     }
 
+    long getProcessId() {
+        return heartbeat.getProcessId();
+    }
+
+    /** Returns the name of the sender, if {@link #getProcessId} is not 0. */
+    String getName() {
+        return isMetadataServer() ? "metadata-" + getServerIndex() : "journal-" + heartbeat.getNodeIndex();
+    }
+
+    String getPeerDescription() {
+        return connection.getPeerDescription();
+    }
+
+    /** Excludes the sender from elections until its next heartbeat. */
+    void clearRank() {
+        heartbeat = heartbeat.toBuilder().clearRank().build();
+    }
+
     int getRank() {
         return heartbeat.getRank();
     }

@@ -34,6 +34,7 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
     private @Nullable Connection<LogRequest> connection;
     private NodeReport report = NodeReport.getDefaultInstance();
     private boolean hasReport;
+    private boolean refused;
     private Position committed = Positions.ORIGIN;
     private int silentTickCount;
     private long lastRequestId;
@@ -65,11 +66,9 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
         return committed;
     }
 
-    /** Returns whether the node has answered within the election timeout, and does not predate a restore. */
+    /** Returns whether the node answers in time, does not predate a restore, and is not a copy of another. */
     public boolean isReachable() {
-        return hasReport
-                && silentTickCount <= Ticks.PER_ELECTION_TIMEOUT
-                && report.getRestoreEpoch() == links.getRestoreEpoch();
+        return isResponsive() && !refused && report.getRestoreEpoch() == links.getRestoreEpoch();
     }
 
     public boolean isVoting() {
@@ -81,6 +80,21 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
         if (connection != null) {
             connection.send(request);
         }
+    }
+
+    void sendHeartbeat(Heartbeat heartbeat) {
+        send(LogRequest.newBuilder()
+                .setHeartbeat(heartbeat.toBuilder().setTargetIndex(index))
+                .build());
+    }
+
+    /** Finds out whether another node refuses the process behind this link. */
+    void updateRefusal() {
+        Long processId = report.getProcessId();
+        refused = links.count(other -> other.report.getReplacedProcessIdsList().contains(processId)
+                        || (other.isResponsive()
+                                && other.report.getDuplicateProcessIdsList().contains(processId)))
+                > 0;
     }
 
     /** Returns how many reads have timed out since the node last answered one in time. */
@@ -106,7 +120,7 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
             connection = dialer.apply(this);
             silentTickCount = 0;
         }
-        send(LogRequest.newBuilder().setHeartbeat(heartbeat).build());
+        sendHeartbeat(heartbeat);
         readWaitTickCount = pendingReads.isEmpty() ? 0 : readWaitTickCount + 1;
         // The timeout grows, so that a read still finishes when every node is slow.
         if (readWaitTickCount > (long) Ticks.PER_ELECTION_TIMEOUT << readTimeoutCount) {
@@ -149,6 +163,10 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
         readTimeoutCount = 0;
         observer.onDisconnected(this);
         failReads();
+    }
+
+    private boolean isResponsive() {
+        return hasReport && silentTickCount <= Ticks.PER_ELECTION_TIMEOUT;
     }
 
     private void handleReport(NodeReport newReport) {

@@ -12,7 +12,6 @@ import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.journal.proto.Heartbeat;
-import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.journal.proto.NodeReport;
 
 /** The links to all journal nodes, their heartbeats, and the exchange of marks. Confined to one event loop. */
@@ -70,9 +69,8 @@ public final class NodeLinks {
 
     /** Sends a heartbeat before the next tick, because its contents have changed. */
     public void sendHeartbeats() {
-        LogRequest request =
-                LogRequest.newBuilder().setHeartbeat(createHeartbeat()).build();
-        links.forEach(link -> link.send(request));
+        Heartbeat heartbeat = createHeartbeat();
+        links.forEach(link -> link.sendHeartbeat(heartbeat));
     }
 
     public void close() {
@@ -99,6 +97,7 @@ public final class NodeLinks {
             lowestVoterRestoreEpoch = Math.min(lowestVoterRestoreEpoch, restoreEpoch);
         }
         marks.merge(report.getMarks());
+        links.forEach(NodeLink::updateRefusal);
     }
 
     private void tick() {

@@ -1,0 +1,119 @@
+package org.keelfs.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.journal.client.Readiness;
+import org.keelfs.journal.node.JournalNode;
+import org.keelfs.sim.SimulatedNetwork;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.sim.Simulation;
+
+/** A second process runs under the name of a journal node or a metadata server, at another address. */
+class DuplicateIdentityTest {
+    private final SimulatedJournal cluster = SimulatedJournal.startDefault(1);
+    private final Simulation simulation = cluster.simulation;
+    private final SimulatedNetwork network = simulation.getNetwork();
+    private final List<SimulatedNode> nodes = cluster.journalMachines;
+    private final List<SimulatedNode> servers = cluster.serverMachines;
+    private final SimulatedNode copy = simulation.getNode("copy");
+    private final List<String> haltReasons = new ArrayList<>();
+
+    @BeforeEach
+    void expectHaltOfCopy() {
+        copy.setHaltHandler((reason, _) -> haltReasons.add(reason));
+    }
+
+    @Test
+    void copyOfRunningServerIsNotElectedAndExits() {
+        ModelServer duplicate = new ModelServer(copy.start(), cluster.configuration, 1, cluster.history);
+        cluster.getServer(1).setReadiness(Readiness.NOT_ELIGIBLE);
+        servers.get(0).crash();
+        cluster.runPastTimeouts();
+
+        assertThat(duplicate.isActive()).isFalse();
+        assertThat(haltReasons).singleElement().asString().contains("Another metadata-1 is already running");
+    }
+
+    @Test
+    void serverThatHasMovedIsElected() {
+        servers.forEach(SimulatedNode::losePower);
+        ModelServer moved = new ModelServer(copy.start(), cluster.configuration, 1, cluster.history);
+        cluster.runPastTimeouts();
+
+        assertThat(moved.isActive()).isTrue();
+        assertThat(haltReasons).isEmpty();
+    }
+
+    @Test
+    void copyOfRunningJournalNodeExits() throws IOException {
+        startCopyOfSecondNode();
+        cluster.runPastTimeouts();
+
+        assertThat(haltReasons).singleElement().asString().contains("Another journal-1 is already running");
+        nodes.get(0).crash();
+        cluster.writeRecords(1);
+        assertThat(cluster.history.getPromotionCount()).isEqualTo(1);
+    }
+
+    /** The copy and journal-2 commit a record. The original, which is still admitted, and journal-0 lack it. */
+    @Test
+    void originalThatReturnsAfterItsCopyHasCommittedFormsNoMajority() throws IOException {
+        nodes.get(1).pause();
+        startCopyOfSecondNode();
+        network.addHostAlias("journal-1", copy);
+        cluster.runPastTimeouts();
+        servers.get(1).pause();
+        network.partition(
+                List.of(nodes.get(0), nodes.get(1), servers.get(1)), List.of(copy, nodes.get(2), servers.get(0)));
+        long recordId = cluster.writeRecords(1);
+
+        copy.crash();
+        servers.get(0).crash();
+        network.addHostAlias("journal-1", nodes.get(1));
+        simulation.getNodes().forEach(SimulatedNode::resume);
+        cluster.runPastTimeouts();
+        assertThat(cluster.getServer(1).isActive()).isFalse();
+
+        network.heal();
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(recordId);
+    }
+
+    @Test
+    void nodeThatIsListedTwiceCountsOnceAndStartsNoElection() {
+        servers.forEach(SimulatedNode::crash);
+        NodeAddress alias = new NodeAddress("alias", nodes.get(0).getAddress().port());
+        network.addHostAlias(alias.host(), nodes.get(0));
+        ModelServer writer = new ModelServer(servers.get(0).start(), replaceSecondAddress(alias), 0, cluster.history);
+        simulation.runUntil(writer::isActive);
+        writer.setReadiness(Readiness.ELIGIBLE);
+        cluster.startServer(1);
+        cluster.runPastTimeouts();
+        assertThat(cluster.history.getPromotionCount()).isEqualTo(2);
+
+        nodes.get(2).crash();
+        CompletableFuture<Long> write = cluster.startWrite(writer);
+        cluster.runPastTimeouts();
+        assertThat(write).isNotDone();
+    }
+
+    private void startCopyOfSecondNode() throws IOException {
+        copy.getDisk().restore(nodes.get(1).getDisk().createSnapshot());
+        Configuration configuration = replaceSecondAddress(copy.getAddress());
+        JournalNode.start(copy.start(), configuration, 1, SimulatedJournal.DIRECTORY);
+    }
+
+    private Configuration replaceSecondAddress(NodeAddress address) {
+        return cluster.configuration.with(
+                ClusterSettings.JOURNAL_NODES,
+                nodes.get(0).getAddress() + "," + address + "," + nodes.get(2).getAddress());
+    }
+}
