@@ -1,6 +1,5 @@
 package org.keelfs.storage.volume;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
@@ -90,8 +89,10 @@ final class DiskReplicaReader implements ReplicaReader {
         Objects.checkFromIndexSize(offset, byteCount, replica.length());
         try {
             file.transferData(offset, byteCount, target);
-        } catch (EOFException e) {
-            throw confirmDamage(offset, byteCount, e);
+        } catch (IOException e) {
+            // sendfile does not say whether the disk or the socket failed. Reading the range again does.
+            verifyRange(offset, byteCount);
+            throw e;
         }
     }
 

@@ -12,6 +12,10 @@ import static org.keelfs.storage.volume.StoreFixture.assertRefused;
 import static org.keelfs.storage.volume.StoreFixture.createBytes;
 
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +28,7 @@ import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException.Reason;
+import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.ReplicaWriter;
 
 final class VolumeFaultTest {
@@ -66,6 +71,34 @@ final class VolumeFaultTest {
         fixture.disk.clearFaults();
         fixture.restartStore();
         assertThat(fixture.readBlock(1)).isEqualTo(CONTENTS);
+    }
+
+    @Test
+    void examinesVolumeAfterDiskErrorInTransfer() throws IOException {
+        try (ReplicaReader reader = fixture.store.openReader(1, 1)) {
+            fixture.disk.failOperations(firstVolume);
+
+            assertThatIOException()
+                    .isThrownBy(
+                            () -> reader.transferData(0, 512, Channels.newChannel(OutputStream.nullOutputStream())));
+
+            assertThat(fixture.getVolumeStates()).containsExactly(FAILED, HEALTHY);
+        }
+    }
+
+    @Test
+    void marksReplicaCorruptAfterFailedTransferOnlyIfItsRangeIsDamaged() throws IOException {
+        WritableByteChannel closedSocket = Channels.newChannel(OutputStream.nullOutputStream());
+        closedSocket.close();
+        try (ReplicaReader reader = fixture.store.openReader(1, 1)) {
+            assertThatIOException()
+                    .isThrownBy(() -> reader.transferData(0, 512, closedSocket))
+                    .isInstanceOf(ClosedChannelException.class);
+
+            fixture.disk.corrupt(fixture.findFiles(1).getFirst(), StoreFixture.DATA_POSITION);
+
+            assertRefused(Reason.CORRUPT, () -> reader.transferData(0, 512, closedSocket));
+        }
     }
 
     @Test

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.ByteBuffer;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,12 +24,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelfs.cli.Keelfs;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
+import org.keelfs.cli.config.NodeKind;
 import org.keelfs.core.config.ClusterSettings;
-import org.keelfs.core.net.NodeAddress;
 import org.keelfs.hdfs.namenode.NameNodeSettings;
 import org.keelfs.reference.ChildProcess;
+import org.keelfs.test.clients.DeltaLake;
+import org.keelfs.test.clients.Rclone;
 
-/** Copies a directory tree in and out with Hadoop's shell and with rclone, whose HDFS client is written in Go. */
+/** Copies data in and out with Hadoop's shell, with rclone's Go client and with deltalake's Rust client. */
 class DirectoryCopyIT {
     private static final int BLOCK_BYTES = 1 << 20;
 
@@ -71,9 +71,7 @@ class DirectoryCopyIT {
 
     @Test
     void rcloneCopiesTreeInAndOutAndShellReadsIt() throws Exception {
-        boolean installed = Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                .anyMatch(entry -> Files.isExecutable(Path.of(entry, "rclone")));
-        assumeTrue(installed || System.getenv("CI") != null, "rclone is not on PATH");
+        assumeTrue(Rclone.isAvailable(), "rclone is not on PATH");
         Path rcloneCopy = directory.resolve("rclone-copy");
         Path shellCopy = directory.resolve("shell-copy-of-rclone");
         runRclone(source.toString(), ":hdfs:/rclone");
@@ -81,6 +79,20 @@ class DirectoryCopyIT {
         runShell("-get", "/rclone", shellCopy.toString());
 
         assertThat(readTree(rcloneCopy)).isEqualTo(readTree(source)).isEqualTo(readTree(shellCopy));
+    }
+
+    /** With three nodes, a pipeline that loses its last ack twice cannot recover. */
+    @Test
+    void deltaLakeAppendsWithoutPipelineFailure() throws Exception {
+        assumeTrue(DeltaLake.isAvailable(), "Python has no deltalake package");
+        List<String> command = DeltaLake.buildAppendCommand(
+                cluster.getDirectory().resolve("client-conf"), "hdfs://keelfs/delta", 10, BLOCK_BYTES + 200_000);
+
+        ChildProcess.start(command, directory.resolve("deltalake.log")).awaitSuccess(Duration.ofMinutes(2));
+
+        for (String name : cluster.getNodeNames(NodeKind.STORAGE_NODE)) {
+            assertThat(cluster.getNode(name).getLogFile()).content().doesNotContain("The pipeline of block");
+        }
     }
 
     private static void runShell(String... arguments) {
@@ -94,20 +106,12 @@ class DirectoryCopyIT {
     }
 
     private static void runRclone(String from, String to) throws Exception {
-        String servers = cluster.getConfiguration().get(ClusterSettings.METADATA_SERVERS).stream()
-                .map(NodeAddress::toString)
-                .collect(Collectors.joining(","));
-        List<String> command = List.of(
-                "rclone",
+        List<String> command = Rclone.buildCommand(
+                cluster.getConfiguration().get(ClusterSettings.METADATA_SERVERS),
                 "copy",
                 from,
                 to,
-                "--create-empty-src-dirs",
-                "--config=/dev/null",
-                "--retries=1",
-                "--low-level-retries=1",
-                "--hdfs-namenode=" + servers,
-                "--hdfs-username=" + System.getProperty("user.name"));
+                "--create-empty-src-dirs");
         ChildProcess.start(command, directory.resolve("rclone.log")).awaitSuccess(Duration.ofMinutes(2));
     }
 
