@@ -52,6 +52,8 @@ final class FsckCommand extends AdminSubcommand {
     private static String formatReport(FsckReport report) {
         String summary = Text.formatTable(List.of(
                 List.of("Closed blocks", Text.formatCount(report.getBlockCount())),
+                List.of("Open blocks", Text.formatCount(report.getOpenBlocks())),
+                List.of("Open, missing a member", Text.formatCount(report.getDegradedOpenBlocks())),
                 List.of("Due for copying", formatAmount(report.getUnderReplicatedBlocks(), report.getMissingBytes())),
                 List.of("Held for awaited nodes", formatAmount(report.getHeldBlocks(), report.getHeldBytes())),
                 List.of("Due for cleanup", Text.formatCount(report.getCleanupBlocks())),
@@ -66,7 +68,13 @@ final class FsckCommand extends AdminSubcommand {
         rows.add(List.of("BLOCK", "STATE", "FILE"));
         report.getUnreadableBlocksList()
                 .forEach(block -> rows.add(List.of(
-                        Long.toString(block.getBlockId()), block.getLost() ? "lost" : "waiting", block.getPath())));
+                        Long.toString(block.getBlockId()),
+                        (block.getOpen() ? "open, " : "") + (block.getLost() ? "lost" : "waiting"),
+                        block.getPath())));
+        report.getDegradedOpenFilesList().stream()
+                .filter(path -> report.getUnreadableBlocksList().stream()
+                        .noneMatch(block -> block.getOpen() && block.getPath().equals(path)))
+                .forEach(path -> rows.add(List.of("last", "open, missing a member", path)));
         return rows.size() == 1 ? summary : summary + "\n\n" + Text.formatTable(rows);
     }
 

@@ -9,6 +9,7 @@ import org.keelfs.cli.client.AdminException;
 import org.keelfs.cli.support.StatusText;
 import org.keelfs.cli.support.Text;
 import org.keelfs.metadata.admin.proto.ActionResult;
+import org.keelfs.metadata.admin.proto.RepairProgress;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import picocli.CommandLine.Command;
@@ -19,7 +20,8 @@ import picocli.CommandLine.Mixin;
         name = "wait-healthy",
         description =
                 "Returns when another node may be stopped: every journal node votes, every metadata server is out of safe mode,"
-                        + " every storage node has reported, and no block is under-replicated. Progress goes to standard error.")
+                        + " every storage node has reported, and no open or closed block is unreadable or under-replicated."
+                        + " Progress goes to standard error.")
 final class WaitHealthyCommand extends AdminSubcommand {
     @Mixin
     private WaitOptions waitOptions;
@@ -65,12 +67,21 @@ final class WaitHealthyCommand extends AdminSubcommand {
     }
 
     private static Optional<String> findRepairWaitReason(ServerStatus active) {
-        long blockCount =
-                Math.max(active.getUnderReplicatedBlocks(), active.getRepair().getHeldBlocks());
+        RepairProgress repair = active.getRepair();
+        if (repair.getUnreadableBlocks() > 0) {
+            return Optional.of(Text.formatCount(repair.getUnreadableBlocks())
+                    + " blocks are unreadable; 'keelfs admin fsck' lists their files");
+        }
+        if (repair.getDegradedOpenBlocks() > 0) {
+            return Optional.of(
+                    Text.formatCount(repair.getDegradedOpenBlocks())
+                            + " open blocks lack a pipeline member until they are closed; 'keelfs admin fsck' lists their files");
+        }
+        long blockCount = Math.max(active.getUnderReplicatedBlocks(), repair.getHeldBlocks());
         if (blockCount > 0) {
             return Optional.of(Text.formatCount(blockCount) + " blocks are under-replicated");
         }
-        return active.getRepair().getCensusOutdated()
+        return repair.getCensusOutdated()
                 ? Optional.of(active.getServer() + " has not counted the replicas yet")
                 : Optional.empty();
     }

@@ -157,10 +157,12 @@ public final class ClusterStatus {
                 status.addAwaitedNodes(node.getName());
             }
             if (node.getLive()) {
+                boolean leaving = rosterNode.serviceState() == ServiceState.DRAINING
+                        || rosterNode.serviceState() == ServiceState.DECOMMISSIONED;
                 status.setLiveStorageNodeCount(status.getLiveStorageNodeCount() + 1)
                         .setCapacityBytes(status.getCapacityBytes() + node.getCapacityBytes())
                         .setUsedBytes(status.getUsedBytes() + node.getUsedBytes())
-                        .setRemainingBytes(status.getRemainingBytes() + node.getRemainingBytes());
+                        .setRemainingBytes(status.getRemainingBytes() + (leaving ? 0 : node.getRemainingBytes()));
             }
             if (includeNodes) {
                 status.addNodes(node);

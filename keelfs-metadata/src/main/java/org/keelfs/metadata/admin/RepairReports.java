@@ -55,6 +55,8 @@ public final class RepairReports {
         ReplicationScan scan = repair.getLastScan();
         RepairProgress.Builder progress = RepairProgress.newBuilder()
                 .setCensusOutdated(repair.isScanOutdated())
+                .setUnreadableBlocks(scan.getExpectedUnreadableBlockCount())
+                .setDegradedOpenBlocks(scan.getDegradedOpenBlockCount())
                 .setActiveCopyCount(repair.getActiveCopyCount())
                 .setMissingBytes(scan.getMissingBytes())
                 .setHeldBlocks(scan.getHeldBlockCount())
@@ -97,7 +99,7 @@ public final class RepairReports {
         BlockReport.Builder report =
                 BlockReport.newBuilder().setBlockId(blockId).addAllExplanation(repair.explainBlock(blockId));
         if (blocks.exists(blockId)) {
-            report.setPath(pathByInode.apply(blocks.getOwner(blockId)))
+            report.setPath(getPath(blockId))
                     .setGenerationStamp(blocks.getStamp(blockId))
                     .setLength(blocks.getLength(blockId))
                     .setReplication(blocks.getReplication(blockId));
@@ -122,6 +124,8 @@ public final class RepairReports {
                 .setMissingBytes(scan.getMissingBytes())
                 .setHeldBlocks(scan.getHeldBlockCount())
                 .setHeldBytes(scan.getHeldBytes())
+                .setOpenBlocks(scan.getOpenBlockCount())
+                .setDegradedOpenBlocks(scan.getDegradedOpenBlockCount())
                 .setCleanupBlocks(scan.getCleanupBlockCount())
                 .setWaitingBlocks(scan.getUnreadableBlockCount() - scan.getLostBlockCount())
                 .setLostBlocks(scan.getLostBlockCount());
@@ -130,15 +134,22 @@ public final class RepairReports {
                 .distinct()
                 .forEach(nodeIndex -> report.addAwaitedNodes(
                         cluster.roster().getNode(nodeIndex).name()));
-        scan.getUnreadableBlockIds()
-                .longStream()
+        scan.getUnreadableBlocks().stream()
+                .filter(block -> cluster.blocks().exists(block.blockId()))
+                .forEach(block -> report.addUnreadableBlocksBuilder()
+                        .setBlockId(block.blockId())
+                        .setPath(getPath(block.blockId()))
+                        .setOpen(block.open())
+                        .setLost(block.lost()));
+        scan.getDegradedOpenBlockIds().stream()
                 .filter(cluster.blocks()::exists)
-                .forEach(blockId -> report.addUnreadableBlocksBuilder()
-                        .setBlockId(blockId)
-                        .setPath(pathByInode.apply(cluster.blocks().getOwner(blockId)))
-                        .setLost(!cluster.accounting().hasUnaccountedVolume()
-                                && cluster.locations().getCurrentNodes(blockId).length == 0));
+                .map(this::getPath)
+                .forEach(report::addDegradedOpenFiles);
         return report.build();
+    }
+
+    private String getPath(long blockId) {
+        return pathByInode.apply(cluster.blocks().getOwner(blockId));
     }
 
     /** Returns the volumes that are not lost, and are absent, unreported or on a node that does not respond. */

@@ -165,6 +165,7 @@ public final class BlockTable implements DurableState {
         if (previousBlockId != NO_BLOCK) {
             link(previousBlockId, blockId);
         }
+        notifyPipelineChanged(blockId, memberNodeIndexes);
         return blockId;
     }
 
@@ -211,6 +212,7 @@ public final class BlockTable implements DurableState {
         pipelinesBySlot.put(slot, new Pipeline(blockId, getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
         setVersion(slot, BlockRows.OPEN, stamp, length);
         replicaMap.endRowChange(slot);
+        notifyPipelineChanged(blockId, memberNodeIndexes);
     }
 
     /** Closes an open block. From now on, only finalized replicas with this stamp and length are current. */
@@ -233,6 +235,7 @@ public final class BlockTable implements DurableState {
         pipelinesBySlot.put(slot, new Pipeline(blockId, getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
         setVersion(slot, BlockRows.OPEN, rows.getStamp(slot), rows.getLength(slot));
         replicaMap.endRowChange(slot);
+        notifyPipelineChanged(blockId, memberNodeIndexes);
     }
 
     /** Deletes a block. The caller reads {@link #getNext} first, and unlinks the block from its predecessor. */
@@ -329,6 +332,12 @@ public final class BlockTable implements DurableState {
 
     List<BlockListener> getListeners() {
         return listeners;
+    }
+
+    private void notifyPipelineChanged(long blockId, int[] memberNodeIndexes) {
+        for (BlockListener listener : listeners) {
+            listener.onPipelineChanged(blockId, memberNodeIndexes);
+        }
     }
 
     private void setVersion(int slot, int state, long stamp, long length) {

@@ -27,6 +27,7 @@ final class BlockAssessment {
     private long blockId;
     private int target;
     private int absentCount;
+    private boolean hasPresentReplica;
 
     BlockAssessment(ClusterView cluster, RepairEvidence evidence) {
         this(cluster, evidence, new BitSet(0));
@@ -47,6 +48,7 @@ final class BlockAssessment {
         blockId = assessedBlockId;
         target = cluster.blocks().getReplication(blockId);
         absentCount = 0;
+        hasPresentReplica = false;
         rackIndexes.clear();
         countedNodes.clear();
         leavingNodes.clear();
@@ -54,11 +56,13 @@ final class BlockAssessment {
         for (int position = 0; position < volumeIndexes.size(); position++) {
             RosterVolume volume = cluster.roster().getVolume(volumeIndexes.getInt(position));
             RosterNode node = cluster.roster().getNode(volume.nodeIndex());
+            boolean present = isPresent(volume, presumedAbsentVolumes);
+            hasPresentReplica |= present;
             if (isLeaving(node)) {
                 addDistinct(leavingNodes, node.index());
             } else if (addDistinct(countedNodes, node.index())) {
                 addDistinct(rackIndexes, node.rackIndex());
-                absentCount += isPresent(volume, presumedAbsentVolumes) ? 0 : 1;
+                absentCount += present ? 0 : 1;
             }
         }
         return true;
@@ -69,7 +73,7 @@ final class BlockAssessment {
         return volume.presence() == RosterVolume.Presence.PRESENT && !presumedAbsentVolumes.get(volume.index());
     }
 
-    private static boolean isLeaving(RosterNode node) {
+    static boolean isLeaving(RosterNode node) {
         return node.serviceState() == ServiceState.DRAINING || node.serviceState() == ServiceState.DECOMMISSIONED;
     }
 
@@ -93,6 +97,11 @@ final class BlockAssessment {
 
     int getReplicaCount() {
         return countedNodes.size() + leavingNodes.size();
+    }
+
+    /** Returns whether a present volume has a current replica, counted or not. */
+    boolean hasPresentReplica() {
+        return hasPresentReplica;
     }
 
     /** Returns how many counted replicas are on absent volumes. */

@@ -101,7 +101,7 @@ final class BlockExplainer {
         }
         long reachableCount = block.getCountedNodes()
                 .intStream()
-                .filter(cluster.liveness()::isResponsive)
+                .filter(nodeIndex -> ReplicaTrimmer.canSurvive(cluster, nodeIndex))
                 .count();
         return reachableCount < block.getTarget()
                 ? subject + "are kept, because only " + reachableCount + " of " + block.getTarget()

@@ -1,6 +1,10 @@
 package org.keelfs.metadata.replication;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
@@ -9,48 +13,100 @@ import org.keelfs.metadata.proto.ServiceState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Journals a draining node as decommissioned once no block depends on it. Called on the apply thread. */
+/**
+ * Journals a draining node as decommissioned once no block depends on it, and as draining again if data would become
+ * unreadable without it. Called on the apply thread.
+ */
 final class DrainMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DrainMonitor.class);
 
     private final ClusterView cluster;
+    private final RepairEvidence evidence;
     private final EditLog editLog;
 
-    /** A scan is no snapshot and can miss a block that is being closed, so two in a row must agree. */
-    private List<RosterNode> previouslyUnneededNodes = List.of();
+    /**
+     * The draining nodes whose replicas were all known when the running scan began, and that have been in no pipeline
+     * change since. A scan is no snapshot, so it says nothing about the others.
+     */
+    private final Int2ObjectMap<RosterNode> candidatesByIndex = new Int2ObjectLinkedOpenHashMap<>();
 
-    DrainMonitor(ClusterView cluster, EditLog editLog) {
+    /** The nodes that have joined a pipeline, or closed its block, while decommissioned. */
+    private final BitSet reusedNodes = new BitSet();
+
+    DrainMonitor(ClusterView cluster, RepairEvidence evidence, EditLog editLog) {
         this.cluster = cluster;
+        this.evidence = evidence;
         this.editLog = editLog;
     }
 
-    /** Returns the draining nodes whose replicas are all known. */
-    List<RosterNode> findDrainingNodes() {
-        return cluster.roster().getNodes().stream()
-                .filter(node -> node.serviceState() == ServiceState.DRAINING
-                        && cluster.accounting().isNodeAccounted(node.index()))
-                .toList();
+    boolean hasDrainingNode() {
+        return cluster.roster().getNodes().stream().anyMatch(this::isDrainingAndAccounted);
     }
 
-    /** {@code drainingNodes} is the result of {@link #findDrainingNodes} when the scan began. */
-    void applyScan(ReplicationScan scan, List<RosterNode> drainingNodes) {
-        List<RosterNode> unneededNodes = drainingNodes.stream()
+    /** Called while a record is applied that gives a block these members. A writer may have chosen them long before. */
+    void recordPipeline(int[] memberNodeIndexes) {
+        for (int nodeIndex : memberNodeIndexes) {
+            candidatesByIndex.remove(nodeIndex);
+            if (cluster.roster().getNode(nodeIndex).serviceState() == ServiceState.DECOMMISSIONED) {
+                reusedNodes.set(nodeIndex);
+            }
+        }
+    }
+
+    void drainReusedNodes() {
+        if (!reusedNodes.isEmpty()) {
+            restartDraining(reusedNodes::get);
+            reusedNodes.clear();
+        }
+    }
+
+    void beginScan() {
+        candidatesByIndex.clear();
+        for (RosterNode node : cluster.roster().getNodes()) {
+            if (isDrainingAndAccounted(node) && !evidence.isAwaited(node.index())) {
+                candidatesByIndex.put(node.index(), node);
+            }
+        }
+    }
+
+    void finishScan(ReplicationScan scan) {
+        if (cluster.safeMode().isOn()) {
+            return;
+        }
+        restartDraining(scan::isIndispensable);
+        List<RosterNode> drainedNodes = candidatesByIndex.values().stream()
                 .filter(node -> !mayBeNeeded(scan, node)
                         && cluster.roster().getNode(node.index()).equals(node))
                 .toList();
-        List<RosterNode> drainedNodes =
-                unneededNodes.stream().filter(previouslyUnneededNodes::contains).toList();
-        previouslyUnneededNodes = unneededNodes;
-        if (!drainedNodes.isEmpty() && !cluster.safeMode().isOn()) {
-            drainedNodes.forEach(node -> LOG.info("Storage node {} is decommissioned and can be stopped", node.name()));
-            editLog.append(EditRecord.newBuilder()
-                    .setRoster(cluster.roster().createServiceStateEdit(drainedNodes, ServiceState.DECOMMISSIONED, 0)));
+        drainedNodes.forEach(node -> LOG.info("Storage node {} is decommissioned and can be stopped", node.name()));
+        setServiceState(drainedNodes, ServiceState.DECOMMISSIONED);
+    }
+
+    private void restartDraining(IntPredicate isIndispensable) {
+        List<RosterNode> nodes = cluster.roster().getNodes().stream()
+                .filter(node ->
+                        node.serviceState() == ServiceState.DECOMMISSIONED && isIndispensable.test(node.index()))
+                .toList();
+        nodes.forEach(
+                node -> LOG.warn("Storage node {} is draining again, because a block depends on it", node.name()));
+        setServiceState(nodes, ServiceState.DRAINING);
+    }
+
+    private void setServiceState(List<RosterNode> nodes, ServiceState state) {
+        if (!nodes.isEmpty()) {
+            editLog.append(EditRecord.newBuilder().setRoster(cluster.roster().createServiceStateEdit(nodes, state, 0)));
         }
+    }
+
+    private boolean isDrainingAndAccounted(RosterNode node) {
+        return node.serviceState() == ServiceState.DRAINING
+                && cluster.accounting().isNodeAccounted(node.index());
     }
 
     /** The scan does not see the replicas of a lost volume, which can be the only ones of an unreadable block. */
     private boolean mayBeNeeded(ReplicationScan scan, RosterNode node) {
         return scan.isNeeded(node.index())
-                || (scan.hasExpectedUnreadableBlock() && cluster.roster().hasVolume(node, RosterVolume::isLost));
+                || (scan.getExpectedUnreadableBlockCount() > 0
+                        && cluster.roster().hasVolume(node, RosterVolume::isLost));
     }
 }

@@ -1,107 +1,122 @@
 package org.keelfs.metadata.replication;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.metadata.block.BlockListener;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.ReceiptListener;
+import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.safemode.SafeModeStatus;
 import org.keelfs.metadata.table.TableMemory;
 
 /**
- * What this server has seen happen to closed blocks, in any role, so that a promoted standby knows it too. It is soft
- * state: after a restart only the proven deficit counts.
+ * What this server has seen happen to blocks, in any role, so that a promoted standby knows it too. It is soft state:
+ * after a restart only the proven deficit counts.
  *
- * <p>A block's <b>witnessed count</b> is the number of replicas that it is known to be due: those it had before a loss,
- * its target when it was closed, or what it had plus a raise of its target. The witnessed deficit is that count minus its
- * current replicas, so a finished copy needs no bookkeeping.
+ * <p>A closed block's <b>witnessed count</b> is the number of replicas that it is known to be due: those it had before a
+ * loss, its target when it was closed, or what it had plus a raise of its target. The witnessed deficit is that count
+ * minus its counted replicas, so a finished copy needs no bookkeeping.
  *
- * <p>An <b>awaited node</b> has probably stored a replica whose incremental report has not arrived. Nothing is copied on its account
+ * <p>An <b>awaited node</b> has probably stored a replica that it has not reported yet. Nothing is copied on its account
  * (I8).
  *
- * <p>{@link #getWitnessedCount} and the two calls about current replicas are thread-safe; the rest runs on the apply thread.
+ * <p>{@link #getWitnessedCount}, {@link #hasLostReplicaWhileOpen} and the two calls about current replicas are
+ * thread-safe; the rest runs on the apply thread.
  */
 public final class RepairEvidence implements BlockListener, ReceiptListener, AutoCloseable {
-    private static final int MAX_WITNESSED_COUNT = 255;
-    private static final int[] NO_NODES = {};
+    private static final int MAX_WITNESSED_COUNT = 254;
+
+    /** Takes the place of the witnessed count of an open block that has lost a replica. */
+    private static final byte LOST_WHILE_OPEN = -1;
+
     private static final Duration SWEEP_INTERVAL = Duration.ofMillis(20);
     private static final int MAX_BLOCKS_PER_SWEEP = 200;
 
-    private record AwaitedReceipts(int[] nodeIndexes, long sinceNanos) {}
+    /** Only a standby lets an awaited node reach this age, because the active server polls for overdue ones. */
+    private static final Duration SWEEP_AGE = Duration.ofSeconds(30);
 
     private final ClusterView cluster;
     private final BlockTable blocks;
     private final MemorySegment witnessedCounts;
     private final AtomicBoolean lossWitnessed = new AtomicBoolean();
+    private final BlockNodeQueue awaitedNodes;
 
-    /** Oldest first. */
-    private final Long2ObjectLinkedOpenHashMap<AwaitedReceipts> receiptsByBlockId =
-            new Long2ObjectLinkedOpenHashMap<>();
-
-    /** The members of the closes that were replayed during startup, until they are awaited. Least recently visited first. */
-    private final Long2ObjectLinkedOpenHashMap<int[]> replayedMembersByBlockId = new Long2ObjectLinkedOpenHashMap<>();
+    /** The members of the closes that were replayed during startup, until they are awaited. */
+    private final BlockNodeQueue replayedMembers;
 
     private @Nullable Cancellable sweepTimer;
 
-    /** Starts listening. Call it before any other receipt listener of this package is added. */
+    /** Starts listening. Call it before any other report listener of this package is added. */
     public RepairEvidence(ClusterView cluster, TableMemory memory) {
         this.cluster = cluster;
         blocks = cluster.blocks();
         witnessedCounts = memory.reserve(Integer.MAX_VALUE);
+        awaitedNodes = new BlockNodeQueue(memory, "awaited-nodes");
+        replayedMembers = new BlockNodeQueue(memory, "replayed-members");
         blocks.addListener(this);
         cluster.locations().addReceiptListener(this);
     }
 
     @Override
     public void onBlockClosed(long blockId, int[] memberNodeIndexes) {
-        if (isWitnessing()) {
-            setWitnessedCount(blockId, blocks.getReplication(blockId));
-            replayedMembersByBlockId.remove(blockId);
-            setAwaitedNodes(blockId, memberNodeIndexes, cluster.nowNanos());
-        } else {
-            setWitnessedCount(blockId, 0);
-            receiptsByBlockId.remove(blockId);
-            replayedMembersByBlockId.put(blockId, memberNodeIndexes);
-            if (sweepTimer == null) {
-                sweepTimer = cluster.applyLoop().scheduleRepeating(SWEEP_INTERVAL, this::sweepReplayedMembers);
+        removeNodes(blockId);
+        boolean witnessing = isWitnessing();
+        setWitnessedCount(blockId, witnessing ? blocks.getReplication(blockId) : 0);
+        IntPredicate isResolved = witnessing ? createResolvedFilter(blockId) : _ -> false;
+        for (int nodeIndex : memberNodeIndexes) {
+            if (!isResolved.test(nodeIndex)) {
+                addNode(witnessing ? awaitedNodes : replayedMembers, blockId, nodeIndex);
             }
         }
     }
 
     @Override
     public void onReplicationChanged(long blockId, int oldReplication, int newReplication) {
+        if (blocks.isOpen(blockId)) {
+            return;
+        }
         if (newReplication < oldReplication) {
             setWitnessedCount(blockId, Math.min(getWitnessedCount(blockId), newReplication));
         } else if (isWitnessing()) {
-            int knownCount =
-                    Math.max(getWitnessedCount(blockId), cluster.locations().getCurrentNodes(blockId).length);
+            int knownCount = Math.max(getWitnessedCount(blockId), countReplicas(blockId));
             setWitnessedCount(blockId, Math.min(knownCount, oldReplication) + newReplication - oldReplication);
         }
     }
 
     @Override
     public void onBlockDeleted(long blockId) {
-        replayedMembersByBlockId.remove(blockId);
-        receiptsByBlockId.remove(blockId);
+        removeNodes(blockId);
+        setWitnessedCount(blockId, 0);
     }
 
+    /** The replica of a decommissioned node has been replaced already, possibly on a node that has not reported. */
     @Override
     public void onCurrentReplicaLost(long blockId, int volumeIndex) {
-        int remainingCount = cluster.locations().getCurrentNodes(blockId).length;
-        if (cluster.isClosed(blockId) && remainingCount < blocks.getReplication(blockId)) {
-            setWitnessedCount(blockId, Math.max(getWitnessedCount(blockId), remainingCount + 1));
+        if (!blocks.exists(blockId)) {
+            return;
+        }
+        if (blocks.isOpen(blockId)) {
+            witnessedCounts.set(ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId), LOST_WHILE_OPEN);
+            lossWitnessed.setRelease(true);
+            return;
+        }
+        int remainingCount = countReplicas(blockId);
+        if (remainingCount < blocks.getReplication(blockId)) {
+            RosterNode node = cluster.roster().getNode(cluster.roster().getNodeIndexOfVolume(volumeIndex));
+            if (node.serviceState() != ServiceState.DECOMMISSIONED) {
+                setWitnessedCount(blockId, Math.max(getWitnessedCount(blockId), remainingCount + 1));
+            }
             lossWitnessed.setRelease(true);
         }
     }
@@ -109,7 +124,7 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
     /** A trim proves that the block had its target, possibly on a node that this server has not heard from. */
     @Override
     public void onCurrentReplicaRemoved(long blockId) {
-        int remainingCount = cluster.locations().getCurrentNodes(blockId).length;
+        int remainingCount = countReplicas(blockId);
         if (cluster.isClosed(blockId) && remainingCount < blocks.getReplication(blockId)) {
             setWitnessedCount(blockId, Math.min(getWitnessedCount(blockId), remainingCount));
             lossWitnessed.setRelease(true);
@@ -132,9 +147,18 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
         return Byte.toUnsignedInt(witnessedCounts.get(ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId)));
     }
 
-    /** Returns the number of blocks for which some node's incremental report is, or may become, awaited. */
-    int getTrackedBlockCount() {
-        return receiptsByBlockId.size() + replayedMembersByBlockId.size();
+    boolean hasLostReplicaWhileOpen(long blockId) {
+        return (byte) getWitnessedCount(blockId) == LOST_WHILE_OPEN;
+    }
+
+    /** Returns the number of replicas whose report is, or may become, awaited. */
+    int getTrackedReplicaCount() {
+        return awaitedNodes.size() + replayedMembers.size();
+    }
+
+    /** Returns whether the node may hold a replica of a closed block that it has not reported. */
+    boolean isAwaited(int nodeIndex) {
+        return awaitedNodes.containsNode(nodeIndex) || replayedMembers.containsNode(nodeIndex);
     }
 
     /** Returns whether a block has fallen below its target since the last call. */
@@ -145,36 +169,36 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
     /** Returns the block's awaited nodes, after dropping those that have reported or are lost. */
     int[] getAwaitedNodes(long blockId) {
         awaitReplayedMembers(blockId);
-        AwaitedReceipts receipts = receiptsByBlockId.get(blockId);
-        return receipts == null ? NO_NODES : setAwaitedNodes(blockId, receipts.nodeIndexes(), receipts.sinceNanos());
+        int[] nodeIndexes = awaitedNodes.getNodes(blockId);
+        if (nodeIndexes.length == 0) {
+            return nodeIndexes;
+        }
+        awaitedNodes.removeIf(blockId, createResolvedFilter(blockId));
+        return awaitedNodes.getNodes(blockId);
     }
 
     void addAwaitedNode(long blockId, int nodeIndex) {
-        IntArrayList nodeIndexes = new IntArrayList(getAwaitedNodes(blockId));
-        nodeIndexes.add(nodeIndex);
-        receiptsByBlockId.remove(blockId);
-        setAwaitedNodes(blockId, nodeIndexes.toIntArray(), cluster.nowNanos());
+        if (!createResolvedFilter(blockId).test(nodeIndex)) {
+            addNode(awaitedNodes, blockId, nodeIndex);
+        }
     }
 
     /** Records that the node has said that it has no current replica. */
     void removeAwaitedNode(long blockId, int nodeIndex) {
-        int[] others = Arrays.stream(getAwaitedNodes(blockId))
-                .filter(other -> other != nodeIndex)
-                .toArray();
-        receiptsByBlockId.remove(blockId);
-        setAwaitedNodes(blockId, others, cluster.nowNanos());
+        awaitedNodes.removeIf(blockId, other -> other == nodeIndex);
     }
 
-    /** Returns up to {@code maxCount} blocks that have awaited incremental reports for {@code age}, and restarts their wait. */
+    /** Returns up to {@code maxCount} blocks that have awaited a node for {@code age}, and restarts their wait. */
     LongList pollOverdueBlocks(Duration age, int maxCount) {
         long nowNanos = cluster.nowNanos();
         LongList blockIds = new LongArrayList();
-        while (!receiptsByBlockId.isEmpty() && blockIds.size() < maxCount) {
-            long blockId = receiptsByBlockId.firstLongKey();
-            if (nowNanos - receiptsByBlockId.get(blockId).sinceNanos() < age.toNanos()) {
-                break;
+        while (awaitedNodes.size() > 0
+                && blockIds.size() < maxCount
+                && nowNanos - awaitedNodes.getFirstInsertionNanos() >= age.toNanos()) {
+            long blockId = awaitedNodes.getFirstBlockId();
+            for (int nodeIndex : getAwaitedNodes(blockId)) {
+                awaitedNodes.addLast(blockId, nodeIndex, nowNanos);
             }
-            setAwaitedNodes(blockId, receiptsByBlockId.removeFirst().nodeIndexes(), nowNanos);
             blockIds.add(blockId);
         }
         return blockIds;
@@ -185,39 +209,49 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
         return cluster.safeMode().getStartupPhase() == SafeModeStatus.StartupPhase.FINISHED;
     }
 
-    /**
-     * A snapshot can be older than a replayed close even if it is applied later, so a member is awaited once it has reported.
-     * Until then it is unaccounted for, and the proven deficit allows for it.
-     */
-    private void awaitReplayedMembers(long blockId) {
-        int[] members = replayedMembersByBlockId.remove(blockId);
-        if (members == null) {
-            return;
+    /** Returns the number of current replicas that count toward the block's target. */
+    private int countReplicas(long blockId) {
+        int count = 0;
+        for (int nodeIndex : cluster.locations().getCurrentNodes(blockId)) {
+            count += BlockAssessment.isLeaving(cluster.roster().getNode(nodeIndex)) ? 0 : 1;
         }
-        AwaitedReceipts receipts = receiptsByBlockId.get(blockId);
-        IntArrayList awaitedNodes = new IntArrayList(receipts == null ? NO_NODES : receipts.nodeIndexes());
-        IntArrayList unreportedNodes = new IntArrayList();
-        for (int nodeIndex : members) {
-            if (hasReportedVolume(nodeIndex)) {
-                awaitedNodes.add(nodeIndex);
-            } else if (!cluster.roster().isLost(nodeIndex)) {
-                unreportedNodes.add(nodeIndex);
-            }
-        }
-        if (!unreportedNodes.isEmpty()) {
-            replayedMembersByBlockId.put(blockId, unreportedNodes.toIntArray());
-        }
-        setAwaitedNodes(
-                blockId, awaitedNodes.toIntArray(), receipts == null ? cluster.nowNanos() : receipts.sinceNanos());
+        return count;
     }
 
-    /** Nothing else visits a healthy block, so its entry would stay until the block is deleted. */
-    private void sweepReplayedMembers() {
-        for (int count = Math.min(MAX_BLOCKS_PER_SWEEP, replayedMembersByBlockId.size()); count > 0; count--) {
-            awaitReplayedMembers(replayedMembersByBlockId.firstLongKey());
+    /**
+     * A full report can be older than a replayed close even if it is applied later, so a member is awaited once it has
+     * reported. Until then it is unaccounted for, and the proven deficit allows for it.
+     */
+    private void awaitReplayedMembers(long blockId) {
+        int[] members = replayedMembers.getNodes(blockId);
+        if (members.length == 0) {
+            return;
         }
-        if (replayedMembersByBlockId.isEmpty()) {
-            replayedMembersByBlockId.trim();
+        replayedMembers.removeBlock(blockId);
+        IntPredicate isResolved = createResolvedFilter(blockId);
+        for (int nodeIndex : members) {
+            if (!isResolved.test(nodeIndex)) {
+                addNode(hasReportedVolume(nodeIndex) ? awaitedNodes : replayedMembers, blockId, nodeIndex);
+            }
+        }
+    }
+
+    private void addNode(BlockNodeQueue queue, long blockId, int nodeIndex) {
+        queue.addLast(blockId, nodeIndex, cluster.nowNanos());
+        if (sweepTimer == null) {
+            sweepTimer = cluster.applyLoop().scheduleRepeating(SWEEP_INTERVAL, this::sweepResolvedNodes);
+        }
+    }
+
+    /** The entries of a full report cause no event, so their nodes would stay awaited until the block is deleted. */
+    private void sweepResolvedNodes() {
+        for (int count = Math.min(MAX_BLOCKS_PER_SWEEP, replayedMembers.size());
+                count > 0 && replayedMembers.size() > 0;
+                count--) {
+            awaitReplayedMembers(replayedMembers.getFirstBlockId());
+        }
+        LongList _ = pollOverdueBlocks(SWEEP_AGE, MAX_BLOCKS_PER_SWEEP);
+        if (getTrackedReplicaCount() == 0) {
             stopSweep();
         }
     }
@@ -231,30 +265,24 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
 
     private boolean hasReportedVolume(int nodeIndex) {
         return cluster.roster()
-                .getNode(nodeIndex)
-                .volumeIndexes()
-                .intStream()
-                .anyMatch(volumeIndex ->
-                        cluster.accounting().getReportState(volumeIndex) != VolumeAccounting.ReportState.UNREPORTED);
+                .hasVolume(
+                        cluster.roster().getNode(nodeIndex),
+                        volume -> cluster.accounting().getReportState(volume.index())
+                                != VolumeAccounting.ReportState.UNREPORTED);
     }
 
-    private int[] setAwaitedNodes(long blockId, int[] candidates, long sinceNanos) {
+    /** Returns the test for a node from which no report about the block is due. */
+    private IntPredicate createResolvedFilter(long blockId) {
+        if (!cluster.isClosed(blockId)) {
+            return _ -> true;
+        }
         IntList currentNodes = IntList.of(cluster.locations().getCurrentNodes(blockId));
-        IntArrayList awaitedNodes = new IntArrayList(0);
-        if (cluster.isClosed(blockId)) {
-            for (int nodeIndex : candidates) {
-                if (!currentNodes.contains(nodeIndex) && !cluster.roster().isLost(nodeIndex)) {
-                    awaitedNodes.add(nodeIndex);
-                }
-            }
-        }
-        if (awaitedNodes.isEmpty()) {
-            receiptsByBlockId.remove(blockId);
-            return NO_NODES;
-        }
-        int[] nodeIndexes = awaitedNodes.toIntArray();
-        receiptsByBlockId.put(blockId, new AwaitedReceipts(nodeIndexes, sinceNanos));
-        return nodeIndexes;
+        return nodeIndex -> currentNodes.contains(nodeIndex) || cluster.roster().isLost(nodeIndex);
+    }
+
+    private void removeNodes(long blockId) {
+        awaitedNodes.removeBlock(blockId);
+        replayedMembers.removeBlock(blockId);
     }
 
     /** Writes only a change, so that pages of blocks with no history are never touched. */

@@ -10,7 +10,6 @@ import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.metadata.block.BlockListener;
 import org.keelfs.metadata.block.ReceiptListener;
 import org.keelfs.metadata.editlog.EditLog;
-import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
 
@@ -82,7 +81,7 @@ public final class RepairManager implements AutoCloseable {
         scanner = new ReplicationScanner(cluster, evidence);
         pendingReplicaAuditor = new PendingReplicaAuditor(cluster, evidence, orders, queue::enqueueBlock);
         obsoleteReplicaDeleter = new ObsoleteReplicaDeleter(cluster, orders);
-        drainMonitor = new DrainMonitor(cluster, editLog);
+        drainMonitor = new DrainMonitor(cluster, evidence, editLog);
         scanEndNanos = cluster.nowNanos();
         delayFirstScan();
         cluster.blocks().addListener(events);
@@ -157,11 +156,11 @@ public final class RepairManager implements AutoCloseable {
         pendingReplicaAuditor.auditOverdueReplicas();
         queue.getCopies().cancelNeedlessCopies(NodeCounts.take(cluster, placement));
         queue.resumeWork();
-        List<RosterNode> drainingNodes = drainMonitor.findDrainingNodes();
+        drainMonitor.drainReusedNodes();
         if (!scanRunning
                 && cluster.nowNanos() - earliestScanNanos >= 0
-                && cluster.nowNanos() - scanEndNanos >= computeScanPauseNanos(!drainingNodes.isEmpty())) {
-            startScan(drainingNodes);
+                && cluster.nowNanos() - scanEndNanos >= computeScanPauseNanos(drainMonitor.hasDrainingNode())) {
+            startScan();
         }
     }
 
@@ -180,7 +179,8 @@ public final class RepairManager implements AutoCloseable {
                 : IDLE_SCAN_PAUSE_NANOS;
     }
 
-    private void startScan(List<RosterNode> drainingNodes) {
+    private void startScan() {
+        drainMonitor.beginScan();
         neededScanRunning = scanNeeded;
         scanNeeded = false;
         scanRunning = true;
@@ -192,13 +192,19 @@ public final class RepairManager implements AutoCloseable {
             scanDurationNanos = Math.min(scanEndNanos - startNanos, MAX_CHARGED_SCAN_NANOS);
             lastScan = scan;
             queue.replaceCandidates(scan);
-            drainMonitor.applyScan(scan, drainingNodes);
+            drainMonitor.finishScan(scan);
         });
     }
 
     private final class Events implements BlockListener, ReceiptListener, Runnable {
         @Override
+        public void onPipelineChanged(long blockId, int[] memberNodeIndexes) {
+            drainMonitor.recordPipeline(memberNodeIndexes);
+        }
+
+        @Override
         public void onBlockClosed(long blockId, int[] memberNodeIndexes) {
+            drainMonitor.recordPipeline(memberNodeIndexes);
             onReplicaChanged(blockId);
         }
 

@@ -20,6 +20,7 @@ import org.keelfs.metadata.block.JudgedReplica;
 import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
+import org.keelfs.metadata.proto.ServiceState;
 
 /**
  * Deletes excess, stale and corrupt replicas of live blocks (I9). A trim names a full target of survivors, has each
@@ -62,10 +63,16 @@ final class ReplicaTrimmer {
         return trimmedBlockIds.contains(blockId);
     }
 
+    /** Returns whether a trim may rely on the node's replica. A node in maintenance is about to be stopped. */
+    static boolean canSurvive(ClusterView cluster, int nodeIndex) {
+        return cluster.liveness().isResponsive(nodeIndex)
+                && cluster.roster().getNode(nodeIndex).serviceState() == ServiceState.IN_SERVICE;
+    }
+
     /** Starts a trim of an assessed block that has at least its target. */
     Attempt startTrim(BlockAssessment block) {
         IntList survivors = new IntArrayList(block.getCountedNodes());
-        survivors.removeIf(nodeIndex -> !cluster.liveness().isResponsive(nodeIndex));
+        survivors.removeIf(nodeIndex -> !canSurvive(cluster, nodeIndex));
         if (isTrimming(block.getBlockId()) || survivors.size() < block.getTarget()) {
             return Attempt.IMPOSSIBLE;
         }
@@ -132,6 +139,9 @@ final class ReplicaTrimmer {
                 && cluster.isCurrent(trim.version())
                 && assessment.assessBlock(trim.version().getBlockId())
                 && trim.survivors().length >= assessment.getTarget()
+                && Arrays.stream(trim.survivors())
+                        .noneMatch(nodeIndex ->
+                                cluster.roster().getNode(nodeIndex).serviceState() == ServiceState.MAINTENANCE)
                 && assessment.getCountedNodes().containsAll(IntList.of(trim.survivors()));
     }
 

@@ -2,10 +2,11 @@ package org.keelfs.metadata.replication;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.keelfs.metadata.block.BlockTable;
@@ -15,11 +16,16 @@ public final class ReplicationScan {
     /** The most blocks of one priority that a pass enqueues. */
     static final int MAX_CANDIDATE_COUNT = 32_768;
 
+    /** A block with no replica on a present volume. It is {@code lost} if no absent or unreported volume can have one. */
+    public record UnreadableBlock(long blockId, boolean open, boolean lost) {}
+
     private final int maxCandidateCount;
     private final int maxUnreadableCount;
     private final Map<RepairPriority, LongList> candidatesByPriority = new EnumMap<>(RepairPriority.class);
     private final Set<RepairPriority> truncatedPriorities = EnumSet.noneOf(RepairPriority.class);
-    private final LongList unreadableBlockIds = new LongArrayList();
+    private final List<UnreadableBlock> unreadableBlocks = new ArrayList<>();
+    private final List<Long> degradedOpenBlockIds = new ArrayList<>();
+    private final BitSet indispensableNodes = new BitSet();
     private final BitSet neededLeavingNodes = new BitSet();
     private long closedBlockCount;
     private long underReplicatedBlockCount;
@@ -29,7 +35,9 @@ public final class ReplicationScan {
     private long cleanupBlockCount;
     private long unreadableBlockCount;
     private long lostBlockCount;
-    private boolean hasExpectedUnreadableBlock;
+    private long expectedUnreadableBlockCount;
+    private long openBlockCount;
+    private long degradedOpenBlockCount;
 
     ReplicationScan(int maxCandidateCount, int maxUnreadableCount) {
         this.maxCandidateCount = maxCandidateCount;
@@ -75,8 +83,27 @@ public final class ReplicationScan {
     }
 
     /** Returns some of the unreadable blocks, as many as the pass was asked for. */
-    public LongList getUnreadableBlockIds() {
-        return unreadableBlockIds;
+    public List<UnreadableBlock> getUnreadableBlocks() {
+        return unreadableBlocks;
+    }
+
+    /** Returns the number of unreadable blocks that no operator has declared lost. */
+    public long getExpectedUnreadableBlockCount() {
+        return expectedUnreadableBlockCount;
+    }
+
+    public long getOpenBlockCount() {
+        return openBlockCount;
+    }
+
+    /** Returns the number of open blocks with a pipeline member that is absent or has lost its replica. */
+    public long getDegradedOpenBlockCount() {
+        return degradedOpenBlockCount;
+    }
+
+    /** Returns some of the degraded open blocks, as many as the pass was asked for. */
+    public List<Long> getDegradedOpenBlockIds() {
+        return degradedOpenBlockIds;
     }
 
     LongList getCandidates(RepairPriority priority) {
@@ -87,22 +114,37 @@ public final class ReplicationScan {
         return truncatedPriorities.contains(priority);
     }
 
-    /** Returns whether a block depends on this draining node. */
+    /** Returns whether a block on this draining node is open, or lacks its target elsewhere. */
     boolean isNeeded(int nodeIndex) {
-        return neededLeavingNodes.get(nodeIndex);
+        return neededLeavingNodes.get(nodeIndex) || isIndispensable(nodeIndex);
     }
 
-    /** Returns whether a block is unreadable, and no operator has declared it lost. */
-    boolean hasExpectedUnreadableBlock() {
-        return hasExpectedUnreadableBlock;
+    /** Returns whether a block on this draining or decommissioned node is open, or has no present replica that counts. */
+    boolean isIndispensable(int nodeIndex) {
+        return indispensableNodes.get(nodeIndex);
     }
 
     boolean hasFindings() {
-        return underReplicatedBlockCount + heldBlockCount + cleanupBlockCount + unreadableBlockCount > 0;
+        return underReplicatedBlockCount
+                        + heldBlockCount
+                        + cleanupBlockCount
+                        + unreadableBlockCount
+                        + degradedOpenBlockCount
+                > 0;
     }
 
-    void addOpenBlock(int[] memberNodeIndexes) {
-        Arrays.stream(memberNodeIndexes).forEach(neededLeavingNodes::set);
+    void addOpenBlock(PipelineAssessment pipeline) {
+        openBlockCount++;
+        pipeline.members().forEach(indispensableNodes::set);
+        if (!pipeline.isDegraded()) {
+            return;
+        }
+        degradedOpenBlockCount++;
+        addSample(degradedOpenBlockIds, pipeline.blockId());
+        if (pipeline.availableCount() == 0) {
+            addUnreadableBlock(pipeline.blockId(), true, pipeline.absentCount() == 0);
+            expectedUnreadableBlockCount++;
+        }
     }
 
     void addHealthyBlocks(int blockCount) {
@@ -123,25 +165,26 @@ public final class ReplicationScan {
         int deficit = priority == null ? 0 : block.getDeficit(counts);
         missingBytes += deficit * length;
         block.getLeavingNodes().forEach(neededLeavingNodes::set);
-        if (block.getReplicaCount() == 0 && counts.unaccountedNodeCount() == 0) {
-            lostBlockCount++;
-        } else {
+        boolean lost = block.getReplicaCount() == 0 && counts.unaccountedNodeCount() == 0;
+        if (!lost) {
             heldBlockCount += shortfallIfAbsentAreLost > deficit ? 1 : 0;
             heldBytes += (shortfallIfAbsentAreLost - deficit) * length;
         }
-        if (block.getReplicaCount() == block.getAbsentCount()) {
-            hasExpectedUnreadableBlock |= blocks.isExpected(block.getBlockId());
-            if (unreadableBlockCount++ < maxUnreadableCount) {
-                unreadableBlockIds.add(block.getBlockId());
-            }
+        if (block.getCountedNodes().size() == block.getAbsentCount()) {
+            block.getLeavingNodes().forEach(indispensableNodes::set);
+        }
+        if (!block.hasPresentReplica()) {
+            addUnreadableBlock(block.getBlockId(), false, lost);
+            expectedUnreadableBlockCount += blocks.isExpected(block.getBlockId()) ? 1 : 0;
         }
     }
 
     void addAll(ReplicationScan part) {
         part.candidatesByPriority.forEach(
                 (priority, blockIds) -> getCandidates(priority).addAll(blockIds));
-        int sampleCount = Math.min(part.unreadableBlockIds.size(), maxUnreadableCount - unreadableBlockIds.size());
-        unreadableBlockIds.addAll(part.unreadableBlockIds.subList(0, sampleCount));
+        part.unreadableBlocks.forEach(block -> addSample(unreadableBlocks, block));
+        part.degradedOpenBlockIds.forEach(blockId -> addSample(degradedOpenBlockIds, blockId));
+        indispensableNodes.or(part.indispensableNodes);
         truncatedPriorities.addAll(part.truncatedPriorities);
         neededLeavingNodes.or(part.neededLeavingNodes);
         closedBlockCount += part.closedBlockCount;
@@ -152,7 +195,21 @@ public final class ReplicationScan {
         cleanupBlockCount += part.cleanupBlockCount;
         unreadableBlockCount += part.unreadableBlockCount;
         lostBlockCount += part.lostBlockCount;
-        hasExpectedUnreadableBlock |= part.hasExpectedUnreadableBlock;
+        expectedUnreadableBlockCount += part.expectedUnreadableBlockCount;
+        openBlockCount += part.openBlockCount;
+        degradedOpenBlockCount += part.degradedOpenBlockCount;
+    }
+
+    private void addUnreadableBlock(long blockId, boolean open, boolean lost) {
+        unreadableBlockCount++;
+        lostBlockCount += lost ? 1 : 0;
+        addSample(unreadableBlocks, new UnreadableBlock(blockId, open, lost));
+    }
+
+    private <T> void addSample(List<T> samples, T sample) {
+        if (samples.size() < maxUnreadableCount) {
+            samples.add(sample);
+        }
     }
 
     private void addCandidate(BlockAssessment block, NodeCounts counts, RepairPriority priority) {

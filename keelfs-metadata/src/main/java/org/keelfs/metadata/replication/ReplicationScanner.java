@@ -81,7 +81,8 @@ final class ReplicationScanner {
                 if (assessment.assessBlock(blockId)) {
                     scan.addClosedBlock(assessment, counts, blocks);
                 } else {
-                    scan.addOpenBlock(blocks.getMembers(blockId));
+                    scan.addOpenBlock(
+                            PipelineAssessment.assessBlock(cluster, evidence, presumedAbsentVolumes, blockId));
                 }
             }
         }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.metadata.namespace.location.StorageCluster;
+import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.recovery.RecoveryOutcome;
 import org.keelfs.metadata.recovery.RecoveryRequest;
 
@@ -45,6 +46,11 @@ final class FakeStorageCluster implements StorageCluster {
     @Override
     public boolean hasUnaccountedVolume() {
         return unaccountedVolume;
+    }
+
+    @Override
+    public ServiceState getServiceState(int nodeIndex) {
+        return ServiceState.IN_SERVICE;
     }
 
     @Override

@@ -28,12 +28,12 @@ class RepairEvidenceTest {
         RepairEvidence evidence = createEvidence(server);
         server.load();
         cluster.simulation.runFor(ofSeconds(5));
-        assertThat(evidence.getTrackedBlockCount()).isEqualTo(BLOCK_COUNT);
+        assertThat(evidence.getTrackedReplicaCount()).isEqualTo(BLOCK_COUNT);
 
         member.reportTo(server);
         cluster.simulation.runFor(ofSeconds(5));
 
-        assertThat(evidence.getTrackedBlockCount()).isZero();
+        assertThat(evidence.getTrackedReplicaCount()).isZero();
     }
 
     private static RepairEvidence createEvidence(BlockServer server) {

@@ -107,6 +107,11 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "confirmedNodes.length == trim.survivors().length &&",
                     ""),
             new PlantedBug(
+                    "An append uses a decommissioned node",
+                    "metadata.namespace.location.PipelineHolders",
+                    "int[] nodes = (countResponsive(cluster, staying) >= replication ? staying : selected).toIntArray();",
+                    "int[] nodes = holders;"),
+            new PlantedBug(
                     "Repair ignores the roster",
                     "metadata.replication.BlockAssessment",
                     "getShortfall() - counts.unaccountedNodeCount()",

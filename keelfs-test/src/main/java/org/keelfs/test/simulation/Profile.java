@@ -63,6 +63,7 @@ enum Profile {
             List.of(
                     PIPELINE_OUTAGE,
                     OLD_STORAGE_DISK,
+                    DECOMMISSION,
                     CORRUPT_REPLICA,
                     POWER_LOSS_DURING_WRITE,
                     ISOLATION_FROM_SERVERS,

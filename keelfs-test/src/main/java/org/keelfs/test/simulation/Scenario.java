@@ -252,6 +252,7 @@ public final class Scenario {
         LOG.debug("Committed {}", record);
         reference.applyRecord(record);
         disks.observeRecord(record);
+        new ServiceStateChecker(reference).observeRecord(record);
         counts.merge(
                 "edit "
                         + (record.hasNamespace()

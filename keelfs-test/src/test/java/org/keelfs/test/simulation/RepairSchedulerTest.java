@@ -200,11 +200,11 @@ class RepairSchedulerTest {
 
         cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, node);
         cluster.runSeconds(20);
-        assertThat(getState(node)).isEqualTo(StorageNodeStatus.State.DRAINING);
+        assertThat(cluster.getNodeState(node)).isEqualTo(StorageNodeStatus.State.DRAINING);
 
         long lateBlockId = cluster.finishFile(openFile, openFile.members(), BLOCK_LENGTH);
         cluster.runSeconds(10);
-        assertThat(getState(node)).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
+        assertThat(cluster.getNodeState(node)).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
 
         node.crash();
         cluster.runSeconds(30);
@@ -221,11 +221,11 @@ class RepairSchedulerTest {
 
         cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, node);
         cluster.runSeconds(20);
-        assertThat(getState(node)).isEqualTo(StorageNodeStatus.State.LOST);
+        assertThat(cluster.getNodeState(node)).isEqualTo(StorageNodeStatus.State.LOST);
 
         cluster.nodes.startNode(node);
         cluster.runSeconds(20);
-        assertThat(getState(node)).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
+        assertThat(cluster.getNodeState(node)).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
         node.crash();
         cluster.assertReplicas(blockId, 1, BLOCK_LENGTH);
     }
@@ -241,7 +241,7 @@ class RepairSchedulerTest {
         cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
         cluster.runSeconds(5);
 
-        assertThat(getState(node)).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
+        assertThat(cluster.getNodeState(node)).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
     }
 
     /** {@code admin wait-healthy} would return on any status that this test rejects. */
@@ -279,13 +279,5 @@ class RepairSchedulerTest {
         cluster.runSeconds(2);
         assertThat(cluster.explainBlock(blockId)).contains("being copied");
         return blockId;
-    }
-
-    private StorageNodeStatus.State getState(SimulatedNode node) {
-        return cluster.getStatus().getNodesList().stream()
-                .filter(status -> status.getName().equals(node.getName()))
-                .findAny()
-                .orElseThrow()
-                .getState();
     }
 }

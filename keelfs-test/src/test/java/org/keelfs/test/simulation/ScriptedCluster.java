@@ -27,6 +27,7 @@ import org.keelfs.metadata.admin.proto.NodeSelection;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.StatusRequest;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest;
@@ -153,6 +154,14 @@ final class ScriptedCluster {
         return callAdmin(
                 AdminOperation.STATUS,
                 StatusRequest.newBuilder().setIncludeNodes(true).build());
+    }
+
+    StorageNodeStatus.State getNodeState(SimulatedNode node) {
+        return getStatus().getNodesList().stream()
+                .filter(status -> status.getName().equals(node.getName()))
+                .findAny()
+                .orElseThrow()
+                .getState();
     }
 
     void changeSafeMode(SafeModeRequest.Action action) {

@@ -1,7 +1,6 @@
 package org.keelfs.metadata.namespace.location;
 
 import com.google.protobuf.UnsafeByteOperations;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -145,9 +144,8 @@ public final class BlockLocator {
     public int[] getHoldersForChange(long blockId, int minReplicaCount) throws ClientException {
         int[] nodes = cluster.getCurrentNodes(blockId);
         if (nodes.length >= minReplicaCount) {
-            IntArrays.mergeSort(
-                    nodes, (first, second) -> Boolean.compare(cluster.isSilent(first), cluster.isSilent(second)));
-            return nodes;
+            return PipelineHolders.selectHolders(
+                    cluster, blockId, nodes, inodes.getReplication(blocks.findOwner(blockId)), minReplicaCount);
         }
         if (mayBeUnreported(blocks.getVersion(blockId))) {
             throw createUnreportedError(blockId);

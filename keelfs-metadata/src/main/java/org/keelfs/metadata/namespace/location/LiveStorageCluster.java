@@ -15,6 +15,7 @@ import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.placement.BlockPlacement;
+import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.RecoveryOutcome;
@@ -68,6 +69,11 @@ public final class LiveStorageCluster implements StorageCluster {
     @Override
     public boolean hasUnaccountedVolume() {
         return accounting.hasUnaccountedVolume();
+    }
+
+    @Override
+    public ServiceState getServiceState(int nodeIndex) {
+        return roster.getNode(nodeIndex).serviceState();
     }
 
     @Override

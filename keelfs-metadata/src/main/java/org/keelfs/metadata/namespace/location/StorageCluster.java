@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.recovery.RecoveryOutcome;
 import org.keelfs.metadata.recovery.RecoveryRequest;
 
@@ -23,6 +24,8 @@ public interface StorageCluster {
     int findNode(String name);
 
     NodeLocation getLocation(int nodeIndex);
+
+    ServiceState getServiceState(int nodeIndex);
 
     boolean isSilent(int nodeIndex);
 

@@ -1,0 +1,76 @@
+package org.keelfs.metadata.replication;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.Verdict;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.RosterVolume;
+
+/**
+ * How many members of an open block's pipeline can serve it. Off the apply thread it is only a hint.
+ *
+ * @param absentCount the members whose replica is, or may be, on an absent volume
+ */
+record PipelineAssessment(long blockId, IntList members, int availableCount, int absentCount) {
+    private enum MemberState {
+        AVAILABLE,
+        ABSENT,
+        LOST
+    }
+
+    /** Accepts any block. One that is not open has no members. */
+    static PipelineAssessment assessBlock(
+            ClusterView cluster, RepairEvidence evidence, BitSet presumedAbsentVolumes, long blockId) {
+        IntList members = IntList.of(cluster.blocks().getMembers(blockId));
+        List<JudgedReplica> replicas = cluster.locations().getReplicas(blockId);
+        boolean hasLostReplica = evidence.hasLostReplicaWhileOpen(blockId);
+        boolean hasBytes = cluster.blocks().getLength(blockId) > 0;
+        int availableCount = 0;
+        int absentCount = 0;
+        for (int position = 0; position < members.size(); position++) {
+            RosterNode node = cluster.roster().getNode(members.getInt(position));
+            MemberState state = replicas.stream()
+                    .filter(judged -> judged.nodeIndex() == node.index())
+                    .map(judged -> classifyReplica(cluster.roster(), presumedAbsentVolumes, judged, hasLostReplica))
+                    .min(Comparator.naturalOrder())
+                    .orElseGet(() -> classifyUnreported(
+                            cluster.roster(), presumedAbsentVolumes, node, hasLostReplica || hasBytes));
+            availableCount += state == MemberState.AVAILABLE ? 1 : 0;
+            absentCount += state == MemberState.ABSENT ? 1 : 0;
+        }
+        return new PipelineAssessment(blockId, members, availableCount, absentCount);
+    }
+
+    boolean isDegraded() {
+        return availableCount < members.size();
+    }
+
+    /** Without a loss, a stale replica is one whose report of the new generation stamp is on its way. */
+    private static MemberState classifyReplica(
+            Roster roster, BitSet presumedAbsentVolumes, JudgedReplica judged, boolean hasLostReplica) {
+        RosterVolume volume = roster.getVolume(judged.replica().volumeIndex());
+        boolean isUsable =
+                judged.verdict() == Verdict.CURRENT || (judged.verdict() == Verdict.STALE && !hasLostReplica);
+        if (!isUsable || volume.isLost()) {
+            return MemberState.LOST;
+        }
+        return BlockAssessment.isPresent(volume, presumedAbsentVolumes) ? MemberState.AVAILABLE : MemberState.ABSENT;
+    }
+
+    /** Unless {@code expectsReplica} is set, the writer may not have reached the member yet. */
+    private static MemberState classifyUnreported(
+            Roster roster, BitSet presumedAbsentVolumes, RosterNode node, boolean expectsReplica) {
+        Predicate<RosterVolume> isPresent = volume -> BlockAssessment.isPresent(volume, presumedAbsentVolumes);
+        if (!expectsReplica && roster.hasVolume(node, isPresent)) {
+            return MemberState.AVAILABLE;
+        }
+        return roster.hasVolume(node, volume -> !volume.isLost() && !isPresent.test(volume))
+                ? MemberState.ABSENT
+                : MemberState.LOST;
+    }
+}

@@ -1,0 +1,181 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.metadata.admin.proto.NodeActionRequest.Action.START_DECOMMISSION;
+import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
+import static org.keelfs.test.simulation.ScriptedCluster.WRITER;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.FsckReport;
+import org.keelfs.metadata.admin.proto.FsckRequest;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus.State;
+import org.keelfs.metadata.api.AppendResult;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ReplicaWriter;
+import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
+
+/** No data depends on a node that shows as decommissioned, and the operator's reports include open blocks. */
+class ServiceStateTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 5, Map.of());
+    private final SimulatedNode firstNode = cluster.getStorageNode(0);
+
+    @Test
+    void appendLeavesOutADecommissionedHolder() throws IOException {
+        SimulatedNode newHolder = decommissionOnlyHolder();
+
+        AppendResult result = cluster.call(new ClientRequest.Append("/file", WRITER, false));
+
+        assertThat(result.lastBlock().nodes()).extracting(NodeLocation::name).containsExactly(newHolder.getName());
+    }
+
+    @Test
+    void appendAndTruncateWaitWhileOnlyADecommissionedHolderResponds() throws IOException {
+        decommissionOnlyHolder().crash();
+        cluster.runSeconds(1);
+
+        for (ClientRequest<?> request : List.<ClientRequest<?>>of(
+                new ClientRequest.Truncate("/file", 100, WRITER), new ClientRequest.Append("/file", WRITER, false))) {
+            Throwable error =
+                    cluster.simulation.awaitResult(cluster.submitCall(request).handle((_, failure) -> failure));
+            assertThat(error)
+                    .isInstanceOfSatisfying(
+                            ClientException.class,
+                            refusal -> assertThat(refusal.getKind()).isEqualTo(ErrorKind.RETRIABLE));
+        }
+    }
+
+    @Test
+    void decommissionedNodeDrainsAgainWhileItHasTheOnlyPresentReplica() throws IOException {
+        SimulatedNode newHolder = decommissionOnlyHolder();
+
+        newHolder.crash();
+        cluster.runSeconds(15);
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DRAINING);
+
+        cluster.nodes.startNode(newHolder);
+        cluster.runSeconds(5);
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DECOMMISSIONED);
+    }
+
+    @Test
+    void decommissionedNodeDrainsAgainWhenAWriterAddsItToItsPipeline() {
+        OpenFile file = cluster.createFile("/file", 2, 1, 2);
+        decommissionFirstNode();
+
+        BlockVersion newBlock = cluster.call(new ClientRequest.UpdateBlockForPipeline(WRITER, file.block()))
+                .block();
+        cluster.call(
+                new ClientRequest.UpdatePipeline(WRITER, file.block(), newBlock, List.of("storage-0", "storage-1")));
+        cluster.runSeconds(1);
+
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DRAINING);
+    }
+
+    @Test
+    void nodeStaysDrainingUntilItHasReportedTheReplicaOfAClosedBlock() throws IOException {
+        OpenFile file = cluster.createFile("/file", 1, 0);
+        cluster.applyNodeAction(START_DECOMMISSION, firstNode);
+        cluster.simulation.getNetwork().partition(List.of(firstNode), cluster.nodes.serverMachines);
+        try (ReplicaWriter writer = cluster.writeReplica(firstNode, file.block(), BLOCK_LENGTH)) {
+            writer.finalizeReplica();
+        }
+        BlockVersion written =
+                new BlockVersion(file.block().blockId(), file.block().generation(), BLOCK_LENGTH);
+        cluster.call(new ClientRequest.AddBlock("/file", file.fileId(), WRITER, written, List.of()));
+        cluster.runSeconds(3);
+        assertThat(cluster.getNodeState(firstNode)).isNotEqualTo(State.DECOMMISSIONED);
+
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(10);
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DECOMMISSIONED);
+        cluster.assertReplicas(written.blockId(), 2, BLOCK_LENGTH);
+    }
+
+    @Test
+    void trimDoesNotRelyOnANodeInMaintenance() throws IOException {
+        List<Long> blockIds = new ArrayList<>();
+        for (int index = 0; index < 10; index++) {
+            blockIds.add(cluster.writeFile("/file-" + index, 2, 0, 1));
+        }
+        cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, firstNode);
+        for (int index = 0; index < 10; index++) {
+            cluster.call(new ClientRequest.SetReplication("/file-" + index, 1));
+        }
+        cluster.runSeconds(10);
+
+        firstNode.crash();
+        for (long blockId : blockIds) {
+            cluster.assertReplicas(blockId, 1, BLOCK_LENGTH);
+        }
+    }
+
+    @Test
+    void reportsAnOpenBlockWhoseOnlyMemberIsAbsentOrLost() throws IOException {
+        writeOpenFile(1, 0);
+        firstNode.crash();
+        cluster.runSeconds(1);
+        assertThat(runFsck().getWaitingBlocks()).isEqualTo(1);
+
+        cluster.killAndDeclareLost(firstNode);
+        cluster.runSeconds(2);
+
+        FsckReport report = runFsck();
+        assertThat(report.getLostBlocks()).isEqualTo(1);
+        assertThat(report.getUnreadableBlocksList())
+                .singleElement()
+                .matches(block -> block.getPath().equals("/file") && block.getLost() && block.getOpen());
+        assertThat(cluster.getStatus().getRepair().getUnreadableBlocks()).isEqualTo(1);
+    }
+
+    @Test
+    void reportsAnOpenBlockThatHasLostOneOfItsMembers() throws IOException {
+        writeOpenFile(3, 0, 1, 2);
+        cluster.createFile("/unwritten", 3, 1, 2, 3);
+        assertThat(runFsck().getDegradedOpenBlocks()).isZero();
+
+        cluster.killAndDeclareLost(firstNode);
+        cluster.runSeconds(2);
+
+        assertThat(runFsck().getDegradedOpenFilesList()).containsExactly("/file");
+        assertThat(runFsck().getUnreadableBlocksList()).isEmpty();
+        assertThat(cluster.getStatus().getRepair().getDegradedOpenBlocks()).isEqualTo(1);
+    }
+
+    private void writeOpenFile(int replication, int... nodeIndexes) throws IOException {
+        OpenFile file = cluster.createFile("/file", replication, nodeIndexes);
+        for (SimulatedNode member : file.members()) {
+            cluster.writeReplica(member, file.block(), BLOCK_LENGTH).sync();
+        }
+        cluster.runSeconds(1);
+    }
+
+    /** Writes a file at replication 1 to the first node, decommissions that node, and returns the new holder. */
+    private SimulatedNode decommissionOnlyHolder() throws IOException {
+        long blockId = cluster.writeFile("/file", 1, 0);
+        decommissionFirstNode();
+        return cluster.findHolders(blockId).getLast();
+    }
+
+    private void decommissionFirstNode() {
+        cluster.applyNodeAction(START_DECOMMISSION, firstNode);
+        cluster.runSeconds(5);
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DECOMMISSIONED);
+    }
+
+    private FsckReport runFsck() {
+        return cluster.callAdmin(
+                RepairOperations.FSCK,
+                FsckRequest.newBuilder().setMaxListedBlockCount(10).build());
+    }
+}
