@@ -1,121 +1,90 @@
 package org.keelfs.journal.client;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import org.keelfs.core.config.ClusterSettings;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
-import org.keelfs.core.version.FeatureVersion;
-import org.keelfs.journal.client.JournalStatus.NodeStatus;
-import org.keelfs.journal.proto.AppendReply;
-import org.keelfs.journal.proto.Batch;
-import org.keelfs.journal.proto.Heartbeat;
-import org.keelfs.journal.proto.LogRequest;
-import org.keelfs.journal.proto.Position;
-import org.keelfs.journal.proto.Promise;
-import org.keelfs.journal.proto.Resign;
-import org.keelfs.journal.protocol.LinkObserver;
-import org.keelfs.journal.protocol.LogProtocol;
-import org.keelfs.journal.protocol.LogReader;
-import org.keelfs.journal.protocol.MarkTable;
-import org.keelfs.journal.protocol.NodeLink;
-import org.keelfs.journal.protocol.NodeLinks;
-import org.keelfs.journal.protocol.Positions;
-import org.keelfs.journal.protocol.Ticks;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Moves a metadata server through its roles, each of which is one inner class. */
+/**
+ * Connects the server's event loop to a {@link RoleMachine} on the journal's own. Heartbeats, elections and sockets therefore
+ * neither wait for the server's work nor take its time.
+ */
 public final class JournalClient implements Journal {
-    private static final Logger LOG = LoggerFactory.getLogger(JournalClient.class);
-    private static final int TICKS_PER_MARK_SAVE = 2 * Ticks.PER_ELECTION_TIMEOUT;
-
-    private final NodeRuntime runtime;
-    private final EventLoop eventLoop;
-    private final long processId;
+    private final EventLoop serverLoop;
+    private final EventLoop journalLoop;
     private final int serverIndex;
     private final JournalListener listener;
-    private final MarkStore markStore;
-    private final WatermarkStore watermark;
-    private final NodeLinks links;
-    private final LogReader reader;
-    private final Tailer tailer;
-    private final CandidacyPolicy candidacy;
-    private Role role = new Inactive();
-    private int featureVersion = FeatureVersion.V1;
-    private Readiness readiness = Readiness.NOT_ELIGIBLE;
-    private boolean caughtUp;
-    private long tickCount;
+    private final RoleMachine roles;
+
+    /** Present from the promotion until the outcome of the epoch is known. */
+    private @Nullable EpochAppender appender;
+
+    /** The last applied transaction, while there is no appender. */
+    private long appliedId;
+
+    private boolean active;
+    private boolean hasQuorum;
+    private boolean closed;
 
     private JournalClient(
             NodeRuntime runtime,
-            EventLoop eventLoop,
+            EventLoop serverLoop,
             Configuration configuration,
             int serverIndex,
             Path stateDirectory,
             JournalListener listener) {
-        this.runtime = runtime;
-        this.eventLoop = eventLoop;
-        this.processId = runtime.createRandom().nextLong(1, Long.MAX_VALUE);
+        this.serverLoop = serverLoop;
         this.serverIndex = serverIndex;
         this.listener = listener;
-        MarkTable marks =
-                new MarkTable(configuration.get(ClusterSettings.JOURNAL_NODES).size());
-        markStore = new MarkStore(runtime, eventLoop, stateDirectory, marks);
-        watermark = new WatermarkStore(runtime, eventLoop, stateDirectory, this::handleWatermarkSaved);
-        links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new EventDispatcher());
-        reader = new LogReader(links);
-        tailer = new Tailer(eventLoop, reader, listener, this::advanceRole, this::handleTailingFailure);
-        candidacy = new CandidacyPolicy(links, serverIndex, runtime.createRandom());
+        journalLoop = runtime.getEventLoop("journal-client");
+        roles = new RoleMachine(runtime, journalLoop, configuration, serverIndex, stateDirectory, new EventForwarder());
     }
 
     /**
      * Connects to the journal nodes. Call {@link #startFetching} once the checkpoint is chosen.
      *
-     * @param stateDirectory where the high-water marks and the watermark are kept; its loss is tolerated
+     * @param serverLoop where the client is used and {@code listener} is called
+     * @param stateDirectory where the high-water marks and the commit watermark are kept; its loss is tolerated
      */
     public static Journal start(
             NodeRuntime runtime,
-            EventLoop eventLoop,
+            EventLoop serverLoop,
             Configuration configuration,
             int serverIndex,
             Path stateDirectory,
             JournalListener listener) {
         JournalClient client =
-                new JournalClient(runtime, eventLoop, configuration, serverIndex, stateDirectory, listener);
-        client.markStore.load(() -> client.watermark.load(client.links::start));
+                new JournalClient(runtime, serverLoop, configuration, serverIndex, stateDirectory, listener);
+        client.journalLoop.execute(client.roles::start);
+        client.journalLoop.raisePriority();
         return client;
     }
 
     @Override
     public void startFetching(long appliedTransactionId) {
-        tailer.startAfter(appliedTransactionId);
-        role = new Loading();
-        links.sendHeartbeats();
+        appliedId = appliedTransactionId;
+        journalLoop.execute(() -> roles.startFetching(appliedTransactionId));
     }
 
     @Override
     public void startApplying() {
-        role = new Standby();
-        tailer.startApplying();
-        links.sendHeartbeats();
+        journalLoop.execute(roles::startApplying);
     }
 
     @Override
-    public void setReadiness(Readiness newReadiness) {
-        if (readiness != newReadiness) {
-            readiness = newReadiness;
-            links.sendHeartbeats();
-        }
+    public void setReadiness(Readiness readiness) {
+        journalLoop.execute(() -> roles.setReadiness(readiness));
     }
 
     @Override
     public void setFeatureVersion(int version) {
-        featureVersion = version;
+        journalLoop.execute(() -> roles.setFeatureVersion(version));
     }
 
     @Override
@@ -124,126 +93,93 @@ public final class JournalClient implements Journal {
             throw new IllegalArgumentException(
                     "record size must be from 1 to " + MAX_RECORD_BYTES + " bytes, got " + record.size());
         }
-        return getActiveWriter().append(record);
+        return getActiveAppender().append(record);
     }
 
     @Override
     public void runWhenCommitted(Runnable action) {
-        getActiveWriter().runWhenCommitted(action);
+        getActiveAppender().runWhenCommitted(action);
     }
 
     @Override
     public void runWhenConfirmed(Runnable action) {
-        getActiveWriter().runWhenConfirmed(action);
+        getActiveAppender().runWhenConfirmed(action);
     }
 
     @Override
     public long getCommittedTransactionId() {
-        return role instanceof WritingRole writing && !(role instanceof Elected)
-                ? writing.writer.getCommitted().getTransactionId()
-                : tailer.getAppliedTransactionId();
+        return appender == null ? appliedId : appender.getCommittedTransactionId();
     }
 
     @Override
     public long getUncommittedBytes() {
-        return role instanceof WritingRole writing ? writing.writer.getUncommittedBytes() : 0;
+        return appender == null ? 0 : appender.getUncommittedBytes();
     }
 
     @Override
     public long getAppliedTransactionId() {
-        return role instanceof WritingRole writing && !(role instanceof Elected)
-                ? writing.writer.getLastTransactionId()
-                : tailer.getAppliedTransactionId();
+        return appender == null ? appliedId : appender.getLastTransactionId();
     }
 
     @Override
     public void resign(int successorIndex) {
-        eventLoop.execute(() -> {
-            if (role instanceof Active active) {
-                LOG.info("Handing epoch {} over to metadata-{}", active.writer.getEpoch(), successorIndex);
-                active.demote(OptionalInt.of(successorIndex));
-            }
-        });
+        journalLoop.execute(() -> roles.resign(successorIndex));
     }
 
     @Override
     public OptionalInt getActiveServerIndex() {
-        if (role instanceof Active active && active.writer.hasQuorum()) {
-            return OptionalInt.of(serverIndex);
-        }
-        return NodeReports.findOtherWriter(links, serverIndex);
+        return active && hasQuorum
+                ? OptionalInt.of(serverIndex)
+                : roles.getStatus().activeServerIndex();
     }
 
     @Override
     public boolean hasStandby() {
-        return links.count(link -> link.isReachable() && link.getReport().getStandbyPresent()) > 0;
+        return roles.hasStandby();
     }
 
     @Override
     public JournalStatus getStatus() {
-        List<NodeStatus> nodes =
-                links.getAll().stream().map(NodeReports::describeNode).toList();
-        long committedId = role instanceof WritingRole writing
-                ? writing.writer.getCommitted().getTransactionId()
-                : nodes.stream()
-                        .mapToLong(NodeStatus::committedTransactionId)
-                        .max()
-                        .orElseThrow();
+        JournalStatus reported = roles.getStatus();
         return new JournalStatus(
-                role instanceof WritingRole writing ? writing.writer.getEpoch() : links.getHighestPromisedEpoch(),
+                appender == null ? reported.epoch() : appender.getEpoch(),
                 getActiveServerIndex(),
-                Math.max(committedId, tailer.getAppliedTransactionId()),
+                appender == null ? Math.max(reported.committedTransactionId(), appliedId) : getCommittedTransactionId(),
                 getAppliedTransactionId(),
-                nodes);
+                reported.nodes());
     }
 
     @Override
     public void close() {
-        if (role instanceof WritingRole writing) {
-            writing.writer.close();
+        closed = true;
+        active = false;
+        if (appender != null) {
+            appender.close();
         }
-        role = new Inactive();
-        watermark.close();
-        tailer.close();
-        links.close();
+        journalLoop.execute(roles::close);
     }
 
-    private QuorumWriter getActiveWriter() {
-        if (role instanceof Active active) {
-            return active.writer;
+    private EpochAppender getActiveAppender() {
+        serverLoop.assertInEventLoop();
+        if (!active) {
+            throw new IllegalStateException("metadata-" + serverIndex + " is not active");
         }
-        throw new IllegalStateException("metadata-" + serverIndex + " is not active");
+        return requireNonNull(appender);
     }
 
-    private void advanceRole() {
-        role.advance();
-    }
-
-    private void handleWatermarkSaved() {
-        role.onWatermarkSaved();
-        advanceRole();
-    }
-
-    private boolean isEligible() {
-        return readiness != Readiness.NOT_ELIGIBLE
-                && (!watermark.isFailing()
-                        || links.count(NodeLink::isVoting) == links.getAll().size());
-    }
-
-    private void abandonElection(long epoch, String reason) {
-        LOG.info("Giving up epoch {}: {}", epoch, reason);
-        candidacy.onElectionLost();
-        role = new Standby();
-        links.sendHeartbeats();
-    }
-
-    /** The state cannot be discarded while it loads. The same read fails again afterwards. */
-    private void handleTailingFailure(String reason) {
-        if (role instanceof Loading) {
-            tailer.suspend();
-        } else {
-            requireReload(reason);
+    private void endEpoch(long committedId, Runnable callback) {
+        EpochAppender ended = requireNonNull(appender);
+        long lastId = ended.getLastTransactionId();
+        ended.close();
+        if (committedId < lastId) {
+            requireReload("epoch " + ended.getEpoch() + " ended with transactions " + (committedId + 1) + " to "
+                    + lastId + " not known to be committed");
+            return;
         }
+        appender = null;
+        appliedId = committedId;
+        listener.onStandby();
+        journalLoop.execute(callback);
     }
 
     private void requireReload(String reason) {
@@ -251,272 +187,66 @@ public final class JournalClient implements Journal {
         listener.onReloadRequired(reason);
     }
 
-    /** Before fetching starts, and after closing. */
-    private static final class Inactive implements Role {}
-
-    /** Fetches the log while the checkpoint loads. */
-    private final class Loading implements Role {
+    private final class EventForwarder implements RoleListener {
         @Override
-        public void onReport(NodeLink link) {
-            if (links.hasSeenRestore()) {
-                tailer.suspend();
-            } else {
-                tailer.resume();
-            }
-        }
-    }
-
-    private final class Standby implements Role {
-        @Override
-        public void onReport(NodeLink link) {
-            if (links.hasSeenRestore()) {
-                requireReload("the journal was restored from a backup at epoch " + links.getRestoreEpoch());
-            } else {
-                tailer.resume();
-            }
+        public void applyRecords(long firstTransactionId, List<ByteString> records, Runnable callback) {
+            forwardEvent(() -> {
+                appliedId = firstTransactionId + records.size() - 1;
+                listener.applyRecords(firstTransactionId, records);
+                journalLoop.execute(callback);
+            });
         }
 
         @Override
-        public void advance() {
-            // What only a minority knows to be committed is adopted in the election.
-            long appliedId = tailer.getAppliedTransactionId();
-            int votingCount = links.count(NodeLink::isVoting);
-            int aheadCount = links.count(
-                    link -> link.isVoting() && link.getReport().getCommitted().getTransactionId() > appliedId);
-            if (votingCount < links.getMajority() || aheadCount >= links.getMajority()) {
-                return;
-            }
-            if (!caughtUp) {
-                caughtUp = true;
-                listener.onCaughtUp();
-                advanceRole();
-            } else if (isEligible() && candidacy.isElectionDue()) {
-                role = new Candidate(new Election(links, watermark));
-            }
-        }
-    }
-
-    /** Wins an epoch, and reads the part of the most recent log that this server lacks. */
-    private final class Candidate implements Role {
-        private final Election election;
-        private boolean adopting;
-
-        Candidate(Election election) {
-            this.election = election;
-            LOG.info("Starting an election for epoch {}", election.getEpoch());
+        public void onCaughtUp() {
+            forwardEvent(listener::onCaughtUp);
         }
 
         @Override
-        public void completeHeartbeat(Heartbeat.Builder heartbeat) {
-            heartbeat.setClaimedEpoch(election.getEpoch());
-        }
-
-        @Override
-        public void onTick() {
-            election.onTick();
-        }
-
-        @Override
-        public void onReport(NodeLink link) {
-            election.onReport(link);
-        }
-
-        @Override
-        public void onPromise(NodeLink link, Promise promise) {
-            election.onPromise(link, promise);
-        }
-
-        @Override
-        public void onDisconnected(NodeLink link) {
-            election.onDisconnected(link);
-        }
-
-        @Override
-        public void onWatermarkSaved() {
-            election.onWatermarkSaved();
-        }
-
-        @Override
-        public void advance() {
-            if (election.getPhase() == Election.Phase.LOST) {
-                abandonElection(election.getEpoch(), election.getFailureReason());
-            } else if (election.getPhase() == Election.Phase.WON && !adopting) {
-                adopting = true;
-                adoptLog(election.getBestPosition());
-            }
-        }
-
-        private void adoptLog(Position best) {
-            tailer.suspend();
-            long fetchedId = tailer.getFetchedTransactionId();
-            if (best.getTransactionId() < fetchedId || !tailer.isConsistentWith(best)) {
-                LOG.error(
-                        "The journal ends with {}, but transaction {} was committed",
-                        Positions.format(best),
-                        fetchedId);
-                abandonElection(election.getEpoch(), "the journal lacks committed transactions");
-            } else if (best.getTransactionId() == fetchedId) {
-                startWriter(List.of(), best);
-            } else {
-                reader.readThrough(fetchedId + 1, best, batches -> {
-                    if (!equals(role)) {
-                        return;
-                    }
-                    if (batches.isEmpty() || !tailer.isContinuedBy(batches.getFirst())) {
-                        abandonElection(election.getEpoch(), "cannot read the log up to " + Positions.format(best));
-                    } else {
-                        startWriter(batches, best);
-                    }
-                });
-            }
-        }
-
-        private void startWriter(List<Batch> adoptedBatches, Position best) {
-            List<Batch> batches = new ArrayList<>(adoptedBatches);
-            batches.add(Positions.startBatch(election.getEpoch(), best)
-                    .addRecords(ByteString.EMPTY)
-                    .build());
-            role = new Elected(new QuorumWriter(eventLoop, links, watermark, batches, election.getVoters()), batches);
-        }
-    }
-
-    /** Commits the adopted batches with the first of its epoch, and only then applies them. */
-    private final class Elected extends WritingRole {
-        private final List<Batch> batches;
-        private boolean applying;
-
-        Elected(QuorumWriter writer, List<Batch> batches) {
-            super(writer);
-            this.batches = batches;
-        }
-
-        @Override
-        public void advance() {
-            if (writer.isSuperseded() || !writer.hasQuorum()) {
-                writer.close();
-                abandonElection(writer.getEpoch(), "its first record did not commit");
-            } else if (!applying && writer.getCommitted().getEpoch() == writer.getEpoch()) {
-                applying = true;
-                tailer.enqueue(batches);
-            } else if (applying && tailer.getAppliedTransactionId() == writer.getLastTransactionId()) {
-                LOG.info("Elected at {}", Positions.format(writer.getCommitted()));
-                role = new Active(writer);
+        public void onPromoted(QuorumWriter writer) {
+            forwardEvent(() -> {
+                appender = new EpochAppender(serverLoop, journalLoop, writer, appliedId);
+                active = true;
+                hasQuorum = true;
                 listener.onPromoted(writer.getEpoch());
-            }
-        }
-    }
-
-    private final class Active extends WritingRole {
-        private boolean hadQuorum = true;
-
-        Active(QuorumWriter writer) {
-            super(writer);
+            });
         }
 
         @Override
-        public void advance() {
-            if (writer.isSuperseded()) {
-                LOG.warn("A journal node has promised an epoch above {}", writer.getEpoch());
-                demote(OptionalInt.empty());
-            } else if (writer.needsElection()) {
-                LOG.warn("Ending epoch {}, because only an election can verify the restarted nodes", writer.getEpoch());
-                demote(OptionalInt.empty());
-            } else if (hadQuorum != writer.hasQuorum()) {
-                hadQuorum = !hadQuorum;
-                LOG.warn("{} the journal majority in epoch {}", hadQuorum ? "Regained" : "Lost", writer.getEpoch());
-                listener.onQuorumChanged(hadQuorum);
-            }
-        }
-
-        void demote(OptionalInt successorIndex) {
-            role = new Demoted(writer, successorIndex);
-            listener.onDemoted();
-            advanceRole();
-        }
-    }
-
-    /** Commits what is pending if a majority still allows it, which avoids a reload. */
-    private final class Demoted extends WritingRole {
-        private final OptionalInt successorIndex;
-
-        Demoted(QuorumWriter writer, OptionalInt successorIndex) {
-            super(writer);
-            this.successorIndex = successorIndex;
+        public void onQuorumChanged(boolean quorumReached) {
+            forwardEvent(() -> {
+                hasQuorum = quorumReached;
+                listener.onQuorumChanged(quorumReached);
+            });
         }
 
         @Override
-        public void advance() {
-            if (!writer.isIdle() && writer.canCommit()) {
-                return;
-            }
-            Position committed = writer.getCommitted();
-            if (committed.getTransactionId() < writer.getLastTransactionId()) {
-                requireReload("epoch " + writer.getEpoch() + " ended with transactions "
-                        + (committed.getTransactionId() + 1) + " to " + writer.getLastTransactionId()
-                        + " not known to be committed");
-                return;
-            }
-            writer.close();
-            Resign.Builder resign =
-                    Resign.newBuilder().setEpoch(writer.getEpoch()).setCommitted(committed);
-            successorIndex.ifPresent(resign::setSuccessorIndex);
-            LogRequest request = LogRequest.newBuilder().setResign(resign).build();
-            links.getAll().forEach(link -> link.send(request));
-            tailer.skipTo(committed);
-            role = new Standby();
-            listener.onStandby();
-        }
-    }
-
-    private final class EventDispatcher implements LinkObserver {
-        @Override
-        public void completeHeartbeat(Heartbeat.Builder heartbeat) {
-            role.completeHeartbeat(heartbeat
-                    .setServerIndex(serverIndex)
-                    .setFeatureVersion(featureVersion)
-                    .setProcessId(processId)
-                    .setRank(caughtUp && isEligible() ? readiness.getRank() : 0)
-                    .setWatermark(watermark.getCurrent()));
+        public void onDemoted(Runnable callback) {
+            forwardEvent(() -> {
+                active = false;
+                requireNonNull(appender).submitPending();
+                // First, so that the successor's election overlaps the listener's work.
+                journalLoop.execute(callback);
+                listener.onDemoted();
+            });
         }
 
         @Override
-        public void onTick() {
-            if (++tickCount % TICKS_PER_MARK_SAVE == 0) {
-                markStore.save();
-            }
-            watermark.onTick();
-            candidacy.onTick();
-            role.onTick();
-            advanceRole();
+        public void onEpochEnded(long committedId, Runnable callback) {
+            forwardEvent(() -> endEpoch(committedId, callback));
         }
 
         @Override
-        public void onReport(NodeLink link) {
-            if (link.getReport().hasOriginalAddress()
-                    && links.count(other -> other.getReport().hasOriginalAddress()) >= links.getMajority()) {
-                throw runtime.halt(LogProtocol.describeDuplicate("metadata-" + serverIndex, link.getReport()));
-            }
-            watermark.completeFrom(links);
-            role.onReport(link);
-            advanceRole();
+        public void onReloadRequired(String reason) {
+            forwardEvent(() -> requireReload(reason));
         }
 
-        @Override
-        public void onPromise(NodeLink link, Promise promise) {
-            role.onPromise(link, promise);
-            advanceRole();
-        }
-
-        @Override
-        public void onAppendReply(NodeLink link, AppendReply reply) {
-            role.onAppendReply(link, reply);
-            advanceRole();
-        }
-
-        @Override
-        public void onDisconnected(NodeLink link) {
-            role.onDisconnected(link);
-            advanceRole();
+        private void forwardEvent(Runnable handler) {
+            serverLoop.execute(() -> {
+                if (!closed) {
+                    handler.run();
+                }
+            });
         }
     }
 }

@@ -40,7 +40,7 @@ final class QuorumWriter {
     private record Confirmation(long round, Runnable action) {}
 
     /** The actions that wait for one round. */
-    private record Gate(long round, long transactionId, long appendedBytes, List<Runnable> actions) {}
+    private record Gate(long round, long transactionId, List<Runnable> actions) {}
 
     private final EventLoop eventLoop;
     private final NodeLinks links;
@@ -52,15 +52,14 @@ final class QuorumWriter {
     private final Queue<Confirmation> confirmations = new ArrayDeque<>();
     private final List<ByteString> pendingRecords = new ArrayList<>();
     private List<Runnable> pendingActions = new ArrayList<>();
-    private Position committed;
+    private volatile Position committed;
     /** The last transaction that a majority of voters has had at one time. */
     private long majorityId;
     /** The last transaction that every node has had at one time. */
     private long unanimousId;
 
     private boolean watermarkScheduled;
-    private long appendedBytes;
-    private long committedBytes;
+
     private long round;
     private long confirmedRound;
     private int unconfirmedTickCount;
@@ -98,16 +97,13 @@ final class QuorumWriter {
         return epoch;
     }
 
+    /** Thread-safe. */
     Position getCommitted() {
         return committed;
     }
 
     long getLastTransactionId() {
         return window.getLast().getTransactionId() + pendingRecords.size();
-    }
-
-    long getUncommittedBytes() {
-        return appendedBytes - committedBytes;
     }
 
     /** A writer that needs its watermark and cannot save it has no quorum either, so that another server takes over. */
@@ -138,19 +134,27 @@ final class QuorumWriter {
         return gates.isEmpty() && confirmations.isEmpty() && pendingRecords.isEmpty() && pendingActions.isEmpty();
     }
 
-    long append(ByteString record) {
-        pendingRecords.add(record);
-        appendedBytes += record.size();
-        scheduleFlush();
-        return getLastTransactionId();
-    }
-
-    void runWhenCommitted(Runnable action) {
+    /**
+     * Appends {@code records}, which end at {@code lastTransactionId}, and runs {@code action} once they are committed and a later
+     * round has a majority.
+     */
+    void submitRecords(List<ByteString> records, long lastTransactionId, Runnable action) {
+        if (closed) {
+            return;
+        }
+        pendingRecords.addAll(records);
+        if (lastTransactionId != getLastTransactionId()) {
+            throw new IllegalStateException(
+                    "lastTransactionId must be " + getLastTransactionId() + ", got " + lastTransactionId);
+        }
         pendingActions.add(action);
         scheduleFlush();
     }
 
     void runWhenConfirmed(Runnable action) {
+        if (closed) {
+            return;
+        }
         sendRound(false);
         confirmations.add(new Confirmation(round, action));
     }
@@ -231,7 +235,7 @@ final class QuorumWriter {
         }
         if (gates.size() < MAX_GATES_IN_FLIGHT && (!pendingRecords.isEmpty() || !pendingActions.isEmpty())) {
             sealBatches();
-            gates.add(new Gate(round + 1, getLastTransactionId(), appendedBytes, pendingActions));
+            gates.add(new Gate(round + 1, getLastTransactionId(), pendingActions));
             pendingActions = new ArrayList<>();
             sendRound(true);
         } else if (followers.values().stream().anyMatch(Follower::hasUnsentBatches)) {
@@ -328,9 +332,7 @@ final class QuorumWriter {
         while (!gates.isEmpty()
                 && gates.element().round() <= confirmedRound
                 && gates.element().transactionId() <= committed.getTransactionId()) {
-            Gate gate = gates.remove();
-            committedBytes = gate.appendedBytes();
-            gate.actions().forEach(Runnable::run);
+            gates.remove().actions().forEach(Runnable::run);
         }
     }
 }

@@ -2,7 +2,7 @@ package org.keelfs.journal.client;
 
 import org.keelfs.journal.protocol.LinkObserver;
 
-/** A state of {@link JournalClient}, which receives the events of the links. After each, {@link #advance} decides on the next role. */
+/** A state of {@link RoleMachine}, which receives the events of the links. After each, {@link #advance} decides on the next role. */
 interface Role extends LinkObserver {
     default void onWatermarkSaved() {}
 

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.proto.ReadReply;
@@ -19,16 +18,20 @@ final class Tailer {
     private static final int MAX_QUEUED_BYTES = 64 << 20;
 
     private static final int RECORDS_PER_TASK = 256;
+
+    /** Enough that the listener never waits for this thread during a replay. */
+    private static final int MAX_UNAPPLIED_RECORD_COUNT = 16 * RECORDS_PER_TASK;
+
     private static final long UNKNOWN_EPOCH = -1;
 
-    private final EventLoop eventLoop;
     private final LogReader reader;
-    private final JournalListener listener;
+    private final RoleListener listener;
     private final Runnable progressCallback;
     private final Consumer<String> failureCallback;
     private final Queue<Batch> queue = new ArrayDeque<>();
     private long queuedBytes;
     private long appliedId;
+    private long deliveredId;
     private long fetchedId;
     /** The epoch of {@code fetchedId}, which a checkpoint does not record. */
     private long fetchedEpoch = UNKNOWN_EPOCH;
@@ -38,16 +41,11 @@ final class Tailer {
     private boolean suspended;
     private boolean reading;
     private boolean applying;
-    private boolean applyScheduled;
+
     private boolean closed;
 
-    Tailer(
-            EventLoop eventLoop,
-            LogReader reader,
-            JournalListener listener,
-            Runnable progressCallback,
-            Consumer<String> failureCallback) {
-        this.eventLoop = eventLoop;
+    Tailer(LogReader reader, RoleListener listener, Runnable progressCallback, Consumer<String> failureCallback) {
+
         this.reader = reader;
         this.listener = listener;
 
@@ -110,12 +108,13 @@ final class Tailer {
     /** Passes the fetched records to the listener, from now on. */
     void startApplying() {
         applying = true;
-        scheduleSlice();
+        deliverSlices();
     }
 
     /** Continues after {@code position}, up to which this server has applied its own records. */
     void skipTo(Position position) {
         appliedId = position.getTransactionId();
+        deliveredId = appliedId;
         fetchedId = appliedId;
         fetchedEpoch = position.getEpoch();
     }
@@ -133,7 +132,7 @@ final class Tailer {
             fetchedId = Positions.getLastTransactionId(batch);
             fetchedEpoch = batch.getEpoch();
         }
-        scheduleSlice();
+        deliverSlices();
     }
 
     void close() {
@@ -151,28 +150,31 @@ final class Tailer {
         }
     }
 
-    private void scheduleSlice() {
-        if (applying && !applyScheduled && !queue.isEmpty()) {
-            applyScheduled = true;
-            eventLoop.execute(this::applySlice);
+    private void deliverSlices() {
+        while (applying && !queue.isEmpty() && deliveredId - appliedId < MAX_UNAPPLIED_RECORD_COUNT) {
+            deliverSlice();
         }
     }
 
-    private void applySlice() {
-        applyScheduled = false;
-        long firstTransactionId = appliedId + 1;
+    private void deliverSlice() {
+        long firstTransactionId = deliveredId + 1;
         List<ByteString> records = new ArrayList<>();
         while (records.size() < RECORDS_PER_TASK && !queue.isEmpty()) {
             Batch batch = queue.element();
-            appliedId++;
-            records.add(batch.getRecords((int) (appliedId - batch.getFirstTransactionId())));
-            if (appliedId == Positions.getLastTransactionId(batch)) {
+            deliveredId++;
+            records.add(batch.getRecords((int) (deliveredId - batch.getFirstTransactionId())));
+            if (deliveredId == Positions.getLastTransactionId(batch)) {
                 queuedBytes -= queue.remove().getSerializedSize();
             }
         }
-        listener.applyRecords(firstTransactionId, records);
+        long lastTransactionId = deliveredId;
+        listener.applyRecords(firstTransactionId, records, () -> handleAppliedSlice(lastTransactionId));
+    }
+
+    private void handleAppliedSlice(long lastTransactionId) {
+        appliedId = lastTransactionId;
         if (!closed) {
-            scheduleSlice();
+            deliverSlices();
             fetch();
             progressCallback.run();
         }

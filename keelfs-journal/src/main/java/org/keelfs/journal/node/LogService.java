@@ -174,8 +174,10 @@ final class LogService {
         }
         replica.promise(append.getEpoch());
         boolean connected = replica.accept(append.getBatchesList());
-        if (append.getAdmit()) {
+        if (append.getAdmit() && !replica.isAdmitted()) {
             replica.admit();
+            // A server without a commit watermark rebuilds it from the reports of admitted nodes.
+            broadcastReport();
         }
         if (append.getBatchesCount() == 0) {
             sendAppendReply(session, append, false);

@@ -1,0 +1,100 @@
+package org.keelfs.journal.client;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import org.keelfs.core.runtime.EventLoop;
+
+/**
+ * Numbers the records of one epoch on the server's event loop, and submits those of one iteration to the {@link QuorumWriter}
+ * as one task. A writer that has closed drops them.
+ */
+final class EpochAppender {
+    private final EventLoop serverLoop;
+    private final EventLoop journalLoop;
+    private final QuorumWriter writer;
+    private List<ByteString> pendingRecords = new ArrayList<>();
+    private List<Runnable> pendingActions = new ArrayList<>();
+    private long lastTransactionId;
+    private long appendedBytes;
+    private long committedBytes;
+    private boolean closed;
+
+    EpochAppender(EventLoop serverLoop, EventLoop journalLoop, QuorumWriter writer, long lastTransactionId) {
+        this.serverLoop = serverLoop;
+        this.journalLoop = journalLoop;
+        this.writer = writer;
+        this.lastTransactionId = lastTransactionId;
+    }
+
+    long getEpoch() {
+        return writer.getEpoch();
+    }
+
+    long getLastTransactionId() {
+        return lastTransactionId;
+    }
+
+    long getCommittedTransactionId() {
+        return writer.getCommitted().getTransactionId();
+    }
+
+    long getUncommittedBytes() {
+        return appendedBytes - committedBytes;
+    }
+
+    long append(ByteString record) {
+        scheduleSubmission();
+        pendingRecords.add(record);
+        appendedBytes += record.size();
+        return ++lastTransactionId;
+    }
+
+    void runWhenCommitted(Runnable action) {
+        scheduleSubmission();
+        pendingActions.add(action);
+    }
+
+    void runWhenConfirmed(Runnable action) {
+        journalLoop.execute(() -> writer.runWhenConfirmed(() -> serverLoop.execute(() -> {
+            if (!closed) {
+                action.run();
+            }
+        })));
+    }
+
+    void submitPending() {
+        if (!hasPending()) {
+            return;
+        }
+        List<ByteString> records = pendingRecords;
+        List<Runnable> actions = pendingActions;
+        long submittedBytes = appendedBytes;
+        long submittedId = lastTransactionId;
+        pendingRecords = new ArrayList<>();
+        pendingActions = new ArrayList<>();
+        Runnable completion = () -> completeSubmission(submittedBytes, actions);
+        journalLoop.execute(() -> writer.submitRecords(records, submittedId, () -> serverLoop.execute(completion)));
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private boolean hasPending() {
+        return !pendingRecords.isEmpty() || !pendingActions.isEmpty();
+    }
+
+    private void scheduleSubmission() {
+        if (!hasPending()) {
+            serverLoop.execute(this::submitPending);
+        }
+    }
+
+    private void completeSubmission(long submittedBytes, List<Runnable> actions) {
+        if (!closed) {
+            committedBytes = submittedBytes;
+            actions.forEach(Runnable::run);
+        }
+    }
+}

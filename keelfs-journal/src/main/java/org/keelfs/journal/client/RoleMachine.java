@@ -1,0 +1,469 @@
+package org.keelfs.journal.client;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.journal.client.JournalStatus.NodeStatus;
+import org.keelfs.journal.proto.AppendReply;
+import org.keelfs.journal.proto.Batch;
+import org.keelfs.journal.proto.Heartbeat;
+import org.keelfs.journal.proto.LogRequest;
+import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.proto.Promise;
+import org.keelfs.journal.proto.Resign;
+import org.keelfs.journal.protocol.LinkObserver;
+import org.keelfs.journal.protocol.LogProtocol;
+import org.keelfs.journal.protocol.LogReader;
+import org.keelfs.journal.protocol.MarkTable;
+import org.keelfs.journal.protocol.NodeLink;
+import org.keelfs.journal.protocol.NodeLinks;
+import org.keelfs.journal.protocol.Positions;
+import org.keelfs.journal.protocol.Ticks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a metadata server through its roles, each of which is one inner class. Confined to the journal's event loop, except for
+ * {@link #getStatus} and {@link #hasStandby}.
+ */
+final class RoleMachine {
+    private static final Logger LOG = LoggerFactory.getLogger(RoleMachine.class);
+    private static final int TICKS_PER_MARK_SAVE = 2 * Ticks.PER_ELECTION_TIMEOUT;
+
+    private final NodeRuntime runtime;
+    private final EventLoop eventLoop;
+    private final long processId;
+    private final int serverIndex;
+    private final RoleListener listener;
+    private final MarkStore markStore;
+    private final WatermarkStore watermark;
+    private final NodeLinks links;
+    private final LogReader reader;
+    private final Tailer tailer;
+    private final CandidacyPolicy candidacy;
+    private Role role = new Inactive();
+    private int featureVersion = FeatureVersion.V1;
+    private Readiness readiness = Readiness.NOT_ELIGIBLE;
+    private boolean caughtUp;
+    private long tickCount;
+    private volatile JournalStatus status;
+    private volatile boolean standbyPresent;
+
+    RoleMachine(
+            NodeRuntime runtime,
+            EventLoop eventLoop,
+            Configuration configuration,
+            int serverIndex,
+            Path stateDirectory,
+            RoleListener listener) {
+        this.runtime = runtime;
+        this.eventLoop = eventLoop;
+        this.processId = runtime.createRandom().nextLong(1, Long.MAX_VALUE);
+        this.serverIndex = serverIndex;
+        this.listener = listener;
+        MarkTable marks =
+                new MarkTable(configuration.get(ClusterSettings.JOURNAL_NODES).size());
+        markStore = new MarkStore(runtime, eventLoop, stateDirectory, marks);
+        watermark = new WatermarkStore(runtime, eventLoop, stateDirectory, this::handleWatermarkSaved);
+        links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new EventDispatcher());
+        reader = new LogReader(links);
+        tailer = new Tailer(reader, listener, this::advanceRole, this::handleTailingFailure);
+        candidacy = new CandidacyPolicy(links, serverIndex, runtime.createRandom());
+        status = createStatus();
+    }
+
+    void start() {
+        markStore.load(() -> watermark.load(links::start));
+    }
+
+    void startFetching(long appliedTransactionId) {
+        tailer.startAfter(appliedTransactionId);
+        role = new Loading();
+        links.sendHeartbeats();
+    }
+
+    void startApplying() {
+        role = new Standby();
+        tailer.startApplying();
+        links.sendHeartbeats();
+    }
+
+    void setReadiness(Readiness newReadiness) {
+        if (readiness != newReadiness) {
+            readiness = newReadiness;
+            links.sendHeartbeats();
+        }
+    }
+
+    void setFeatureVersion(int version) {
+        featureVersion = version;
+    }
+
+    void resign(int successorIndex) {
+        if (role instanceof Active active) {
+            LOG.info("Handing epoch {} over to metadata-{}", active.writer.getEpoch(), successorIndex);
+            active.demote(OptionalInt.of(successorIndex));
+        }
+    }
+
+    /** Returns the status as of the last report or tick. */
+    JournalStatus getStatus() {
+        return status;
+    }
+
+    boolean hasStandby() {
+        return standbyPresent;
+    }
+
+    void close() {
+        if (role instanceof WritingRole writing) {
+            writing.writer.close();
+        }
+        role = new Inactive();
+        watermark.close();
+        tailer.close();
+        links.close();
+    }
+
+    private void publishStatus() {
+        status = createStatus();
+        standbyPresent =
+                links.count(link -> link.isReachable() && link.getReport().getStandbyPresent()) > 0;
+    }
+
+    private JournalStatus createStatus() {
+        List<NodeStatus> nodes =
+                links.getAll().stream().map(NodeReports::describeNode).toList();
+        return new JournalStatus(
+                links.getHighestPromisedEpoch(),
+                NodeReports.findOtherWriter(links, serverIndex),
+                nodes.stream()
+                        .mapToLong(NodeStatus::committedTransactionId)
+                        .max()
+                        .orElseThrow(),
+                tailer.getAppliedTransactionId(),
+                nodes);
+    }
+
+    private void advanceRole() {
+        role.advance();
+    }
+
+    private void handleWatermarkSaved() {
+        role.onWatermarkSaved();
+        advanceRole();
+    }
+
+    private boolean isEligible() {
+        return readiness != Readiness.NOT_ELIGIBLE
+                && (!watermark.isFailing()
+                        || links.count(NodeLink::isVoting) == links.getAll().size());
+    }
+
+    private void abandonElection(long epoch, String reason) {
+        LOG.info("Giving up epoch {}: {}", epoch, reason);
+        candidacy.onElectionLost();
+        role = new Standby();
+        links.sendHeartbeats();
+    }
+
+    /** The state cannot be discarded while it loads. The same read fails again afterwards. */
+    private void handleTailingFailure(String reason) {
+        if (role instanceof Loading) {
+            tailer.suspend();
+        } else {
+            requireReload(reason);
+        }
+    }
+
+    private void requireReload(String reason) {
+        close();
+        listener.onReloadRequired(reason);
+    }
+
+    /** Before fetching starts, while the server undoes uncommitted records, and after closing. */
+    private static final class Inactive implements Role {}
+
+    /** Fetches the log while the checkpoint loads. */
+    private final class Loading implements Role {
+        @Override
+        public void onReport(NodeLink link) {
+            if (links.hasSeenRestore()) {
+                tailer.suspend();
+            } else {
+                tailer.resume();
+            }
+        }
+    }
+
+    private final class Standby implements Role {
+        @Override
+        public void onReport(NodeLink link) {
+            if (links.hasSeenRestore()) {
+                requireReload("the journal was restored from a backup at epoch " + links.getRestoreEpoch());
+            } else {
+                tailer.resume();
+            }
+        }
+
+        @Override
+        public void advance() {
+            // What only a minority knows to be committed is adopted in the election.
+            long appliedId = tailer.getAppliedTransactionId();
+            int votingCount = links.count(NodeLink::isVoting);
+            int aheadCount = links.count(
+                    link -> link.isVoting() && link.getReport().getCommitted().getTransactionId() > appliedId);
+            if (votingCount < links.getMajority() || aheadCount >= links.getMajority()) {
+                return;
+            }
+            if (!caughtUp) {
+                caughtUp = true;
+                listener.onCaughtUp();
+                advanceRole();
+            } else if (isEligible() && candidacy.isElectionDue()) {
+                role = new Candidate(new Election(links, watermark));
+            }
+        }
+    }
+
+    /** Wins an epoch, and reads the part of the most recent log that this server lacks. */
+    private final class Candidate implements Role {
+        private final Election election;
+        private boolean adopting;
+
+        Candidate(Election election) {
+            this.election = election;
+            LOG.info("Starting an election for epoch {}", election.getEpoch());
+        }
+
+        @Override
+        public void completeHeartbeat(Heartbeat.Builder heartbeat) {
+            heartbeat.setClaimedEpoch(election.getEpoch());
+        }
+
+        @Override
+        public void onTick() {
+            election.onTick();
+        }
+
+        @Override
+        public void onReport(NodeLink link) {
+            election.onReport(link);
+        }
+
+        @Override
+        public void onPromise(NodeLink link, Promise promise) {
+            election.onPromise(link, promise);
+        }
+
+        @Override
+        public void onDisconnected(NodeLink link) {
+            election.onDisconnected(link);
+        }
+
+        @Override
+        public void onWatermarkSaved() {
+            election.onWatermarkSaved();
+        }
+
+        @Override
+        public void advance() {
+            if (election.getPhase() == Election.Phase.LOST) {
+                abandonElection(election.getEpoch(), election.getFailureReason());
+            } else if (election.getPhase() == Election.Phase.WON && !adopting) {
+                adopting = true;
+                adoptLog(election.getBestPosition());
+            }
+        }
+
+        private void adoptLog(Position best) {
+            tailer.suspend();
+            long fetchedId = tailer.getFetchedTransactionId();
+            if (best.getTransactionId() < fetchedId || !tailer.isConsistentWith(best)) {
+                LOG.error(
+                        "The journal ends with {}, but transaction {} was committed",
+                        Positions.format(best),
+                        fetchedId);
+                abandonElection(election.getEpoch(), "the journal lacks committed transactions");
+            } else if (best.getTransactionId() == fetchedId) {
+                startWriter(List.of(), best);
+            } else {
+                reader.readThrough(fetchedId + 1, best, batches -> {
+                    if (!equals(role)) {
+                        return;
+                    }
+                    if (batches.isEmpty() || !tailer.isContinuedBy(batches.getFirst())) {
+                        abandonElection(election.getEpoch(), "cannot read the log up to " + Positions.format(best));
+                    } else {
+                        startWriter(batches, best);
+                    }
+                });
+            }
+        }
+
+        private void startWriter(List<Batch> adoptedBatches, Position best) {
+            List<Batch> batches = new ArrayList<>(adoptedBatches);
+            batches.add(Positions.startBatch(election.getEpoch(), best)
+                    .addRecords(ByteString.EMPTY)
+                    .build());
+            role = new Elected(new QuorumWriter(eventLoop, links, watermark, batches, election.getVoters()), batches);
+        }
+    }
+
+    /** Commits the adopted batches with the first of its epoch, and only then applies them. */
+    private final class Elected extends WritingRole {
+        private final List<Batch> batches;
+        private boolean applying;
+
+        Elected(QuorumWriter writer, List<Batch> batches) {
+            super(writer);
+            this.batches = batches;
+        }
+
+        @Override
+        public void advance() {
+            if (writer.isSuperseded() || !writer.hasQuorum()) {
+                writer.close();
+                abandonElection(writer.getEpoch(), "its first record did not commit");
+            } else if (!applying && writer.getCommitted().getEpoch() == writer.getEpoch()) {
+                applying = true;
+                tailer.enqueue(batches);
+            } else if (applying && tailer.getAppliedTransactionId() == writer.getLastTransactionId()) {
+                LOG.info("Elected at {}", Positions.format(writer.getCommitted()));
+                role = new Active(writer);
+                listener.onPromoted(writer);
+            }
+        }
+    }
+
+    private final class Active extends WritingRole {
+        private boolean hadQuorum = true;
+
+        Active(QuorumWriter writer) {
+            super(writer);
+        }
+
+        @Override
+        public void advance() {
+            if (writer.isSuperseded()) {
+                LOG.warn("A journal node has promised an epoch above {}", writer.getEpoch());
+                demote(OptionalInt.empty());
+            } else if (writer.needsElection()) {
+                LOG.warn("Ending epoch {}, because only an election can verify the restarted nodes", writer.getEpoch());
+                demote(OptionalInt.empty());
+            } else if (hadQuorum != writer.hasQuorum()) {
+                hadQuorum = !hadQuorum;
+                LOG.warn("{} the journal majority in epoch {}", hadQuorum ? "Regained" : "Lost", writer.getEpoch());
+                listener.onQuorumChanged(hadQuorum);
+            }
+        }
+
+        void demote(OptionalInt successorIndex) {
+            Demoted demoted = new Demoted(writer, successorIndex);
+            role = demoted;
+            listener.onDemoted(demoted::onLastRecordSubmitted);
+            advanceRole();
+        }
+    }
+
+    /** Commits what is pending if a majority still allows it, which avoids a reload. */
+    private final class Demoted extends WritingRole {
+        private final OptionalInt successorIndex;
+        private boolean lastRecordSubmitted;
+
+        Demoted(QuorumWriter writer, OptionalInt successorIndex) {
+            super(writer);
+            this.successorIndex = successorIndex;
+        }
+
+        void onLastRecordSubmitted() {
+            lastRecordSubmitted = true;
+            advanceRole();
+        }
+
+        @Override
+        public void advance() {
+            if (!(lastRecordSubmitted && writer.isIdle()) && writer.canCommit()) {
+                return;
+            }
+            Position committed = writer.getCommitted();
+            writer.close();
+            Resign.Builder resign =
+                    Resign.newBuilder().setEpoch(writer.getEpoch()).setCommitted(committed);
+            successorIndex.ifPresent(resign::setSuccessorIndex);
+            LogRequest request = LogRequest.newBuilder().setResign(resign).build();
+            links.getAll().forEach(link -> link.send(request));
+            tailer.skipTo(committed);
+            Role inactive = new Inactive();
+            role = inactive;
+            publishStatus();
+            listener.onEpochEnded(committed.getTransactionId(), () -> {
+                if (inactive.equals(role)) {
+                    role = new Standby();
+                }
+            });
+        }
+    }
+
+    private final class EventDispatcher implements LinkObserver {
+        @Override
+        public void completeHeartbeat(Heartbeat.Builder heartbeat) {
+            role.completeHeartbeat(heartbeat
+                    .setServerIndex(serverIndex)
+                    .setFeatureVersion(featureVersion)
+                    .setProcessId(processId)
+                    .setRank(caughtUp && isEligible() ? readiness.getRank() : 0)
+                    .setWatermark(watermark.getCurrent()));
+        }
+
+        @Override
+        public void onTick() {
+            if (++tickCount % TICKS_PER_MARK_SAVE == 0) {
+                markStore.save();
+            }
+            watermark.onTick();
+            candidacy.onTick();
+            role.onTick();
+            publishStatus();
+            advanceRole();
+        }
+
+        @Override
+        public void onReport(NodeLink link) {
+            if (link.getReport().hasOriginalAddress()
+                    && links.count(other -> other.getReport().hasOriginalAddress()) >= links.getMajority()) {
+                throw runtime.halt(LogProtocol.describeDuplicate("metadata-" + serverIndex, link.getReport()));
+            }
+            watermark.completeFrom(links);
+            role.onReport(link);
+            publishStatus();
+            advanceRole();
+        }
+
+        @Override
+        public void onPromise(NodeLink link, Promise promise) {
+            role.onPromise(link, promise);
+            advanceRole();
+        }
+
+        @Override
+        public void onAppendReply(NodeLink link, AppendReply reply) {
+            role.onAppendReply(link, reply);
+            advanceRole();
+        }
+
+        @Override
+        public void onDisconnected(NodeLink link) {
+            role.onDisconnected(link);
+            publishStatus();
+            advanceRole();
+        }
+    }
+}
