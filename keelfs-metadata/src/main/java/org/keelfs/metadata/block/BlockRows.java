@@ -1,6 +1,7 @@
 package org.keelfs.metadata.block;
 
 import org.keelfs.core.BlockId;
+import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableMemory;
 
@@ -90,6 +91,17 @@ final class BlockRows {
     /** Returns whether the slot has been used and has exactly this id, stamp and length. */
     boolean matches(int slot, long blockId, long stamp, long length) {
         return getStamp(slot) == stamp && stamp != 0 && getLength(slot) == length && getBlockId(slot) == blockId;
+    }
+
+    /** Returns whether {@code replica} is finalized with the slot's id, stamp and length. */
+    boolean describes(int slot, Replica replica) {
+        return replica.isFinalized() && matches(slot, replica.blockId(), replica.stamp(), replica.length());
+    }
+
+    /** Returns the replica on {@code volumeIndex} that the slot describes. */
+    Replica createReplica(int slot, int volumeIndex) {
+        return new Replica(
+                volumeIndex, getBlockId(slot), getStamp(slot), getLength(slot), ReplicaStatus.REPLICA_STATUS_FINALIZED);
     }
 
     /** Also withdraws a declaration of loss. */

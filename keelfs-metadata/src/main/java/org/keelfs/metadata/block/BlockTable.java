@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
 import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.proto.BlockTableSection;
@@ -36,7 +37,7 @@ public final class BlockTable implements DurableState {
     private static final int REUSE_MASK = (1 << REUSE_BITS) - 1;
 
     /** What only an open block has. */
-    private record Pipeline(long blockId, long lastIssuedStamp, int[] memberNodeIndexes) {}
+    record Pipeline(long blockId, long lastIssuedStamp, int[] memberNodeIndexes) {}
 
     private final BlockRows rows;
     private final ReplicaMap replicaMap;
@@ -320,6 +321,12 @@ public final class BlockTable implements DurableState {
                     BlockId.getSlot(block.getBlockId()),
                     new Pipeline(block.getBlockId(), block.getLastIssuedStamp(), memberNodeIndexes));
         }
+    }
+
+    /** Returns the pipeline of the open block in {@code slot}. Each change replaces the instance. */
+    @Nullable
+    Pipeline findPipeline(int slot) {
+        return rows.getState(slot) == BlockRows.OPEN ? pipelinesBySlot.get(slot) : null;
     }
 
     BlockRows getRows() {

@@ -1,12 +1,14 @@
 package org.keelfs.metadata.block;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.report.proto.ReplicaStatus;
 
@@ -14,10 +16,13 @@ import org.keelfs.core.report.proto.ReplicaStatus;
  * Answers where a block's replicas are and what each is worth. This is soft state, rebuilt from reports: a replica that
  * is missing here is unknown, not lost (I8).
  *
- * <p>Thread-safe. Report threads change the map at any time, so two calls can disagree, also on the apply thread. Every
- * method accepts any {@code blockId}.
+ * <p>Thread-safe, and takes no lock. Report threads change the map at any time, so two calls can disagree, also on the
+ * apply thread. Every method accepts any {@code blockId}.
  */
 public final class ReplicaLocations {
+    /** What the verdicts in a slot depend on. A row can change while its word returns to the same value. */
+    private record SlotState(int state, Replica matchingReplica, BlockTable.@Nullable Pipeline pipeline) {}
+
     private final BlockTable blocks;
     private final BlockRows rows;
     private final ReplicaMap map;
@@ -66,19 +71,20 @@ public final class ReplicaLocations {
 
     /**
      * Replaces the content of {@code volumeIndexes} with the volumes that hold a current replica. For a closed block
-     * with no more than three replicas, all current, it neither locks nor allocates, so it suits a scan.
+     * it does not allocate, so it suits a scan.
      */
     public void collectCurrentVolumes(long blockId, IntArrayList volumeIndexes) {
-        volumeIndexes.clear();
         int slot = getMapSlot(blockId);
-        long word = map.getWord(slot);
-        if ((word & (ReplicaMap.OVERFLOW | ReplicaMap.LOCKED)) == 0
-                && rows.getState(slot) == BlockRows.CLOSED
-                && rows.getBlockId(slot) == blockId) {
-            for (; word != 0; word >>>= ReplicaMap.VOLUME_BITS) {
-                volumeIndexes.add(ReplicaMap.getInlineVolume(word, 0));
+        while (true) {
+            volumeIndexes.clear();
+            long word = map.awaitUnlockedWord(slot);
+            if (rows.getState(slot) != BlockRows.CLOSED || rows.getBlockId(slot) != blockId) {
+                break;
             }
-            return;
+            map.collectMatchingVolumes(word, volumeIndexes);
+            if (map.isUnchanged(slot, word)) {
+                return;
+            }
         }
         for (JudgedReplica judged : getReplicas(blockId)) {
             if (judged.verdict() == Verdict.CURRENT) {
@@ -112,22 +118,27 @@ public final class ReplicaLocations {
 
     /** Returns a mutable list of the reported replicas of every block that has, had or will have {@code slot}. */
     public List<JudgedReplica> getReplicasAt(int slot) {
-        List<JudgedReplica> replicas = new ArrayList<>(ReplicaMap.INLINE_COUNT + 1);
-        long word = map.lock(slot);
-        try {
-            for (Replica replica : map.readReplicas(slot, word)) {
-                replicas.add(new JudgedReplica(
+        while (true) {
+            SlotState state = readSlotState(slot);
+            long word = map.awaitUnlockedWord(slot);
+            List<Replica> replicas = map.readReplicas(slot, word);
+            if (!map.isUnchanged(slot, word)) {
+                continue;
+            }
+            List<JudgedReplica> judgedReplicas = new ArrayList<>(replicas.size());
+            for (Replica replica : replicas) {
+                judgedReplicas.add(new JudgedReplica(
                         replica, nodeIndexByVolume.applyAsInt(replica.volumeIndex()), judgeReplica(slot, replica)));
             }
-        } finally {
-            map.unlock(slot, word);
+            if (map.isUnchanged(slot, word) && state.equals(readSlotState(slot))) {
+                return judgedReplicas;
+            }
         }
-        return replicas;
     }
 
     /**
      * Returns the first irregular slot in {@code [fromSlot, toSlot)}, or -1. Every slot with a replica that is not
-     * current, other than a finalized replica of an open block, is irregular; so is one with more than three replicas.
+     * current, other than a finalized replica of an open block, is irregular.
      * Skipping 95 million regular slots takes about a millisecond.
      */
     public int findIrregularSlot(int fromSlot, int toSlot) {
@@ -140,7 +151,7 @@ public final class ReplicaLocations {
         return slot >= 0 && slot < rows.getCapacity() ? slot : 0;
     }
 
-    /** The verdict table. The caller holds the lock of {@code slot}. */
+    /** The verdict table. The caller holds the lock of {@code slot}, or checks afterwards that it is unchanged. */
     Verdict judgeReplica(int slot, Replica replica) {
         long blockId = replica.blockId();
         int state = rows.getState(slot);
@@ -160,6 +171,12 @@ public final class ReplicaLocations {
                 ? replica.isFinalized() && rows.matches(slot, blockId, replica.stamp(), replica.length())
                 : isInPipeline(replica);
         return current ? Verdict.CURRENT : Verdict.STALE;
+    }
+
+    private SlotState readSlotState(int slot) {
+        SlotState state = new SlotState(rows.getState(slot), rows.createReplica(slot, 0), blocks.findPipeline(slot));
+        VarHandle.acquireFence();
+        return state;
     }
 
     private boolean isInPipeline(Replica replica) {

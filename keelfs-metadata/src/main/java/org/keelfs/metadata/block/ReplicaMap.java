@@ -3,49 +3,63 @@ package org.keelfs.metadata.block;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.metadata.table.TableMemory;
 
 /**
- * Stores exactly what the nodes reported, in one word per block table slot and an overflow map. It stores no verdict,
- * so no order of reports and edit records can leave a wrong one behind.
+ * Stores exactly what the nodes reported, off the heap, in one word per block table slot and in {@link OverflowRecords}.
+ * It stores no verdict, so no order of reports and edit records can leave a wrong one behind.
  *
  * <pre>
- * bits  0-59  three inline replicas, from the low end: volume index + 1, or 0
- * bit     62  the overflow map has further replicas
+ * bits  0-59  three inline replicas, from the low end: volume index + 1, or 0; with bit 62, a record's handle
+ * bit     60  the record has no matching replica
+ * bit     61  the record has a replica that does not match
+ * bit     62  all replicas are in an overflow record
  * bit     63  locked
  * </pre>
  *
- * <p>A replica is inline only if it is finalized with the row's id, stamp and length, which therefore describe it. The
- * lock covers the word, the overflow entry and those fields of the row, so a report thread never attaches a replica to
- * a row that has changed since the comparison. It is held for well under a microsecond.
+ * <p>A replica matches if it is finalized with the row's id, stamp and length, and only then can be inline. The lock
+ * covers the word, the record and those fields of the row, so a report thread never attaches a replica to a row that has
+ * changed since the comparison.
+ *
+ * <p>Only the apply thread and the report threads lock. A reader checks afterwards that the word has not changed, so a
+ * scan that is preempted at a low priority delays no other thread.
  */
 final class ReplicaMap {
     static final int INLINE_COUNT = 3;
     static final int VOLUME_BITS = 20;
     static final int VOLUME_MASK = (1 << VOLUME_BITS) - 1;
-    static final long OVERFLOW = 1L << 62;
-    static final long LOCKED = 1L << 63;
+    static final long HAS_MISMATCHED_REPLICA = 1L << 61;
+
+    /** The result of {@link #addMatchingReplica}. */
+    enum Addition {
+        ADDED,
+        ALREADY_PRESENT,
+        NEEDS_REWRITE
+    }
+
+    private static final long NO_MATCHING_REPLICA = 1L << 60;
+    private static final long OVERFLOW = 1L << 62;
+    private static final long LOCKED = 1L << 63;
 
     private static final int PAGE_BYTES = 4096;
-    private static final long INLINE_MASK = (1L << (INLINE_COUNT * VOLUME_BITS)) - 1;
+
     private static final VarHandle WORD = JAVA_LONG.arrayElementVarHandle().withInvokeExactBehavior();
 
     private final BlockRows rows;
     private final MemorySegment words;
 
-    /** One bit per slot: it has overflow replicas, or replicas of a deleted block. */
+    /** One bit per slot: it has replicas that do not match its row, or replicas of a deleted block. */
     private final MemorySegment irregularBits;
 
-    private final Map<Integer, List<Replica>> overflowBySlot = new ConcurrentHashMap<>();
+    private final OverflowRecords records;
+    private final AtomicInteger irregularSlotLimit = new AtomicInteger();
     private final LongAdder coveredBlockCount = new LongAdder();
 
     /** The state of the slot whose row the apply thread is changing. */
@@ -55,6 +69,7 @@ final class ReplicaMap {
 
     ReplicaMap(TableMemory memory, BlockRows rows) {
         this.rows = rows;
+        records = new OverflowRecords(memory, rows);
         words = memory.reserve((long) rows.getCapacity() * Long.BYTES);
         irregularBits = memory.reserve(Math.ceilDiv(rows.getCapacity(), Long.SIZE) * (long) Long.BYTES);
     }
@@ -65,9 +80,10 @@ final class ReplicaMap {
     }
 
     static boolean hasInlineVolume(long word, int volumeIndex) {
-        return getInlineVolume(word, 0) == volumeIndex
-                || getInlineVolume(word, 1) == volumeIndex
-                || getInlineVolume(word, 2) == volumeIndex;
+        return (word & OVERFLOW) == 0
+                && (getInlineVolume(word, 0) == volumeIndex
+                        || getInlineVolume(word, 1) == volumeIndex
+                        || getInlineVolume(word, 2) == volumeIndex);
     }
 
     /** Returns the number of expected blocks that have a current replica. */
@@ -106,11 +122,16 @@ final class ReplicaMap {
 
     /** Returns whether {@code slot}, whose word is {@code word}, counts as covered. */
     boolean isCovered(int slot, long word) {
-        return (word & INLINE_MASK) != 0 && rows.isExpected(slot);
+        return (word & ~LOCKED) != 0 && (word & NO_MATCHING_REPLICA) == 0 && rows.isExpected(slot);
     }
 
-    Set<Integer> getOverflowSlots() {
-        return overflowBySlot.keySet();
+    /** Returns an upper bound on the irregular slots, which can lie beyond the slots in use. */
+    int getIrregularSlotLimit() {
+        return irregularSlotLimit.get();
+    }
+
+    long getOverflowBytes() {
+        return records.getUsedBytes();
     }
 
     /** Returns the first irregular slot in {@code [fromSlot, toSlot)}, or -1. */
@@ -125,7 +146,23 @@ final class ReplicaMap {
         return -1;
     }
 
-    /** Locks {@code slot} and returns its word. */
+    /** Returns the word of {@code slot} once it is not locked. */
+    long awaitUnlockedWord(int slot) {
+        long word = getWord(slot);
+        while (word < 0) {
+            Thread.onSpinWait();
+            word = getWord(slot);
+        }
+        return word;
+    }
+
+    /** Returns whether what was read since {@link #awaitUnlockedWord} returned {@code word} is valid. */
+    boolean isUnchanged(int slot, long word) {
+        VarHandle.acquireFence();
+        return getWord(slot) == word;
+    }
+
+    /** Locks {@code slot} and returns its word. Never called on a thread of low priority. */
     long lock(int slot) {
         while (true) {
             long word = getWord(slot);
@@ -140,44 +177,61 @@ final class ReplicaMap {
         WORD.setRelease(words, 0L, (long) slot, word);
     }
 
-    /** Returns a mutable list of the replicas of a locked slot. */
+    /** Adds the volumes of the matching replicas in {@code word} to {@code volumeIndexes}. */
+    void collectMatchingVolumes(long word, IntArrayList volumeIndexes) {
+        if ((word & OVERFLOW) != 0) {
+            records.collectMatchingVolumes(word, volumeIndexes);
+            return;
+        }
+        for (long remaining = word; remaining != 0; remaining >>>= VOLUME_BITS) {
+            volumeIndexes.add(getInlineVolume(remaining, 0));
+        }
+    }
+
+    /** Returns a mutable list of the replicas of {@code slot}, whose word is {@code word}. */
     List<Replica> readReplicas(int slot, long word) {
         List<Replica> replicas = new ArrayList<>(INLINE_COUNT + 1);
-        for (int position = 0; position < INLINE_COUNT && getInlineVolume(word, position) >= 0; position++) {
-            replicas.add(new Replica(
-                    getInlineVolume(word, position),
-                    rows.getBlockId(slot),
-                    rows.getStamp(slot),
-                    rows.getLength(slot),
-                    ReplicaStatus.REPLICA_STATUS_FINALIZED));
-        }
         if ((word & OVERFLOW) != 0) {
-            replicas.addAll(overflowBySlot.getOrDefault(slot, List.of()));
+            records.readReplicas(slot, word, replicas);
+            return replicas;
+        }
+        for (long remaining = word; remaining != 0; remaining >>>= VOLUME_BITS) {
+            replicas.add(rows.createReplica(slot, getInlineVolume(remaining, 0)));
         }
         return replicas;
     }
 
-    /** Replaces the replicas of a locked slot, and unlocks it. */
-    void writeReplicasAndUnlock(int slot, List<Replica> replicas, boolean wasCovered) {
-        long word = 0;
-        int inlineCount = 0;
-        List<Replica> overflow = new ArrayList<>(0);
-        for (Replica replica : replicas) {
-            if (inlineCount < INLINE_COUNT
-                    && replica.isFinalized()
-                    && rows.matches(slot, replica.blockId(), replica.stamp(), replica.length())) {
-                word |= (replica.volumeIndex() + 1L) << (inlineCount++ * VOLUME_BITS);
-            } else {
-                overflow.add(replica);
+    /**
+     * Adds a matching replica to a locked slot that has a record, or three other inline replicas, without using the heap.
+     * Unlocks the slot, unless the result is {@link Addition#NEEDS_REWRITE}.
+     */
+    Addition addMatchingReplica(int slot, long word, int volumeIndex) {
+        long newWord = word;
+        if ((word & OVERFLOW) == 0) {
+            newWord = OVERFLOW | records.allocateRecord(slot, INLINE_COUNT + 1, 0);
+            for (int position = 0; position < INLINE_COUNT; position++) {
+                int inlineVolume = getInlineVolume(word, position);
+                records.putShortEntry(records.findShortEntry(newWord, inlineVolume), inlineVolume);
             }
         }
-        if (!overflow.isEmpty()) {
-            overflowBySlot.put(slot, List.copyOf(overflow));
-            word |= OVERFLOW;
-        } else if ((getWord(slot) & OVERFLOW) != 0) {
-            overflowBySlot.remove(slot);
+        long position = (newWord & HAS_MISMATCHED_REPLICA) == 0 ? records.findShortEntry(newWord, volumeIndex) : -1;
+        if (position < 0) {
+            return Addition.NEEDS_REWRITE;
         }
-        setIrregular(slot, !overflow.isEmpty() || (word != 0 && rows.getState(slot) == BlockRows.DELETED));
+        boolean added = records.putShortEntry(position, volumeIndex);
+        unlock(slot, newWord);
+        return added ? Addition.ADDED : Addition.ALREADY_PRESENT;
+    }
+
+    /** Replaces the replicas of a locked slot, and unlocks it. */
+    void writeReplicasAndUnlock(int slot, List<Replica> replicas, boolean wasCovered) {
+        long oldWord = getWord(slot);
+        if ((oldWord & OVERFLOW) != 0) {
+            records.freeRecord(slot, oldWord);
+        }
+        long word = encodeReplicas(slot, replicas);
+        setIrregular(
+                slot, (word & HAS_MISMATCHED_REPLICA) != 0 || (word != 0 && rows.getState(slot) == BlockRows.DELETED));
         if (isCovered(slot, word) != wasCovered) {
             coveredBlockCount.add(wasCovered ? -1 : 1);
         }
@@ -199,7 +253,29 @@ final class ReplicaMap {
         }
     }
 
+    private long encodeReplicas(int slot, List<Replica> replicas) {
+        int matchingCount = 0;
+        long inlineWord = 0;
+        for (Replica replica : replicas.reversed()) {
+            matchingCount += rows.describes(slot, replica) ? 1 : 0;
+            inlineWord = inlineWord << VOLUME_BITS | (replica.volumeIndex() + 1);
+        }
+        int otherCount = replicas.size() - matchingCount;
+        if (otherCount == 0 && matchingCount <= INLINE_COUNT) {
+            return inlineWord;
+        }
+        long handle = records.allocateRecord(slot, matchingCount, otherCount);
+        records.writeReplicas(slot, handle, replicas);
+        return OVERFLOW
+                | handle
+                | (matchingCount == 0 ? NO_MATCHING_REPLICA : 0)
+                | (otherCount > 0 ? HAS_MISMATCHED_REPLICA : 0);
+    }
+
     private void setIrregular(int slot, boolean irregular) {
+        if (irregular && slot >= irregularSlotLimit.get()) {
+            irregularSlotLimit.accumulateAndGet(slot + 1, Math::max);
+        }
         long index = slot / Long.SIZE;
         long bit = 1L << slot;
         if (irregular != (((long) WORD.getOpaque(irregularBits, 0L, index) & bit) != 0)) {

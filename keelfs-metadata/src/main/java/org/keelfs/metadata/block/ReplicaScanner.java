@@ -2,6 +2,7 @@ package org.keelfs.metadata.block;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -52,8 +53,9 @@ public final class ReplicaScanner {
                 .toList();
         runtime.runParallel(parts.size(), taskIndex -> {
             int toSlot = getEndSlot(taskIndex, slotCount);
+            IntArrayList buffer = new IntArrayList();
             for (int slot = taskIndex * SLOTS_PER_TASK; slot < toSlot; slot++) {
-                if (mayHoldVolume(map.getWord(slot), volumeIndexes)) {
+                if (mayHoldVolume(slot, volumeIndexes, buffer)) {
                     for (JudgedReplica judged : locations.getReplicasAt(slot)) {
                         addIfSelected(judged.replica(), volumeIndexes, parts.get(taskIndex));
                     }
@@ -71,16 +73,7 @@ public final class ReplicaScanner {
 
     /** Visits the replicas in irregular slots that are not current, on the calling thread. */
     public void visitReplicasNotCurrent(Consumer<JudgedReplica> visitor) {
-        int slotCount = visitSlotsBeyondTable(visitor);
-        for (int slot = map.findIrregularSlot(0, slotCount);
-                slot >= 0;
-                slot = map.findIrregularSlot(slot + 1, slotCount)) {
-            for (JudgedReplica judged : locations.getReplicasAt(slot)) {
-                if (judged.verdict() != Verdict.CURRENT) {
-                    visitor.accept(judged);
-                }
-            }
-        }
+        visitIrregularSlots(0, visitSlotsBeyondTable(visitor), visitor);
     }
 
     /** Returns the first {@code maxBlockCount} blocks that count toward safe mode and have no current replica. */
@@ -120,30 +113,39 @@ public final class ReplicaScanner {
     /** Returns the slot count from which it visited. */
     private int visitSlotsBeyondTable(Consumer<JudgedReplica> visitor) {
         int slotCount = blocks.getSlotCount();
-        for (int slot : map.getOverflowSlots()) {
-            if (slot >= slotCount) {
-                for (JudgedReplica judged : locations.getReplicasAt(slot)) {
-                    if (judged.verdict() != Verdict.CURRENT) {
-                        visitor.accept(judged);
-                    }
+        visitIrregularSlots(slotCount, map.getIrregularSlotLimit(), visitor);
+        return slotCount;
+    }
+
+    private void visitIrregularSlots(int fromSlot, int toSlot, Consumer<JudgedReplica> visitor) {
+        for (int slot = map.findIrregularSlot(fromSlot, toSlot);
+                slot >= 0;
+                slot = map.findIrregularSlot(slot + 1, toSlot)) {
+            for (JudgedReplica judged : locations.getReplicasAt(slot)) {
+                if (judged.verdict() != Verdict.CURRENT) {
+                    visitor.accept(judged);
                 }
             }
         }
-        return slotCount;
     }
 
     private static int getEndSlot(int taskIndex, int slotCount) {
         return (int) Math.min((taskIndex + 1L) * SLOTS_PER_TASK, slotCount);
     }
 
-    private static boolean mayHoldVolume(long word, BitSet volumeIndexes) {
-        for (int position = 0; position < ReplicaMap.INLINE_COUNT; position++) {
-            int volumeIndex = ReplicaMap.getInlineVolume(word, position);
-            if (volumeIndex >= 0 && volumeIndexes.get(volumeIndex)) {
+    private boolean mayHoldVolume(int slot, BitSet volumeIndexes, IntArrayList buffer) {
+        long word = map.awaitUnlockedWord(slot);
+        buffer.clear();
+        map.collectMatchingVolumes(word, buffer);
+        if ((word & ReplicaMap.HAS_MISMATCHED_REPLICA) != 0 || !map.isUnchanged(slot, word)) {
+            return true;
+        }
+        for (int position = 0; position < buffer.size(); position++) {
+            if (volumeIndexes.get(buffer.getInt(position))) {
                 return true;
             }
         }
-        return (word & ReplicaMap.OVERFLOW) != 0;
+        return false;
     }
 
     private static void addIfSelected(Replica replica, BitSet volumeIndexes, Int2ObjectMap<LongList> blockIdsByVolume) {

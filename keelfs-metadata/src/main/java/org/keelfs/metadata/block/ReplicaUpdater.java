@@ -103,7 +103,7 @@ public final class ReplicaUpdater {
         long blockId = batch.getBlockId(index);
         int slot = locations.getMapSlot(blockId);
         long word = map.lock(slot);
-        // The common cases allocate nothing: a current replica of a closed block that is known, or fits into the word.
+        // The common cases create no object: a current replica of a closed block.
         if (batch.getStatus(index) == ReplicaStatus.REPLICA_STATUS_FINALIZED
                 && rows.isExpected(slot)
                 && rows.matches(slot, blockId, batch.getStamp(index), batch.getLength(index))) {
@@ -115,6 +115,13 @@ public final class ReplicaUpdater {
             if (word >>> ((ReplicaMap.INLINE_COUNT - 1) * ReplicaMap.VOLUME_BITS) == 0) {
                 map.unlock(slot, word << ReplicaMap.VOLUME_BITS | (volumeIndex + 1));
                 return word == 0 ? 1 : 0;
+            }
+            ReplicaMap.Addition addition = map.addMatchingReplica(slot, word, volumeIndex);
+            if (addition == ReplicaMap.Addition.ALREADY_PRESENT) {
+                volumeDigest.remove(blockId, batch.getStamp(index), batch.getLength(index), batch.getStatus(index));
+            }
+            if (addition != ReplicaMap.Addition.NEEDS_REWRITE) {
+                return 0;
             }
         }
         Replica replica = createReplica(volumeIndex, batch, index);

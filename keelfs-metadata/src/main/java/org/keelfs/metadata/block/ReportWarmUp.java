@@ -2,6 +2,7 @@ package org.keelfs.metadata.block;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -23,6 +24,9 @@ public final class ReportWarmUp {
     private static final int BLOCK_COUNT = 300;
     private static final int ROUND_COUNT = 400;
     private static final int OVERFLOW_INTERVAL = 50;
+
+    /** Creates an overflow record, repeats one of its entries, and outgrows it. */
+    private static final int[] OVERFLOWING_VOLUMES = {0, 1, 2, 3, 3, 4};
 
     /** Two threads, so that a lock is sometimes contended. */
     public static final int THREAD_COUNT = 2;
@@ -64,8 +68,9 @@ public final class ReportWarmUp {
         LongSet skippedBlockIds = LongOpenHashSet.of(blockIds[BLOCK_COUNT - 1]);
         for (int round = 0; round < ROUND_COUNT; round++) {
             // Three volumes fill the words, each then reports again, and now and then a fourth overflows them.
-            for (int index = 0; index < 2 * ReplicaMap.INLINE_COUNT; index++) {
-                int volumeIndex = round % OVERFLOW_INTERVAL == 0 ? index : index % ReplicaMap.INLINE_COUNT;
+            for (int index = 0; index < OVERFLOWING_VOLUMES.length; index++) {
+                int volumeIndex =
+                        round % OVERFLOW_INTERVAL == 0 ? OVERFLOWING_VOLUMES[index] : index % ReplicaMap.INLINE_COUNT;
                 SnapshotChunkCodec.decode(chunk, batch);
                 updater.applyBatch(volumeIndex, batch, index == 0 ? skippedBlockIds : noBlockIds, new ReplicaDigest());
             }
@@ -90,7 +95,7 @@ public final class ReportWarmUp {
     private void clearReplicas() {
         for (long blockId : blockIds) {
             blocks.getReplicaMap().lock(BlockId.getSlot(blockId));
-            blocks.getReplicaMap().unlock(BlockId.getSlot(blockId), 0);
+            blocks.getReplicaMap().writeReplicasAndUnlock(BlockId.getSlot(blockId), List.of(), false);
         }
     }
 }
