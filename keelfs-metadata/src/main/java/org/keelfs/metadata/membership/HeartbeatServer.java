@@ -18,12 +18,15 @@ import org.keelfs.core.report.proto.LogPosition;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Answers heartbeats on a port and a thread that nothing else uses (I12). It needs no loaded state, so it can listen
  * from the start of the process.
  */
 public final class HeartbeatServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatServer.class);
     private static final int TICKS_PER_SILENCE_TIMEOUT = 40;
     private static final int MAX_NAME_LENGTH = 255;
 
@@ -40,6 +43,8 @@ public final class HeartbeatServer implements AutoCloseable {
     private final NodeRuntime runtime;
     private final Roster roster;
     private final Liveness liveness;
+    private final NodeAdmission admission;
+    private final Map<Handler, String> refusalsByHandler = new ConcurrentHashMap<>();
     private final EventLoop eventLoop;
     private final Duration tickInterval;
     private final Map<Long, SeenPositions> seenPositionsByNamespace = new ConcurrentHashMap<>();
@@ -54,6 +59,7 @@ public final class HeartbeatServer implements AutoCloseable {
         this.runtime = runtime;
         this.roster = roster;
         this.liveness = liveness;
+        admission = new NodeAdmission(runtime.getClock(), roster, liveness);
         eventLoop = runtime.getEventLoop("heartbeat");
         eventLoop.raisePriority();
         tickInterval = liveness.getSilenceTimeout().dividedBy(TICKS_PER_SILENCE_TIMEOUT);
@@ -68,6 +74,11 @@ public final class HeartbeatServer implements AutoCloseable {
     /** Returns what the nodes of this file system have seen. Thread-safe. */
     public SeenPositions getSeenPositions() {
         return seenPositionsByNamespace.getOrDefault(roster.getNamespaceId(), SeenPositions.NONE);
+    }
+
+    /** Returns the reason for each connected process that this server refuses, sorted. Thread-safe. */
+    public List<String> getRefusals() {
+        return refusalsByHandler.values().stream().sorted().toList();
     }
 
     @Override
@@ -92,6 +103,10 @@ public final class HeartbeatServer implements AutoCloseable {
         long listenedNanos = Math.clamp(nowNanos - lastTickNanos, 0, 2 * tickInterval.toNanos());
         lastTickNanos = nowNanos;
         liveness.setListeningNanos(liveness.getListeningNanos() + listenedNanos);
+        admission.removeSilentClaims();
+        long oldestNanos =
+                liveness.getListeningNanos() - liveness.getSilenceTimeout().toNanos();
+        refusalsByHandler.keySet().removeIf(handler -> handler.refusedNanos <= oldestNanos);
     }
 
     private void recordPosition(Heartbeat heartbeat) {
@@ -131,23 +146,11 @@ public final class HeartbeatServer implements AutoCloseable {
         }
     }
 
-    private static boolean hasSameRegistration(Heartbeat first, Heartbeat second) {
-        boolean same = first.getNamespaceId() == second.getNamespaceId()
-                && first.getRack().equals(second.getRack())
-                && first.getHost().equals(second.getHost())
-                && first.getPort() == second.getPort()
-                && first.getVolumesCount() == second.getVolumesCount();
-        for (int index = 0; same && index < first.getVolumesCount(); index++) {
-            same = first.getVolumes(index)
-                    .getVolumeId()
-                    .equals(second.getVolumes(index).getVolumeId());
-        }
-        return same;
-    }
-
     private final class Handler implements ConnectionHandler<Heartbeat> {
         private final Connection<HeartbeatReply> connection;
+        private final NodeAdmission.Claim claim = new NodeAdmission.Claim();
         private @Nullable Heartbeat lastHeartbeat;
+        private long refusedNanos;
 
         Handler(Connection<HeartbeatReply> connection) {
             this.connection = connection;
@@ -156,15 +159,18 @@ public final class HeartbeatServer implements AutoCloseable {
         @Override
         public void onMessage(Heartbeat heartbeat) {
             validateHeartbeat(heartbeat);
-            if (roster.isForeignNamespace(heartbeat.getNamespaceId())) {
-                connection.send(HeartbeatReply.newBuilder()
-                        .setSequence(heartbeat.getSequence())
-                        .setRefusal("node " + heartbeat.getNodeName() + " holds data of namespace "
-                                + heartbeat.getNamespaceId() + ", but this cluster's namespace is "
-                                + roster.getNamespaceId())
-                        .build());
+            NodeAdmission.Refusal refusal = roster.isForeignNamespace(heartbeat.getNamespaceId())
+                    ? new NodeAdmission.Refusal(
+                            "node " + heartbeat.getNodeName() + " holds data of namespace "
+                                    + heartbeat.getNamespaceId() + ", but this cluster's namespace is "
+                                    + roster.getNamespaceId(),
+                            false)
+                    : admission.checkHeartbeat(claim, heartbeat);
+            if (refusal != null) {
+                refuseHeartbeat(heartbeat, refusal);
                 return;
             }
+            refusalsByHandler.remove(this);
             if (heartbeat.getNamespaceId() != 0) {
                 recordPosition(heartbeat);
             }
@@ -175,7 +181,7 @@ public final class HeartbeatServer implements AutoCloseable {
                     .setSequence(heartbeat.getSequence())
                     .build());
             // Not this connection's previous heartbeat: a delayed one from the node's former process may lie between.
-            if (previous == null || !hasSameRegistration(previous.message(), heartbeat)) {
+            if (previous == null || !NodeAdmission.hasSameRegistration(previous.message(), heartbeat)) {
                 registrationListener.run();
             }
             lastHeartbeat = heartbeat;
@@ -183,8 +189,29 @@ public final class HeartbeatServer implements AutoCloseable {
 
         @Override
         public void onClosed(String reason) {
+            admission.closeClaim(claim);
+            refusalsByHandler.remove(this);
+            recordDisconnection();
+        }
+
+        private void refuseHeartbeat(Heartbeat heartbeat, NodeAdmission.Refusal refusal) {
+            recordDisconnection();
+            refusedNanos = liveness.getListeningNanos();
+            if (!refusal.reason().equals(refusalsByHandler.put(this, refusal.reason()))) {
+                LOGGER.warn("Refusing a storage node: {}", refusal.reason());
+            }
+            // A standby's roster may lack the latest move, so only the active decides for good.
+            connection.send(HeartbeatReply.newBuilder()
+                    .setSequence(heartbeat.getSequence())
+                    .setRefusal(refusal.reason())
+                    .setRefusalIsPermanent(refusal.permanent() && replyTemplate.getActive())
+                    .build());
+        }
+
+        private void recordDisconnection() {
             if (lastHeartbeat != null) {
                 liveness.recordDisconnection(lastHeartbeat);
+                lastHeartbeat = null;
             }
         }
     }

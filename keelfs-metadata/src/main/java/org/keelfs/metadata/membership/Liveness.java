@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.report.proto.Heartbeat;
+import org.keelfs.metadata.proto.ServiceState;
 
 /**
  * What heartbeats say about each node. The heartbeat thread writes, and any thread reads without a lock (I12).
@@ -85,8 +86,9 @@ public final class Liveness {
      */
     public int countReconnectingNodes(VolumeAccounting accounting) {
         return (int) roster.getNodes().stream()
-                .filter(node ->
-                        !isSilent(node.index()) && (!isResponsive(node.index()) || isAboutToReport(node, accounting)))
+                .filter(node -> node.serviceState() == ServiceState.IN_SERVICE
+                        && !isSilent(node.index())
+                        && (!isResponsive(node.index()) || isAboutToReport(node, accounting)))
                 .count();
     }
 

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.membership.RosterVolume.Presence;
 import org.keelfs.metadata.proto.NodeRegistration;
@@ -123,6 +124,13 @@ public final class Roster implements DurableState {
                 .filter(volume -> volume.id().equals(volumeId))
                 .findAny()
                 .orElse(null);
+    }
+
+    /** Returns whether {@code node} has the address and every volume of {@code heartbeat}. */
+    boolean hasAddressAndVolumes(RosterNode node, Heartbeat heartbeat) {
+        return node.address().equals(new NodeAddress(heartbeat.getHost(), heartbeat.getPort()))
+                && heartbeat.getVolumesList().stream()
+                        .allMatch(volume -> findVolume(node, volume.getVolumeId()) != null);
     }
 
     /** Returns whether every volume of the node is declared lost. */

@@ -12,7 +12,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.keelfs.core.config.Configuration;
-import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.HeartbeatReply;
 import org.keelfs.core.report.proto.LogPosition;
@@ -183,10 +182,7 @@ public final class RosterMonitor implements AutoCloseable {
         if (node == null) {
             return heartbeat.getVolumesCount() > 0;
         }
-        return !node.rack().equals(heartbeat.getRack())
-                || !node.address().equals(new NodeAddress(heartbeat.getHost(), heartbeat.getPort()))
-                || heartbeat.getVolumesList().stream()
-                        .anyMatch(volume -> roster.findVolume(node, volume.getVolumeId()) == null);
+        return !node.rack().equals(heartbeat.getRack()) || !roster.hasAddressAndVolumes(node, heartbeat);
     }
 
     private void checkNodes() {

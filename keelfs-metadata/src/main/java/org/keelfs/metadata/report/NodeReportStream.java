@@ -12,6 +12,7 @@ import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.NodeReportMessage;
+import org.keelfs.core.report.proto.RecheckRequest;
 import org.keelfs.core.report.proto.ReplicaChange;
 import org.keelfs.core.report.proto.ReplicaChanges;
 import org.keelfs.core.report.proto.ReplicaStatus;
@@ -75,7 +76,8 @@ final class NodeReportStream {
         started = false;
         receivedChunkCount = 0;
         appliedChunkCount = 0;
-        ReportWelcome.Builder welcome = ReportWelcome.newBuilder().setChunkWindow(context.chunkWindow());
+        ReportWelcome.Builder welcome =
+                ReportWelcome.newBuilder().setChunkWindow(context.chunkWindow()).setAcceptsRecheck(true);
         if (hello.getSessionId() == sessionId) {
             welcome.setResumable(true).setAppliedSequence(appliedSequence);
             volumesById.values().stream()
@@ -195,6 +197,7 @@ final class NodeReportStream {
             case BARRIER_EPOCH ->
                 context.applyLoop()
                         .execute(() -> context.accounting().recordBarrier(nodeName, message.getBarrierEpoch()));
+            case RECHECK_REQUEST -> recheckReplicas(message.getRecheckRequest());
             case HELLO, MESSAGE_NOT_SET ->
                 throw new ProtocolViolationException("unexpected " + message.getMessageCase());
         }
@@ -235,6 +238,18 @@ final class NodeReportStream {
                                 listener -> changes.forEach(change -> listener.onReplicaChanged(change.getBlockId()))));
         if (appliedSequence - acknowledgedSequence >= ReportProtocols.ACKNOWLEDGEMENT_CHANGE_COUNT) {
             sendAcknowledgement();
+        }
+    }
+
+    private void recheckReplicas(RecheckRequest request) {
+        if (request.getBlockIdsCount() > ReportProtocols.MAX_MESSAGE_CHANGE_COUNT) {
+            throw new ProtocolViolationException("a recheck has at most " + ReportProtocols.MAX_MESSAGE_CHANGE_COUNT
+                    + " block_ids, got " + request.getBlockIdsCount());
+        }
+        RosterNode node = context.roster().findNode(nodeName);
+        Connection<ServerReportMessage> source = connection;
+        if (node != null && source != null) {
+            context.applyLoop().execute(() -> context.validator().recheckReplicas(node.index(), request, source));
         }
     }
 

@@ -78,7 +78,7 @@ public final class ReportServer implements AutoCloseable {
                 locations,
                 updater,
                 new SharedScan(scanThread, scanner),
-                new SnapshotJudge(applyThread, scanThread, scanner),
+                new BlockReportValidator(applyThread, scanThread, scanner, locations),
                 () -> loaded,
                 () -> barrierEpoch,
                 configuration.get(ReportServerSettings.CHUNK_WINDOW));
@@ -116,7 +116,7 @@ public final class ReportServer implements AutoCloseable {
 
     /** Sets the log at promotion, and null at demotion. Only an active server judges a restarted node's snapshots. */
     public void setEditLog(@Nullable EditLog editLog) {
-        context.judge().setEditLog(editLog);
+        context.validator().setEditLog(editLog);
     }
 
     /** Asks every node to mark the current end of its changes. {@link VolumeAccounting} records the marks as they arrive. */

@@ -168,7 +168,12 @@ final class VolumeReport {
 
     private void startSweep(Phase sweepPhase, Snapshot marks) {
         enterPhase(sweepPhase, marks);
-        context.scan().findBlocks(volumeIndex, blockIds -> nodeExecutor.execute(() -> finishSweep(marks, blockIds)));
+        context.scan()
+                .findBlocks(
+                        volumeIndex,
+                        mappedDigest.getReplicaCount(),
+                        nodeExecutor,
+                        blockIds -> finishSweep(marks, blockIds));
     }
 
     private void finishSweep(Snapshot marks, LongList mappedBlockIds) {
@@ -202,7 +207,7 @@ final class VolumeReport {
         Connection<ServerReportMessage> connection = verdictConnection;
         context.applyLoop().execute(() -> {
             if (connection != null) {
-                context.judge().requestVerdict(volumeIndex, volumeId, connection);
+                context.validator().requestVerdict(volumeIndex, volumeId, connection);
             }
             context.locations().notifyReceiptListeners(listener -> listener.onSnapshotApplied(volumeIndex));
         });

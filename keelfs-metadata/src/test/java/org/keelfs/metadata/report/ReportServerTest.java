@@ -53,7 +53,7 @@ class ReportServerTest {
         stream.sendEnd(0, node.getInventory(0));
         cluster.deliverMessages();
 
-        assertThat(stream.requestedVolumeIds).containsExactly("volume-0");
+        assertThat(stream.requestedVolumeIds).containsExactly(node.getVolumeId(0));
         assertThat(server.accounting.isNodeAccounted(server.getNodeIndex(node))).isFalse();
 
         stream.sendSnapshot(0);
@@ -78,7 +78,7 @@ class ReportServerTest {
         second.sendSnapshot(0);
         cluster.deliverMessages();
 
-        assertThat(second.welcome.getCompleteVolumeIdsList()).containsExactly("volume-0");
+        assertThat(second.welcome.getCompleteVolumeIdsList()).containsExactly(node.getVolumeId(0));
         assertThat(server.accounting.getUnaccountedNodeCount()).isEqualTo(3);
 
         second.sendSnapshot(1);
@@ -149,7 +149,7 @@ class ReportServerTest {
 
         cluster.streams.getFirst().sendSnapshot(0);
         cluster.deliverMessages();
-        assertThat(cluster.streams.getFirst().requestedVolumeIds).containsExactly("volume-0");
+        assertThat(cluster.streams.getFirst().requestedVolumeIds).containsExactly(node.getVolumeId(0));
         cluster.streams.getFirst().sendSnapshot(0);
         cluster.deliverMessages();
 
@@ -218,7 +218,7 @@ class ReportServerTest {
 
         assertThat(server.getHolders(blockId)).containsExactly("storage-1");
         assertThat(stream.verdicts)
-                .filteredOn(verdict -> verdict.getVolumeId().equals("volume-0"))
+                .filteredOn(verdict -> verdict.getVolumeId().equals(node.getVolumeId(0)))
                 .singleElement()
                 .satisfies(verdict -> {
                     assertThat(verdict.getRejectedBlockIdsList()).containsExactly(blockId);
@@ -336,7 +336,7 @@ class ReportServerTest {
         stream.sendDigestCheck(0);
         cluster.deliverMessages();
 
-        assertThat(stream.requestedVolumeIds).containsExactly("volume-0");
+        assertThat(stream.requestedVolumeIds).containsExactly(node.getVolumeId(0));
     }
 
     @Test

@@ -144,7 +144,7 @@ public final class ScriptedNode {
     }
 
     String getVolumeId(int volume) {
-        return "volume-" + (firstVolumeNumber + volume);
+        return getName() + "-volume-" + (firstVolumeNumber + volume);
     }
 
     private void sendHeartbeats() {

@@ -101,7 +101,7 @@ public final class ScriptedStream implements ConnectionHandler<ServerReportMessa
             case SNAPSHOT_REQUEST ->
                 requestedVolumeIds.add(message.getSnapshotRequest().getVolumeId());
             case SNAPSHOT_VERDICT -> verdicts.add(message.getSnapshotVerdict());
-            case MESSAGE_NOT_SET -> throw new AssertionError("the server sent an empty message");
+            default -> throw new AssertionError("the server sent " + message.getMessageCase());
         }
     }
 

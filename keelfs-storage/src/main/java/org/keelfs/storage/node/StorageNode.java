@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -94,7 +96,12 @@ public final class StorageNode implements AutoCloseable {
             throw e;
         }
         HeartbeatContent content = new HeartbeatContent(
-                identity, store, positionStore, () -> transferCount.getAsInt() + copies.getTransferCount());
+                identity,
+                store,
+                positionStore,
+                () -> transferCount.getAsInt() + copies.getTransferCount(),
+                reports.getSessionId(),
+                new AtomicReference<>(""));
         for (int serverIndex = 0; serverIndex < servers.size(); serverIndex++) {
             heartbeatSenders.add(new HeartbeatSender(
                     runtime,
@@ -147,6 +154,14 @@ public final class StorageNode implements AutoCloseable {
         return featureVersion;
     }
 
+    /** Returns why a metadata server refuses this node, if one does. */
+    public Optional<String> findRefusal() {
+        return heartbeatSenders.stream()
+                .map(HeartbeatSender::getRefusal)
+                .filter(refusal -> !refusal.isEmpty())
+                .findFirst();
+    }
+
     /** Returns the clock by which block tokens expire on this node. */
     public Clock getTokenClock() {
         return tokenClock;
@@ -190,8 +205,8 @@ public final class StorageNode implements AutoCloseable {
         }
 
         @Override
-        public void onReachabilityChanged(boolean reachable) {
-            controlLoop.execute(() -> reports.setReachable(serverIndex, reachable));
+        public void onAdmissionChanged(boolean admitted) {
+            controlLoop.execute(() -> reports.setAdmitted(serverIndex, admitted));
         }
 
         @Override

@@ -1,6 +1,7 @@
 package org.keelfs.storage.report;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntSupplier;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.version.FeatureVersion;
@@ -8,14 +9,25 @@ import org.keelfs.storage.order.LogPositionStore;
 import org.keelfs.storage.replica.ReplicaInventory;
 import org.keelfs.storage.replica.VolumeStatus;
 
-/** The sources of a heartbeat's fields. None of them blocks. */
+/**
+ * The sources of a heartbeat's fields. None of them blocks.
+ *
+ * @param permanentRefusal why a server has refused this process for good, or empty
+ */
 public record HeartbeatContent(
-        NodeIdentity identity, ReplicaInventory inventory, LogPositionStore positionStore, IntSupplier transferCount) {
+        NodeIdentity identity,
+        ReplicaInventory inventory,
+        LogPositionStore positionStore,
+        IntSupplier transferCount,
+        long sessionId,
+        AtomicReference<String> permanentRefusal) {
 
-    Heartbeat createHeartbeat(long sequence, long uptimeNanos) {
+    Heartbeat.Builder createHeartbeat(long sequence, long uptimeNanos) {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setSequence(sequence)
                 .setSupportedVersion(FeatureVersion.NEWEST)
+                .setSessionId(sessionId)
+                .setPermanentRefusal(permanentRefusal.get())
                 .setUptimeMillis(TimeUnit.NANOSECONDS.toMillis(uptimeNanos))
                 .setNodeName(identity.name())
                 .setRack(identity.rack())
@@ -29,6 +41,6 @@ public record HeartbeatContent(
                 heartbeat.addVolumes(ReportMessages.toMessage(volume));
             }
         }
-        return heartbeat.build();
+        return heartbeat;
     }
 }

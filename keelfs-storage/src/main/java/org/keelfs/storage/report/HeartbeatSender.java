@@ -27,7 +27,8 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
 
     /** Receives the connection's events on the heartbeat loop. */
     public interface Events {
-        void onReachabilityChanged(boolean reachable);
+        /** The node is admitted from a reply without a refusal until a refusal or the end of the connection. */
+        void onAdmissionChanged(boolean admitted);
 
         void onReply(HeartbeatReply reply, long latencyNanos);
     }
@@ -43,9 +44,11 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
     private @Nullable Connection<Heartbeat> connection;
     private Cancellable timer = () -> {};
     private boolean connected;
+    private boolean admitted;
+    private long acknowledgedSequence;
     private long lastSequence;
     private boolean resendRequested;
-    private String lastRefusal = "";
+    private volatile String lastRefusal = "";
 
     /** Counted in intervals, not in time, so that a pause of this process is not taken for the server's silence. */
     private int unansweredIntervalCount;
@@ -78,6 +81,11 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
         }
     }
 
+    /** Returns the refusal in the latest reply, which is usually empty. Thread-safe. */
+    public String getRefusal() {
+        return lastRefusal;
+    }
+
     public void close() {
         timer.cancel();
         if (connection != null) {
@@ -95,7 +103,6 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
             timer = loop.scheduleRepeating(interval, this::handleInterval);
             handleInterval();
         });
-        events.onReachabilityChanged(true);
     }
 
     @Override
@@ -109,6 +116,11 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
             LOG.warn("Metadata server {} refuses this node: {}", server, reply.getRefusal());
         }
         lastRefusal = reply.getRefusal();
+        acknowledgedSequence = reply.getSequence();
+        if (reply.getRefusalIsPermanent()) {
+            content.permanentRefusal().set(lastRefusal);
+        }
+        setAdmitted(lastRefusal.isEmpty());
         if (resendRequested) {
             sendEarly();
         }
@@ -121,9 +133,17 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
             LOG.info("Heartbeat connection to metadata server {} closed: {}", server, reason);
             connected = false;
             unansweredSendNanos.clear();
-            events.onReachabilityChanged(false);
+            acknowledgedSequence = 0;
+            setAdmitted(false);
         }
         timer = loop.schedule(REDIAL_DELAY, this::start);
+    }
+
+    private void setAdmitted(boolean newAdmitted) {
+        if (admitted != newAdmitted) {
+            admitted = newAdmitted;
+            events.onAdmissionChanged(newAdmitted);
+        }
     }
 
     private void handleInterval() {
@@ -137,6 +157,9 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
     private void sendHeartbeat() {
         long nowNanos = runtime.getClock().nowNanos();
         unansweredSendNanos.enqueue(nowNanos);
-        requireNonNull(connection).send(content.createHeartbeat(++lastSequence, nowNanos - startNanos));
+        requireNonNull(connection)
+                .send(content.createHeartbeat(++lastSequence, nowNanos - startNanos)
+                        .setAcknowledgedSequence(acknowledgedSequence)
+                        .build());
     }
 }

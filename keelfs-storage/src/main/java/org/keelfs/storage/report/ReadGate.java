@@ -1,22 +1,66 @@
 package org.keelfs.storage.report;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.report.proto.RecheckRequest;
+import org.keelfs.core.report.proto.RecheckResult;
 import org.keelfs.core.report.proto.SnapshotVerdict;
 import org.keelfs.storage.replica.Replica;
 
 /**
  * Decides which replicas clients may read. A node cannot know what changed while it was away, so a volume is closed
- * until an active server has judged its report, and the replicas that the server rejected stay closed (P4). Thread-safe.
+ * until an active server has judged its report, and the replicas that the server rejected stay closed (P4).
+ *
+ * <p>A rejection can be outdated, or come from a server with old metadata. So each refused read has the active server
+ * check the replica again. Thread-safe.
  */
 public final class ReadGate {
     private final BitSet judgedVolumes = new BitSet();
     private final Long2LongOpenHashMap rejectedStampsByBlockId = new Long2LongOpenHashMap(0);
 
+    private final LongSet recheckBlockIds = new LongOpenHashSet(0);
+    private Runnable recheckScheduler = () -> {};
+
     public synchronized boolean isReadable(Replica replica) {
-        return judgedVolumes.get(replica.volumeIndex())
-                && rejectedStampsByBlockId.getOrDefault(replica.blockId(), -1) != replica.generationStamp();
+        if (!judgedVolumes.get(replica.volumeIndex())) {
+            return false;
+        }
+        if (rejectedStampsByBlockId.getOrDefault(replica.blockId(), -1) != replica.generationStamp()) {
+            return true;
+        }
+        if (recheckBlockIds.isEmpty()) {
+            recheckScheduler.run();
+        }
+        if (recheckBlockIds.size() < ReportProtocols.MAX_MESSAGE_CHANGE_COUNT) {
+            recheckBlockIds.add(replica.blockId());
+        }
+        return false;
+    }
+
+    /** Sets what arranges a later call of {@link #takeRecheckRequest}. */
+    synchronized void setRecheckScheduler(Runnable scheduler) {
+        recheckScheduler = scheduler;
+    }
+
+    synchronized RecheckRequest takeRecheckRequest() {
+        RecheckRequest request =
+                RecheckRequest.newBuilder().addAllBlockIds(recheckBlockIds).build();
+        recheckBlockIds.clear();
+        return request;
+    }
+
+    synchronized void applyRecheckResult(RecheckResult result) {
+        if (result.getCurrentBlockIdsCount() != result.getCurrentStampsCount()) {
+            throw new ProtocolViolationException("recheck result has " + result.getCurrentBlockIdsCount()
+                    + " current_block_ids but " + result.getCurrentStampsCount() + " current_stamps");
+        }
+        for (int index = 0; index < result.getCurrentBlockIdsCount(); index++) {
+            rejectedStampsByBlockId.remove(result.getCurrentBlockIds(index), result.getCurrentStamps(index));
+        }
     }
 
     synchronized boolean isJudged(int volumeIndex) {

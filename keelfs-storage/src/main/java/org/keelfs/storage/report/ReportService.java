@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.report.proto.RecheckRequest;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.storage.replica.InventoryListener;
 import org.keelfs.storage.replica.Replica;
@@ -18,6 +19,9 @@ import org.keelfs.storage.replica.VolumeStatus;
 public final class ReportService {
     private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
     private static final Duration OPEN_REPLICA_DELAY = Duration.ofMillis(200);
+
+    /** Limits the rate of recheck requests while clients retry a replica that stays rejected. */
+    private static final Duration RECHECK_DELAY = Duration.ofMillis(50);
 
     private final ReportContext context;
     private final Duration digestInterval;
@@ -69,6 +73,7 @@ public final class ReportService {
                 scheduleSend();
             }
         });
+        context.readGate().setRecheckScheduler(() -> context.loop().schedule(RECHECK_DELAY, this::sendRechecks));
         volumes.addAll(context.inventory().getVolumes());
         volumes.forEach(this::markJudgedIfEmpty);
         changeLog.startAfter(volumes.stream()
@@ -89,9 +94,13 @@ public final class ReportService {
         volumeListener.run();
     }
 
-    /** A stream is kept open only while the server's heartbeat connection is, which detects a silent failure for both. */
-    public void setReachable(int serverIndex, boolean reachable) {
-        dialers.get(serverIndex).setEnabled(reachable && !closed);
+    public long getSessionId() {
+        return changeLog.getSessionId();
+    }
+
+    /** A stream is open only while the server accepts the node's heartbeats, which also detect a silent failure. */
+    public void setAdmitted(int serverIndex, boolean admitted) {
+        dialers.get(serverIndex).setEnabled(admitted && !closed);
     }
 
     public void close() {
@@ -146,6 +155,11 @@ public final class ReportService {
         if (volume.state().isServing() && volume.replicaCount() == 0) {
             context.readGate().markJudged(volume.volumeIndex());
         }
+    }
+
+    private void sendRechecks() {
+        RecheckRequest request = context.readGate().takeRecheckRequest();
+        dialers.forEach(dialer -> dialer.runOnStream(stream -> stream.queueRecheck(request)));
     }
 
     private void handleTick() {

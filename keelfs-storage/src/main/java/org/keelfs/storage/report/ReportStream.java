@@ -13,6 +13,7 @@ import org.keelfs.core.report.ReplicaDigest;
 import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.SnapshotChunkCodec;
 import org.keelfs.core.report.proto.NodeReportMessage;
+import org.keelfs.core.report.proto.RecheckRequest;
 import org.keelfs.core.report.proto.ReplicaChanges;
 import org.keelfs.core.report.proto.ReportWelcome;
 import org.keelfs.core.report.proto.ServerReportMessage;
@@ -44,6 +45,7 @@ final class ReportStream {
     private final ChangeLog changeLog;
     private final List<VolumeStatus> volumes;
     private final int chunkWindow;
+    private final boolean acceptsRecheck;
     private final Queue<Marker> markers = new ArrayDeque<>();
     private final BitSet volumesNeedingSnapshot = new BitSet();
     private @Nullable RunningSnapshot snapshot;
@@ -64,6 +66,7 @@ final class ReportStream {
         this.changeLog = changeLog;
         this.volumes = volumes;
         chunkWindow = welcome.getChunkWindow();
+        acceptsRecheck = welcome.getAcceptsRecheck();
         boolean resumes = welcome.getResumable() && changeLog.canResumeAfter(welcome.getAppliedSequence());
         sentSequence = resumes ? welcome.getAppliedSequence() : changeLog.getLastSequence();
         appliedSequence = sentSequence;
@@ -108,6 +111,7 @@ final class ReportStream {
                 findVolume(message.getSnapshotVerdict().getVolumeId())
                         .ifPresent(volume ->
                                 context.readGate().applyVerdict(volume.volumeIndex(), message.getSnapshotVerdict()));
+            case RECHECK_RESULT -> context.readGate().applyRecheckResult(message.getRecheckResult());
             case WELCOME -> {}
             case MESSAGE_NOT_SET -> throw new ProtocolViolationException("report message is empty");
         }
@@ -146,6 +150,13 @@ final class ReportStream {
             queueMarker(
                     cursor.getChangeNumber(),
                     NodeReportMessage.newBuilder().setDigestCheck(digest.toMessage(getVolumeId(volumeIndex))));
+        }
+    }
+
+    void queueRecheck(RecheckRequest request) {
+        if (acceptsRecheck && markers.isEmpty()) {
+            queueMarker(
+                    changeLog.getLastSequence(), NodeReportMessage.newBuilder().setRecheckRequest(request));
         }
     }
 

@@ -1,0 +1,158 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.Connection;
+import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.report.proto.Heartbeat;
+import org.keelfs.core.report.proto.HeartbeatReply;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.metadata.server.MetadataState;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.node.StorageNode;
+import org.keelfs.storage.report.NodeIdentity;
+import org.keelfs.storage.volume.DiskReplicaStore;
+
+/** Storage processes that share a name, an address or volumes. */
+class NodeIdentityTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 3, Map.of());
+    private final SimulatedNode original = cluster.getStorageNode(0);
+    private final SimulatedNode other = cluster.simulation.getNode("other");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesSecondProcessWithTheSameName(boolean copiesVolumes) throws IOException {
+        if (copiesVolumes) {
+            copyDisk();
+        } else {
+            cluster.nodes.formatVolumes(other);
+        }
+        long blockId = cluster.writeFile("/file", 1, 0);
+        startOther(original.getName());
+
+        for (int second = 0; second < 20; second++) {
+            cluster.runSeconds(1);
+            assertHolder(blockId, original.getAddress());
+        }
+        cluster.restartServers();
+        cluster.runSeconds(5);
+        assertHolder(blockId, original.getAddress());
+        cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void keepsRefusingDuplicateWhileTheOriginalIsDown() throws IOException {
+        copyDisk();
+        long blockId = cluster.writeFile("/file", 1, 0);
+        startOther(original.getName());
+        cluster.runSeconds(5);
+
+        original.crash();
+        cluster.restartServers();
+        cluster.runSeconds(30);
+        assertThat(getState().roster().findNode(original.getName()).address()).isEqualTo(original.getAddress());
+
+        cluster.nodes.startNode(original);
+        cluster.runSeconds(2);
+        assertHolder(blockId, original.getAddress());
+    }
+
+    @Test
+    void admitsNodeThatHasMoved() throws IOException {
+        long blockId = cluster.writeFile("/file", 1, 0);
+        original.losePower();
+        copyDisk();
+        startOther(original.getName());
+
+        cluster.runSeconds(13);
+
+        assertHolder(blockId, other.getAddress());
+    }
+
+    @Test
+    void admitsVolumesUnderAnotherNameOnlyAfterTheirNodeHasStopped() throws IOException {
+        copyDisk();
+        startOther("other");
+        cluster.runSeconds(20);
+        assertThat(getState().roster().findNode("other")).isNull();
+
+        original.crash();
+        cluster.runSeconds(13);
+        assertThat(getState().roster().findNode("other")).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"other", "storage-0"})
+    void refusesSecondProcessWithTheSameAddress(String name) {
+        NodeRuntime runtime = other.start();
+        List<HeartbeatReply> replies = new ArrayList<>();
+        ConnectionHandler<HeartbeatReply> handler = new ConnectionHandler<>() {
+            @Override
+            public void onMessage(HeartbeatReply reply) {
+                replies.add(reply);
+            }
+
+            @Override
+            public void onClosed(String reason) {}
+        };
+        Connection<Heartbeat> connection = runtime.getNetwork()
+                .connect(
+                        cluster.awaitActiveServer().getAddress(),
+                        ReportProtocols.HEARTBEAT,
+                        runtime.getEventLoop("test"),
+                        handler);
+
+        for (int second = 0; second < 5; second++) {
+            connection.send(Heartbeat.newBuilder()
+                    .setNodeName(name)
+                    .setRack("/rack-0")
+                    .setHost(original.getAddress().host())
+                    .setPort(original.getAddress().port())
+                    .build());
+            cluster.runSeconds(1);
+        }
+
+        assertThat(replies.getLast().getRefusal()).contains("is in use by node 'storage-0'");
+    }
+
+    private void copyDisk() {
+        other.getDisk().restore(original.getDisk().createSnapshot());
+    }
+
+    private void startOther(String name) throws IOException {
+        NodeRuntime runtime = other.start();
+        Configuration configuration = cluster.nodes.configuration;
+        StorageNode.start(
+                runtime,
+                configuration,
+                new NodeIdentity(name, "/rack-0", other.getAddress()),
+                DiskReplicaStore.open(runtime, configuration, SimulatedCluster.VOLUMES),
+                () -> 0,
+                runtime.getEventLoop("control"));
+    }
+
+    private MetadataState getState() {
+        return cluster.nodes
+                .findServer(cluster.awaitActiveServer())
+                .getInstance()
+                .getState();
+    }
+
+    private void assertHolder(long blockId, NodeAddress expected) {
+        MetadataState state = getState();
+        assertThat(IntStream.of(state.locations().getCurrentNodes(blockId))
+                        .mapToObj(index -> state.roster().getNode(index).address()))
+                .containsExactly(expected);
+    }
+}
