@@ -46,7 +46,12 @@ groups:
         expr: keelfs_volume_serving == 0
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "Volume {{ $labels.volume }} of {{ $labels.instance }} is missing or has failed."}
+        annotations: {summary: "Volume {{ $labels.volume }} of {{ $labels.instance }} is missing, has failed or has timed out."}
+      - alert: KeelfsStorageProcessRefused
+        expr: keelfs_refused_storage_processes > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A storage process has a duplicate identity or foreign data; see keelfs admin status."}
       - alert: KeelfsSpaceLow
         expr: keelfs_remaining_bytes / keelfs_capacity_bytes < 0.1 and keelfs_active == 1
         for: 30m

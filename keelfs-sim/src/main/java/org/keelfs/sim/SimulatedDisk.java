@@ -20,7 +20,9 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.Disk.OpenMode;
 import org.keelfs.core.disk.DiskFile;
+import org.keelfs.core.disk.DiskTimeoutException;
 import org.keelfs.sim.DirectoryLog.Entry;
 import org.keelfs.sim.Inode.Directory;
 
@@ -46,9 +48,11 @@ public final class SimulatedDisk implements Disk {
     private final Set<Directory> lockedDirectories = new HashSet<>();
     private final Map<Path, Long> capacitiesByDirectory = new TreeMap<>();
     private final List<Path> failedPaths = new ArrayList<>();
+    private final Map<Path, Integer> hangRatiosByPath = new TreeMap<>();
     private Directory root = new Directory();
     private Consumer<Path> changeListener = _ -> {};
     private int processGeneration;
+    private long firstUnreadablePosition = Long.MAX_VALUE;
     private long changeCount;
     private long listedEntryCount;
     private long trapChangeCount;
@@ -145,6 +149,7 @@ public final class SimulatedDisk implements Disk {
         }
         checkReplaceable(targetEntry.getInode(), target);
         directoryLog.rename(sourceEntry, targetEntry);
+        injectTimeout(target);
     }
 
     @Override
@@ -208,16 +213,30 @@ public final class SimulatedDisk implements Disk {
         failedPaths.add(ROOT.resolve(path));
     }
 
+    /**
+     * Makes the operations on {@code path} and below it time out. A task cannot block, so they throw {@link
+     * DiskTimeoutException}: about one in {@code ratio}, and a change before or after it has taken effect.
+     */
+    public void hangOperations(Path path, int ratio) {
+        hangRatiosByPath.put(ROOT.resolve(path), ratio);
+    }
+
     /** Makes opening any file fail until {@link #clearFaults}, while open files keep working. */
     public void exhaustDescriptors() {
         descriptorsExhausted = true;
     }
 
-    /** Undoes {@link #setCapacity} and {@link #failOperations}. */
+    /** Undoes every injected fault but corruption. */
     public void clearFaults() {
         descriptorsExhausted = false;
         capacitiesByDirectory.clear();
         failedPaths.clear();
+        hangRatiosByPath.clear();
+    }
+
+    /** Makes reads of any file fail from {@code position} on, as bad sectors do. */
+    public void setFirstUnreadablePosition(long position) {
+        firstUnreadablePosition = position;
     }
 
     /** Flips one bit of the byte at {@code position}. */
@@ -301,6 +320,21 @@ public final class SimulatedDisk implements Disk {
             if (ROOT.resolve(path).startsWith(failedPath)) {
                 throw new FileSystemException(path.toString(), null, "Input/output error");
             }
+        }
+        injectTimeout(path);
+    }
+
+    void injectTimeout(Path path) throws DiskTimeoutException {
+        for (Map.Entry<Path, Integer> hang : hangRatiosByPath.entrySet()) {
+            if (ROOT.resolve(path).startsWith(hang.getKey()) && random.nextInt(hang.getValue()) == 0) {
+                throw new DiskTimeoutException(path);
+            }
+        }
+    }
+
+    void checkReadable(Path path, long position) throws IOException {
+        if (position >= firstUnreadablePosition) {
+            throw new FileSystemException(path.toString(), null, "Input/output error");
         }
     }
 

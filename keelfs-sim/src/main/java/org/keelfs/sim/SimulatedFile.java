@@ -29,6 +29,7 @@ final class SimulatedFile implements DiskFile {
     @Override
     public void readFully(ByteBuffer target, long position) throws IOException {
         checkAccess();
+        disk.checkReadable(path, position);
         target.put(contents.getRange(position, target.remaining()));
         if (target.hasRemaining()) {
             throw new EOFException(path + " ends at " + contents.getByteCount() + ", in a read from " + position);
@@ -46,6 +47,7 @@ final class SimulatedFile implements DiskFile {
             throw new IOException("No space left on device");
         }
         contents.write(source, position);
+        disk.injectTimeout(path);
     }
 
     @Override
@@ -71,6 +73,7 @@ final class SimulatedFile implements DiskFile {
         checkAccess();
         disk.beginChange(path);
         contents.sync();
+        disk.injectTimeout(path);
     }
 
     @Override

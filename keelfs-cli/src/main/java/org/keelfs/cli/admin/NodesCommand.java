@@ -32,6 +32,10 @@ final class NodesCommand extends AdminSubcommand {
                     Text.formatBytes(node.getRemainingBytes()),
                     Text.formatMillis(node.getSilenceMillis()) + " ago"));
         }
-        return Text.formatTable(rows);
+        List<List<String>> problemRows = new ArrayList<>(List.of(List.of("NODE", "VOLUME PROBLEM")));
+        for (StorageNodeStatus node : nodes) {
+            node.getVolumeProblemsList().forEach(problem -> problemRows.add(List.of(node.getName(), problem)));
+        }
+        return Text.formatTable(rows) + (problemRows.size() == 1 ? "" : "\n\n" + Text.formatTable(problemRows));
     }
 }

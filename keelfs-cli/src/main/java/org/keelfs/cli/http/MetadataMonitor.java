@@ -128,6 +128,14 @@ public final class MetadataMonitor implements NodeMonitor {
                                 .collect(Collectors.groupingBy(
                                         node -> node.getState().name().toLowerCase(Locale.ROOT),
                                         Collectors.counting())))
+                .addGauge(
+                        "refused_storage_processes",
+                        "Storage processes with a duplicate identity or foreign data.",
+                        status.getRefusedStorageProcessesCount())
+                .addGauge(
+                        "volume_problems",
+                        "Volumes of live nodes that are slow or out of service.",
+                        status.getVolumeProblemsCount())
                 .addGauge("capacity_bytes", "The size of all volumes.", status.getCapacityBytes())
                 .addGauge("remaining_bytes", "The free space of all volumes.", status.getRemainingBytes());
     }

@@ -18,7 +18,7 @@ public record StorageMonitor(StorageNode node, ReplicaInventory inventory) imple
             return Optional.of("scanning its volumes");
         }
         return volumes.stream().anyMatch(volume -> volume.state().isServing())
-                ? Optional.empty()
+                ? node.findRefusal().map(refusal -> "refused: " + refusal)
                 : Optional.of("no volume is usable");
     }
 
@@ -29,6 +29,16 @@ public record StorageMonitor(StorageNode node, ReplicaInventory inventory) imple
                 "volume_serving",
                 "Whether a volume's replicas are readable.",
                 volume -> volume.state().isServing() ? 1 : 0);
+        addVolumeGauge(
+                metrics,
+                "volume_slow",
+                "Whether a recent disk operation took unusually long.",
+                volume -> volume.slow() ? 1 : 0);
+        addVolumeGauge(
+                metrics,
+                "volume_timed_out",
+                "Whether a volume is absent because an operation exceeded its deadline.",
+                volume -> volume.state() == VolumeState.TIMED_OUT ? 1 : 0);
         addVolumeGauge(metrics, "volume_capacity_bytes", "A volume's size.", VolumeStatus::capacityBytes);
         addVolumeGauge(
                 metrics,

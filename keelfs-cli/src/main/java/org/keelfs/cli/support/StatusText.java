@@ -79,6 +79,8 @@ public final class StatusText {
             rows.add(List.of("Awaited nodes", Text.abbreviateNames(status.getAwaitedNodesList())));
             rows.add(List.of("Awaited racks", formatRacks(status)));
         }
+        addProblemRows(rows, "Refused process", status.getRefusedStorageProcessesList());
+        addProblemRows(rows, "Volume problem", status.getVolumeProblemsList());
         if (status.hasFutureReplicas()) {
             rows.add(List.of(
                     "Newer than metadata",
@@ -184,5 +186,13 @@ public final class StatusText {
         return repair.hasHeldForMillis()
                 ? "for at most " + Text.formatMillis(repair.getHeldForMillis())
                 : "until they return or an operator declares them lost";
+    }
+
+    private static void addProblemRows(List<List<String>> rows, String label, List<String> problems) {
+        int shownCount = Math.min(problems.size(), 5);
+        problems.subList(0, shownCount).forEach(problem -> rows.add(List.of(label, problem)));
+        if (problems.size() > shownCount) {
+            rows.add(List.of(label, "and " + (problems.size() - shownCount) + " more"));
+        }
     }
 }

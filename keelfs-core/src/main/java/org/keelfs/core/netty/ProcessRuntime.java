@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -23,6 +25,7 @@ import org.keelfs.core.net.Network;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.runtime.StallScope;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -111,7 +114,42 @@ public final class ProcessRuntime implements NodeRuntime, Clock, AutoCloseable {
             created.allowCoreThreadTimeOut(true);
             return created;
         });
-        return task -> pool.execute(guardTask(task));
+        return task -> pool.execute(guardTask(() -> runReplacingStalledThread(pool, task)));
+    }
+
+    private static void runReplacingStalledThread(ThreadPoolExecutor pool, Runnable task) {
+        StallScope scope = StallScope.open(() -> resizePool(pool, 1));
+        try (scope) {
+            task.run();
+        }
+        if (scope.isStalled()) {
+            resizePool(pool, -1);
+        }
+    }
+
+    private static void resizePool(ThreadPoolExecutor pool, int addedThreadCount) {
+        synchronized (pool) {
+            int threadCount = pool.getCorePoolSize() + addedThreadCount;
+            pool.setMaximumPoolSize(Integer.MAX_VALUE);
+            pool.setCorePoolSize(threadCount);
+            pool.setMaximumPoolSize(threadCount);
+        }
+    }
+
+    @Override
+    public void runUntilStalled(Executor pool, Runnable task) {
+        CompletableFuture<Optional<RuntimeException>> outcome = new CompletableFuture<>();
+        pool.execute(() -> {
+            try (var _ = StallScope.open(() -> outcome.complete(Optional.empty()))) {
+                task.run();
+                outcome.complete(Optional.empty());
+            } catch (RuntimeException e) {
+                outcome.complete(Optional.of(e));
+            }
+        });
+        outcome.join().ifPresent(failure -> {
+            throw failure;
+        });
     }
 
     @Override

@@ -36,6 +36,14 @@ public interface NodeRuntime {
         return getWorkerPool(name, threadCount);
     }
 
+    /**
+     * Runs {@code task}, and returns when it has finished or its {@link StallScope} has stalled. A runtime whose threads can
+     * block runs it on {@code pool}. An exception of the task is rethrown.
+     */
+    default void runUntilStalled(Executor pool, Runnable task) {
+        task.run();
+    }
+
     /** Returns the number of processors to divide parallel work among. */
     int getProcessorCount();
 

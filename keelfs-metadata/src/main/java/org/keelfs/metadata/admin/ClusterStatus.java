@@ -157,6 +157,8 @@ public final class ClusterStatus {
                 status.addAwaitedNodes(node.getName());
             }
             if (node.getLive()) {
+                node.getVolumeProblemsList()
+                        .forEach(problem -> status.addVolumeProblems(node.getName() + " " + problem));
                 boolean leaving = rosterNode.serviceState() == ServiceState.DRAINING
                         || rosterNode.serviceState() == ServiceState.DECOMMISSIONED;
                 status.setLiveStorageNodeCount(status.getLiveStorageNodeCount() + 1)
@@ -168,7 +170,7 @@ public final class ClusterStatus {
                 status.addNodes(node);
             }
         }
-        status.setStorageNodeCount(roster.getNodeCount());
+        status.setStorageNodeCount(roster.getNodeCount()).addAllRefusedStorageProcesses(liveness.getRefusals());
         racksByName.values().stream()
                 .filter(rack -> rack.getAwaitedNodeCount() > 0)
                 .sorted(Comparator.comparingInt(rack -> -rack.getAwaitedNodeCount()))
@@ -192,6 +194,7 @@ public final class ClusterStatus {
         if (heartbeat != null) {
             status.setCapacityBytes(heartbeat.capacityBytes())
                     .setUsedBytes(heartbeat.usedBytes())
+                    .addAllVolumeProblems(heartbeat.listVolumeProblems())
                     .setRemainingBytes(heartbeat.availableBytes())
                     .setReplicaCount(heartbeat.message().getVolumesList().stream()
                             .mapToLong(volume -> volume.getReplicaCount())

@@ -44,7 +44,7 @@ public final class HeartbeatServer implements AutoCloseable {
     private final Roster roster;
     private final Liveness liveness;
     private final NodeAdmission admission;
-    private final Map<Handler, String> refusalsByHandler = new ConcurrentHashMap<>();
+    private final Map<NodeAdmission.Claim, String> refusalsByClaim;
     private final EventLoop eventLoop;
     private final Duration tickInterval;
     private final Map<Long, SeenPositions> seenPositionsByNamespace = new ConcurrentHashMap<>();
@@ -59,6 +59,7 @@ public final class HeartbeatServer implements AutoCloseable {
         this.runtime = runtime;
         this.roster = roster;
         this.liveness = liveness;
+        refusalsByClaim = liveness.getRefusalsByClaim();
         admission = new NodeAdmission(runtime.getClock(), roster, liveness);
         eventLoop = runtime.getEventLoop("heartbeat");
         eventLoop.raisePriority();
@@ -74,11 +75,6 @@ public final class HeartbeatServer implements AutoCloseable {
     /** Returns what the nodes of this file system have seen. Thread-safe. */
     public SeenPositions getSeenPositions() {
         return seenPositionsByNamespace.getOrDefault(roster.getNamespaceId(), SeenPositions.NONE);
-    }
-
-    /** Returns the reason for each connected process that this server refuses, sorted. Thread-safe. */
-    public List<String> getRefusals() {
-        return refusalsByHandler.values().stream().sorted().toList();
     }
 
     @Override
@@ -106,7 +102,7 @@ public final class HeartbeatServer implements AutoCloseable {
         admission.removeSilentClaims();
         long oldestNanos =
                 liveness.getListeningNanos() - liveness.getSilenceTimeout().toNanos();
-        refusalsByHandler.keySet().removeIf(handler -> handler.refusedNanos <= oldestNanos);
+        refusalsByClaim.keySet().removeIf(claim -> claim.refusedNanos <= oldestNanos);
     }
 
     private void recordPosition(Heartbeat heartbeat) {
@@ -150,7 +146,6 @@ public final class HeartbeatServer implements AutoCloseable {
         private final Connection<HeartbeatReply> connection;
         private final NodeAdmission.Claim claim = new NodeAdmission.Claim();
         private @Nullable Heartbeat lastHeartbeat;
-        private long refusedNanos;
 
         Handler(Connection<HeartbeatReply> connection) {
             this.connection = connection;
@@ -170,7 +165,7 @@ public final class HeartbeatServer implements AutoCloseable {
                 refuseHeartbeat(heartbeat, refusal);
                 return;
             }
-            refusalsByHandler.remove(this);
+            refusalsByClaim.remove(claim);
             if (heartbeat.getNamespaceId() != 0) {
                 recordPosition(heartbeat);
             }
@@ -190,14 +185,14 @@ public final class HeartbeatServer implements AutoCloseable {
         @Override
         public void onClosed(String reason) {
             admission.closeClaim(claim);
-            refusalsByHandler.remove(this);
+            refusalsByClaim.remove(claim);
             recordDisconnection();
         }
 
         private void refuseHeartbeat(Heartbeat heartbeat, NodeAdmission.Refusal refusal) {
             recordDisconnection();
-            refusedNanos = liveness.getListeningNanos();
-            if (!refusal.reason().equals(refusalsByHandler.put(this, refusal.reason()))) {
+            claim.refusedNanos = liveness.getListeningNanos();
+            if (!refusal.reason().equals(refusalsByClaim.put(claim, refusal.reason()))) {
                 LOGGER.warn("Refusing a storage node: {}", refusal.reason());
             }
             // A standby's roster may lack the latest move, so only the active decides for good.

@@ -3,6 +3,7 @@ package org.keelfs.metadata.membership;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,7 @@ public final class Liveness {
     private final long silenceTimeoutNanos;
     private final Map<String, NodeHeartbeat> heartbeatsByName = new ConcurrentHashMap<>();
 
+    private final Map<NodeAdmission.Claim, String> refusalsByClaim = new ConcurrentHashMap<>();
     private volatile long listeningNanos;
 
     /**
@@ -106,6 +108,15 @@ public final class Liveness {
                 (_, heartbeat) -> heartbeat.message() == lastHeartbeat
                         ? NodeHeartbeat.of(lastHeartbeat, heartbeat.receivedNanos(), false)
                         : heartbeat);
+    }
+
+    /** Returns the reason for each connected process that this server refuses, sorted. */
+    public List<String> getRefusals() {
+        return refusalsByClaim.values().stream().sorted().toList();
+    }
+
+    Map<NodeAdmission.Claim, String> getRefusalsByClaim() {
+        return refusalsByClaim;
     }
 
     Duration getSilenceTimeout() {

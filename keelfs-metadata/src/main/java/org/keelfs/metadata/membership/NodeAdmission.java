@@ -38,6 +38,9 @@ final class NodeAdmission {
         private long receivedNanos;
         private long processStartNanos = Long.MAX_VALUE;
         private boolean closed;
+
+        /** The listening time of the latest refusal. */
+        long refusedNanos;
     }
 
     private final Clock clock;

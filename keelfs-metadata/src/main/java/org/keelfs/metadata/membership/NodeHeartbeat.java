@@ -1,5 +1,6 @@
 package org.keelfs.metadata.membership;
 
+import java.util.List;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.VolumeHealth;
 import org.keelfs.core.report.proto.VolumeStatus;
@@ -37,10 +38,19 @@ public record NodeHeartbeat(
                 message, receivedNanos, connected, capacityBytes, usedBytes, availableBytes, largestAvailableBytes);
     }
 
+    /** Describes each volume that is slow or out of service. */
+    public List<String> listVolumeProblems() {
+        return message.getVolumesList().stream()
+                .map(VolumeStatus::getProblem)
+                .filter(problem -> !problem.isEmpty())
+                .toList();
+    }
+
     /** Returns whether the node has the volume, scanning or ready. */
     public boolean hasWorkingVolume(String volumeId) {
         return message.getVolumesList().stream()
                 .anyMatch(volume -> volume.getVolumeId().equals(volumeId)
-                        && volume.getHealth() != VolumeHealth.VOLUME_HEALTH_FAILED);
+                        && volume.getHealth() != VolumeHealth.VOLUME_HEALTH_FAILED
+                        && volume.getHealth() != VolumeHealth.VOLUME_HEALTH_TIMED_OUT);
     }
 }

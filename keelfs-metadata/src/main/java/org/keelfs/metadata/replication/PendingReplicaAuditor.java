@@ -46,7 +46,7 @@ final class PendingReplicaAuditor {
             outstandingCount--;
             boolean lacksReplica = switch (result.getOutcome()) {
                 case OUTCOME_NOT_FOUND, OUTCOME_MISMATCH -> true;
-                case OUTCOME_VOLUME_UNAVAILABLE -> cluster.accounting().isNodeAccounted(nodeIndex);
+                case OUTCOME_VOLUME_UNAVAILABLE -> cluster.accounting().isNodeReporting(nodeIndex);
                 default -> false;
             };
             if (lacksReplica && cluster.isCurrent(version)) {

@@ -76,8 +76,7 @@ final class NodeReportStream {
         started = false;
         receivedChunkCount = 0;
         appliedChunkCount = 0;
-        ReportWelcome.Builder welcome =
-                ReportWelcome.newBuilder().setChunkWindow(context.chunkWindow()).setAcceptsRecheck(true);
+        ReportWelcome.Builder welcome = ReportWelcome.newBuilder().setChunkWindow(context.chunkWindow());
         if (hello.getSessionId() == sessionId) {
             welcome.setResumable(true).setAppliedSequence(appliedSequence);
             volumesById.values().stream()
@@ -192,6 +191,12 @@ final class NodeReportStream {
                 VolumeReport volume = findVolume(message.getVolumeFailure().getVolumeId());
                 if (volume != null) {
                     volume.purge(true);
+                }
+            }
+            case ABSENT_VOLUME_ID -> {
+                VolumeReport volume = findVolume(message.getAbsentVolumeId());
+                if (volume != null) {
+                    volume.invalidate();
                 }
             }
             case BARRIER_EPOCH ->

@@ -69,7 +69,7 @@ public final class ActiveServices implements AutoCloseable {
                 runtime, applyLoop, context.configuration(), editLog, state.roster(), liveness, stamps);
         placement = new BlockPlacement(runtime, state.roster(), liveness, accounting);
         recovery = new BlockRecovery(
-                applyLoop, orders, new MemberStates(state.roster()::isLost, accounting::isNodeAccounted), placement);
+                applyLoop, orders, new MemberStates(state.roster()::isLost, accounting::isNodeReporting), placement);
         ClusterView view = standing.getClusterView();
         repair = new RepairManager(
                 view,

@@ -10,6 +10,7 @@ import org.keelfs.core.report.proto.LogPosition;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.runtime.StallScope;
 import org.keelfs.storage.order.proto.SavedLogPosition;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.slf4j.Logger;
@@ -110,15 +111,22 @@ public final class LogPositionStore {
         }
         saving = true;
         worker.execute(() -> {
-            try {
+            // If a volume hangs, another save goes to the remaining volumes.
+            StallScope scope = StallScope.open(() -> loop.execute(() -> {
+                saving = false;
+                saveIfChanged();
+            }));
+            try (scope) {
                 store.saveNodeState(position.toByteArray());
                 loop.execute(() -> finishSave(position));
             } catch (IOException e) {
                 LOG.warn("Cannot save epoch {}: {}", position.getEpoch(), e.toString());
-                loop.execute(() -> {
-                    saving = false;
-                    releaseWaiters(false);
-                });
+                if (!scope.isStalled()) {
+                    loop.execute(() -> {
+                        saving = false;
+                        releaseWaiters(false);
+                    });
+                }
             }
         });
     }

@@ -23,8 +23,8 @@ public interface ReplicaStore extends ReplicaInventory {
             throws IOException;
 
     /**
-     * Starts a copy from another node. It is invisible until it is synced or finalized, and then replaces,
-     * on the same volume, any replica of the block, which goes to the trash. That step fails with EXISTS if
+     * Starts a copy from another node. It is invisible until it is synced or finalized, and then replaces
+     * any replica of the block, which goes to the trash. That step fails with EXISTS if
      * the existing replica has a higher stamp; or has the same stamp, is not corrupt, and is being written,
      * longer, or finalized while the copy is not.
      */
@@ -86,6 +86,7 @@ public interface ReplicaStore extends ReplicaInventory {
     /** Returns the bytes last passed to {@link #saveNodeState}, also before a restart; initially empty. Never blocks. */
     byte[] getNodeState();
 
-    /** Durably and atomically replaces a small record, on every formatted volume that works. */
+    /** Durably and atomically replaces a small record, on every volume that works. A call starts only when the
+     * previous one has returned or its {@link org.keelfs.core.runtime.StallScope} has stalled. */
     void saveNodeState(byte[] state) throws IOException;
 }

@@ -10,7 +10,9 @@ public enum VolumeState {
     FULL,
     /** The directory is absent or not formatted. The node leaves it untouched. */
     MISSING,
-    /** I/O errors took the volume out of service until the node restarts. Its inventory is void. */
+    /** A disk operation exceeded its deadline. The replicas are unknown, not lost, until the next scan. */
+    TIMED_OUT,
+    /** I/O errors took the volume out of service until it passes a test write and a scan. Its inventory is void. */
     FAILED;
 
     /** Returns whether the volume's inventory is complete and its replicas are readable. */

@@ -8,7 +8,7 @@ package org.keelfs.storage.replica;
  * @param usedBytes the total length of the inventory's replicas
  * @param availableBytes the space left for replicas, including what emptying the trash would free
  * @param replicaCount while the volume is scanned, the replicas found so far
- * @param problem why the volume is missing or failed, otherwise empty
+ * @param problem why the volume is out of service or slow, otherwise empty
  */
 public record VolumeStatus(
         int volumeIndex,
@@ -18,4 +18,9 @@ public record VolumeStatus(
         long usedBytes,
         long availableBytes,
         int replicaCount,
-        String problem) {}
+        String problem) {
+    /** Returns whether the volume is in service, but a recent disk operation took unusually long. */
+    public boolean slow() {
+        return state.isServing() && !problem.isEmpty();
+    }
+}

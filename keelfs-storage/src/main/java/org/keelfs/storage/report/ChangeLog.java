@@ -1,6 +1,7 @@
 package org.keelfs.storage.report;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.keelfs.core.report.proto.ReplicaChange;
 
@@ -10,6 +11,7 @@ final class ChangeLog {
 
     private final long sessionId;
     private final List<ReplicaChange> changes = new ArrayList<>();
+    private final BitSet volumesWithGap = new BitSet();
     private long firstSequence = 1;
 
     ChangeLog(long sessionId) {
@@ -28,6 +30,15 @@ final class ChangeLog {
     /** Returns whether every change after {@code sequence} is still here. */
     boolean canResumeAfter(long sequence) {
         return sequence >= firstSequence - 1 && sequence <= getLastSequence();
+    }
+
+    /** Records that a volume has left service, so that its next scan can find differences which no change describes. */
+    void markGap(int volumeIndex) {
+        volumesWithGap.set(volumeIndex);
+    }
+
+    boolean hasGap(int volumeIndex) {
+        return volumesWithGap.get(volumeIndex);
     }
 
     /** Starts the empty log after {@code sequence}. */

@@ -71,7 +71,11 @@ public final class ReadGate {
         judgedVolumes.set(volumeIndex);
     }
 
-    /** Applies one part of a verdict. Only the first complete verdict on a volume counts. */
+    synchronized void closeVolume(int volumeIndex) {
+        judgedVolumes.clear(volumeIndex);
+    }
+
+    /** Applies one part of a verdict. Only the first complete verdict since a volume's scan counts. */
     synchronized void applyVerdict(int volumeIndex, SnapshotVerdict verdict) {
         if (verdict.getRejectedBlockIdsCount() != verdict.getRejectedStampsCount()) {
             throw new ProtocolViolationException("verdict has " + verdict.getRejectedBlockIdsCount()

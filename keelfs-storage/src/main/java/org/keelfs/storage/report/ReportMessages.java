@@ -12,6 +12,9 @@ import org.keelfs.storage.replica.VolumeStatus;
 
 /** Converts the inventory's types to those of the heartbeat and report protocols. */
 final class ReportMessages {
+    /** Keeps the heartbeat of a node with the most volumes within the protocol's message size. */
+    private static final int MAX_PROBLEM_LENGTH = 180;
+
     private ReportMessages() {}
 
     static String formatVolumeId(VolumeStatus volume) {
@@ -41,11 +44,15 @@ final class ReportMessages {
         VolumeHealth health = switch (volume.state()) {
             case SCANNING -> VolumeHealth.VOLUME_HEALTH_SCANNING;
             case HEALTHY, FULL -> VolumeHealth.VOLUME_HEALTH_READY;
+            case TIMED_OUT -> VolumeHealth.VOLUME_HEALTH_TIMED_OUT;
             case MISSING, FAILED -> VolumeHealth.VOLUME_HEALTH_FAILED;
         };
         return org.keelfs.core.report.proto.VolumeStatus.newBuilder()
                 .setVolumeId(formatVolumeId(volume))
                 .setHealth(health)
+                .setSlow(volume.slow())
+                .setProblem(
+                        volume.problem().substring(0, Math.min(volume.problem().length(), MAX_PROBLEM_LENGTH)))
                 .setCapacityBytes(volume.capacityBytes())
                 .setAvailableBytes(volume.state() == VolumeState.HEALTHY ? volume.availableBytes() : 0)
                 .setUsedBytes(volume.usedBytes())

@@ -145,6 +145,10 @@ public final class ReportService {
 
     private void updateVolume(VolumeStatus status) {
         VolumeStatus previous = volumes.set(status.volumeIndex(), status);
+        if (previous.state().isServing() && !status.state().isServing()) {
+            changeLog.markGap(status.volumeIndex());
+            context.readGate().closeVolume(status.volumeIndex());
+        }
         if (!previous.state().isServing() || !status.state().isServing()) {
             markJudgedIfEmpty(status);
             dialers.forEach(dialer -> dialer.runOnStream(stream -> stream.announceVolume(status)));

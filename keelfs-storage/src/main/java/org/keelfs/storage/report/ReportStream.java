@@ -21,6 +21,7 @@ import org.keelfs.core.report.proto.SnapshotBegin;
 import org.keelfs.core.report.proto.SnapshotEnd;
 import org.keelfs.core.report.proto.StreamStart;
 import org.keelfs.core.report.proto.VolumeFailure;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.storage.replica.InventorySnapshot;
 import org.keelfs.storage.replica.VolumeState;
 import org.keelfs.storage.replica.VolumeStatus;
@@ -45,7 +46,7 @@ final class ReportStream {
     private final ChangeLog changeLog;
     private final List<VolumeStatus> volumes;
     private final int chunkWindow;
-    private final boolean acceptsRecheck;
+    private final boolean hasWireVersion2;
     private final Queue<Marker> markers = new ArrayDeque<>();
     private final BitSet volumesNeedingSnapshot = new BitSet();
     private @Nullable RunningSnapshot snapshot;
@@ -66,7 +67,7 @@ final class ReportStream {
         this.changeLog = changeLog;
         this.volumes = volumes;
         chunkWindow = welcome.getChunkWindow();
-        acceptsRecheck = welcome.getAcceptsRecheck();
+        hasWireVersion2 = connection.getWireVersion() >= FeatureVersion.V2;
         boolean resumes = welcome.getResumable() && changeLog.canResumeAfter(welcome.getAppliedSequence());
         sentSequence = resumes ? welcome.getAppliedSequence() : changeLog.getLastSequence();
         appliedSequence = sentSequence;
@@ -77,11 +78,15 @@ final class ReportStream {
             boolean isKnown = resumes
                     && volume.state().isServing()
                     && welcome.getCompleteVolumeIdsList().contains(ReportMessages.formatVolumeId(volume))
+                    && !changeLog.hasGap(volume.volumeIndex())
                     && context.readGate().isJudged(volume.volumeIndex());
             if (!isKnown) {
                 announceVolume(volume);
             }
         }
+        welcome.getCompleteVolumeIdsList().stream()
+                .filter(volumeId -> findVolume(volumeId).isEmpty())
+                .forEach(this::queueFailure);
     }
 
     long getSentSequence() {
@@ -117,18 +122,18 @@ final class ReportStream {
         }
     }
 
-    /** Queues a snapshot of a serving volume, or the failure of a failed one. */
+    /** Queues a snapshot of a serving volume, or the absence or failure of another. */
     void announceVolume(VolumeStatus volume) {
         if (snapshot != null && snapshot.volumeIndex() == volume.volumeIndex()) {
             snapshot = null;
         }
         volumesNeedingSnapshot.set(volume.volumeIndex(), volume.state().isServing());
-        if (!volume.state().isServing() && volume.state() != VolumeState.SCANNING && volume.volumeId() != 0) {
+        String volumeId = getVolumeId(volume.volumeIndex());
+        if (volume.state() == VolumeState.TIMED_OUT && hasWireVersion2) {
             queueMarker(
-                    changeLog.getLastSequence(),
-                    NodeReportMessage.newBuilder()
-                            .setVolumeFailure(
-                                    VolumeFailure.newBuilder().setVolumeId(getVolumeId(volume.volumeIndex()))));
+                    changeLog.getLastSequence(), NodeReportMessage.newBuilder().setAbsentVolumeId(volumeId));
+        } else if (volume.state() == VolumeState.FAILED && volume.volumeId() != 0) {
+            queueFailure(volumeId);
         }
     }
 
@@ -154,7 +159,7 @@ final class ReportStream {
     }
 
     void queueRecheck(RecheckRequest request) {
-        if (acceptsRecheck && markers.isEmpty()) {
+        if (hasWireVersion2 && markers.isEmpty()) {
             queueMarker(
                     changeLog.getLastSequence(), NodeReportMessage.newBuilder().setRecheckRequest(request));
         }
@@ -243,11 +248,25 @@ final class ReportStream {
 
     /** Returns null unless the volume is serving: the empty snapshot of a failed volume must not pass for its inventory. */
     private @Nullable InventorySnapshot takeSnapshot(int volumeIndex) {
-        if (!volumes.get(volumeIndex).state().isServing()) {
+        if (!isServing(volumeIndex)) {
             return null;
         }
         InventorySnapshot cursor = context.inventory().takeSnapshot(volumeIndex);
-        return context.inventory().getVolumes().get(volumeIndex).state().isServing() ? cursor : null;
+        return isServing(volumeIndex) ? cursor : null;
+    }
+
+    /** Returns whether the same volume is serving in the inventory and according to the events handled so far. */
+    private boolean isServing(int volumeIndex) {
+        VolumeStatus announced = volumes.get(volumeIndex);
+        VolumeStatus actual = context.inventory().getVolumes().get(volumeIndex);
+        return announced.state().isServing() && actual.state().isServing() && announced.volumeId() == actual.volumeId();
+    }
+
+    private void queueFailure(String volumeId) {
+        queueMarker(
+                changeLog.getLastSequence(),
+                NodeReportMessage.newBuilder()
+                        .setVolumeFailure(VolumeFailure.newBuilder().setVolumeId(volumeId)));
     }
 
     private void queueBarrier(long epoch) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.runtime.StallScope;
 import org.keelfs.storage.copy.FinalizedReplicas;
 import org.keelfs.storage.copy.ThrottledIo;
 import org.keelfs.storage.replica.ReplicaReader;
@@ -40,7 +41,7 @@ public final class ThrottledVerifier {
         context.limiter()
                 .runWhenAllowed(
                         Math.clamp(remainingBytes, minChargedBytes, STEP_BYTES),
-                        () -> context.runOnWorker(() -> verifyStep(version, offset), failure -> {
+                        () -> startStep(version, offset, failure -> {
                             if (closed) {
                                 return;
                             }
@@ -50,6 +51,23 @@ public final class ThrottledVerifier {
                                 callback.accept(failure);
                             }
                         }));
+    }
+
+    /** A step on a hung volume fails when the volume times out, so that the other volumes are still verified. */
+    private void startStep(ReplicaVersion version, long offset, Consumer<Optional<IOException>> callback) {
+        Consumer<Optional<IOException>> loopCallback =
+                failure -> context.loop().execute(() -> callback.accept(failure));
+        context.workers().execute(() -> {
+            StallScope scope = StallScope.open(() -> loopCallback.accept(Optional.of(
+                    new IOException("the volume of block " + version.getBlockId() + " is out of service"))));
+            Optional<IOException> failure;
+            try (scope) {
+                failure = verifyStep(version, offset);
+            }
+            if (!scope.isStalled()) {
+                loopCallback.accept(failure);
+            }
+        });
     }
 
     /** Opens the replica for each step, so that a slow verification never keeps a deleted one's space in use. */

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.storage.replica.ChecksumFormat;
@@ -29,7 +30,7 @@ final class DiskReplicaReader implements ReplicaReader {
 
     static DiskReplicaReader open(ReplicaCatalog catalog, long blockId, long minStamp, long maxStamp)
             throws IOException {
-        synchronized (catalog.getLock(blockId)) {
+        try (var _ = catalog.lockBlock(blockId)) {
             Replica replica = catalog.getUsableReplica(blockId, minStamp, maxStamp);
             DiskFile file = catalog.openFile(replica, Disk.OpenMode.READ);
             try {
@@ -63,6 +64,20 @@ final class DiskReplicaReader implements ReplicaReader {
             file.close();
             throw e;
         }
+    }
+
+    /** Verifies all bytes of {@code file}, beginning with those at {@code offset}, which is left at the range that failed. */
+    static void verifyUnlisted(ReplicaCatalog catalog, OpenReplica replica, DiskFile file, AtomicLong offset)
+            throws IOException {
+        DiskReplicaReader reader =
+                new DiskReplicaReader(catalog, replica.toReplica(), file, replica.getCurrentHeader());
+        ScanStep step = (stepOffset, byteCount, data, checksums) -> {
+            offset.set(stepOffset);
+            reader.readAndCompare(stepOffset, byteCount, data, checksums);
+        };
+        long startOffset = offset.get();
+        reader.scanRange(startOffset, Long.MAX_VALUE, step);
+        reader.scanRange(0, startOffset, step);
     }
 
     @Override
@@ -160,7 +175,7 @@ final class DiskReplicaReader implements ReplicaReader {
      * It is marked corrupt only if the range fails again, read afresh under the block's lock.
      */
     private IOException confirmDamage(long offset, int byteCount, IOException error) throws IOException {
-        synchronized (catalog.getLock(replica.blockId())) {
+        try (var _ = catalog.lockBlock(replica.blockId())) {
             try (DiskReplicaReader current = open(catalog, replica.blockId(), 0, Long.MAX_VALUE)) {
                 try {
                     current.scanRange(offset, byteCount, current::readAndCompare);

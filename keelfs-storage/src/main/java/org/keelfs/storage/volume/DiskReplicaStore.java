@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
@@ -25,6 +26,7 @@ import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.storage.replica.TrashedReplica;
+import org.keelfs.storage.replica.VolumeState;
 import org.keelfs.storage.replica.VolumeStatus;
 import org.keelfs.storage.volume.ReplicaName.Kind;
 
@@ -34,13 +36,16 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     private final VolumeSet volumeSet;
     private final ReplicaCatalog catalog;
     private final NodeStateStore nodeState;
+    private final VolumeChooser chooser;
     private final AtomicLong copyCount = new AtomicLong();
 
-    private DiskReplicaStore(Disk disk, Inventory inventory, VolumeSet volumeSet) {
-        this.inventory = inventory;
-        this.volumeSet = volumeSet;
-        this.catalog = new ReplicaCatalog(inventory, volumeSet.getVolumes());
-        this.nodeState = new NodeStateStore(disk, volumeSet.getVolumes());
+    private DiskReplicaStore(NodeRuntime runtime, Configuration configuration) {
+        List<Volume> volumes = new CopyOnWriteArrayList<>();
+        inventory = new Inventory();
+        catalog = new ReplicaCatalog(inventory, volumes);
+        nodeState = new NodeStateStore(inventory, volumes);
+        chooser = new VolumeChooser(inventory, volumes);
+        volumeSet = new VolumeSet(new VolumeContext(runtime, configuration, inventory, catalog, nodeState, volumes));
     }
 
     /**
@@ -51,15 +56,12 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
      */
     public static DiskReplicaStore open(NodeRuntime runtime, Configuration configuration, List<Path> directories)
             throws IOException {
-        Inventory inventory = new Inventory();
-        VolumeSet volumeSet = new VolumeSet(runtime, configuration, inventory, directories.size());
+        DiskReplicaStore store = new DiskReplicaStore(runtime, configuration);
         try {
-            volumeSet.openVolumes(directories);
-            DiskReplicaStore store = new DiskReplicaStore(runtime.getDisk(), inventory, volumeSet);
-            volumeSet.startScans(store.catalog::addScan);
+            store.volumeSet.start(directories);
             return store;
         } catch (RuntimeException e) {
-            volumeSet.close();
+            store.close();
             throw e;
         }
     }
@@ -86,22 +88,28 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
 
     @Override
     public ReplicaWriter createReplica(long blockId, long generationStamp, ChecksumFormat format) throws IOException {
-        synchronized (catalog.getLock(blockId)) {
+        try (var _ = catalog.lockBlock(blockId)) {
             catalog.requireUnfenced(blockId, generationStamp);
             requireAbsent(blockId);
             Volume volume = chooseVolume();
             ReplicaName name = new ReplicaName(blockId, generationStamp, 0, Kind.NEW);
             ReplicaHeader header = ReplicaHeader.createEmpty(blockId, generationStamp, format);
             OpenReplica replica = new OpenReplica(volume, name, header);
-            DiskFile file = volume.runChecked(replica::createFile);
-            return startWriter(replica, file, () -> header.writeSlot(file));
+            DiskFile file = volume.runChecked(() -> volume.runAllocating(0, replica::createFile));
+            return startWriter(
+                    replica,
+                    file,
+                    () -> volume.runAllocating(0, () -> {
+                        header.writeSlot(file);
+                        return header;
+                    }));
         }
     }
 
     @Override
     public ReplicaWriter resumeReplica(long blockId, long minStamp, long newStamp, long minLength, long maxLength)
             throws IOException {
-        synchronized (catalog.getLock(blockId)) {
+        try (var _ = catalog.lockBlock(blockId)) {
             catalog.requireUnfenced(blockId, newStamp);
             Replica replica = catalog.getUsableReplica(blockId, minStamp, newStamp);
             // Only an append by a client that does not ask for a new stamp reuses the current one.
@@ -122,7 +130,9 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     @Override
     public ReplicaWriter createCopy(long blockId, long generationStamp, ChecksumFormat format) throws IOException {
         Replica existing = inventory.findReplica(blockId);
-        Volume volume = existing == null ? chooseVolume() : catalog.getVolume(existing);
+        Volume volume = existing == null || inventory.getState(existing.volumeIndex()) == VolumeState.FULL
+                ? chooseVolume()
+                : catalog.getVolume(existing);
         ReplicaName name = new ReplicaName(blockId, generationStamp, copyCount.incrementAndGet(), Kind.COPY);
         OpenReplica copy = new OpenReplica(volume, name, ReplicaHeader.createEmpty(blockId, generationStamp, format));
         return new DiskReplicaWriter(
@@ -136,7 +146,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
 
     @Override
     public ReplicaReader openClientReader(long blockId, long minStamp) throws IOException {
-        synchronized (catalog.getLock(blockId)) {
+        try (var _ = catalog.lockBlock(blockId)) {
             RecentDeletions.Deletion deletion = catalog.findDeletion(blockId, minStamp);
             return deletion == null ? openReader(blockId, minStamp) : DiskReplicaReader.openDeleted(catalog, deletion);
         }
@@ -144,7 +154,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
 
     @Override
     public OptionalLong getVisibleLength(long blockId, long minStamp) throws IOException {
-        synchronized (catalog.getLock(blockId)) {
+        try (var _ = catalog.lockBlock(blockId)) {
             RecentDeletions.Deletion deletion = catalog.findDeletion(blockId, minStamp);
             Replica replica =
                     deletion == null ? catalog.getUsableReplica(blockId, minStamp, Long.MAX_VALUE) : deletion.replica();
@@ -158,7 +168,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
 
     @Override
     public FencedReplica fenceReplica(long blockId, long recoveryStamp) throws IOException {
-        synchronized (catalog.getLock(blockId)) {
+        try (var _ = catalog.lockBlock(blockId)) {
             catalog.requireUnfenced(blockId, recoveryStamp);
             catalog.setFence(blockId, recoveryStamp);
             Replica replica = catalog.getReplica(blockId);
@@ -178,7 +188,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
                 throw e;
             }
         }
-        synchronized (catalog.getLock(blockId)) {
+        try (var _ = catalog.lockBlock(blockId)) {
             OpenReplica open = catalog.findOpenReplica(blockId);
             return new FencedReplica(catalog.getReplica(blockId), open != null && open.isRestarted());
         }
@@ -186,7 +196,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
 
     @Override
     public Replica finalizeRecovery(long blockId, long recoveryStamp, long length) throws IOException {
-        synchronized (catalog.getLock(blockId)) {
+        try (var _ = catalog.lockBlock(blockId)) {
             Replica replica = catalog.getUsableReplica(blockId, 0, recoveryStamp);
             boolean recovered = replica.generationStamp() == recoveryStamp;
             if (recovered && replica.state() == ReplicaState.FINALIZED && replica.length() == length) {
@@ -228,7 +238,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
 
     @Override
     public void deleteReplica(long blockId, long generationStamp) throws IOException {
-        synchronized (catalog.getLock(blockId)) {
+        try (var _ = catalog.lockBlock(blockId)) {
             Replica replica = catalog.getReplica(blockId);
             if (replica.generationStamp() != generationStamp) {
                 throw new ReplicaException(Reason.MISMATCH, replica + " does not have the stamp " + generationStamp);
@@ -247,7 +257,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
         try (ReplicaReader reader = openReader(survivor.blockId(), survivor.generationStamp())) {
             reader.verifyRange(0, Long.MAX_VALUE);
         }
-        synchronized (catalog.getLock(survivor.blockId())) {
+        try (var _ = catalog.lockBlock(survivor.blockId())) {
             if (survivor.equals(catalog.findReplica(survivor.blockId()))) {
                 catalog.trashDuplicates(survivor);
             }
@@ -258,7 +268,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     public List<TrashedReplica> listTrash() throws IOException {
         List<TrashedReplica> replicas = new ArrayList<>();
         for (Volume volume : volumeSet.getVolumes()) {
-            if (volume.getState().isServing()) {
+            if (volume.isServing()) {
                 volume.runChecked(volume.getTrash()::listEntries).forEach(entry -> replicas.add(entry.toReplica()));
             }
         }
@@ -270,7 +280,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
         long blockId = trashed.replica().blockId();
         Volume volume = catalog.getVolume(trashed.replica());
         Trash.Entry entry = Objects.requireNonNull(volume.getTrash().parseEntry(trashed.fileName()));
-        synchronized (catalog.getLock(blockId)) {
+        try (var _ = catalog.lockBlock(blockId)) {
             requireAbsent(blockId);
             return volume.runChecked(() -> {
                 try {
@@ -304,7 +314,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     }
 
     private Volume chooseVolume() throws ReplicaException {
-        return volumeSet.getVolumes().get(inventory.chooseVolume());
+        return catalog.getVolume(chooser.chooseVolumeIndex());
     }
 
     private void requireAbsent(long blockId) throws ReplicaException {

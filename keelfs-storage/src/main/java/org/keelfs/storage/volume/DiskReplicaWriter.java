@@ -2,6 +2,7 @@ package org.keelfs.storage.volume;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.Replica;
@@ -25,7 +26,8 @@ final class DiskReplicaWriter implements ReplicaWriter {
     /** False for a copy until its first sync. */
     private boolean listed;
 
-    private boolean failed;
+    private volatile boolean failed;
+    private final AtomicBoolean closed = new AtomicBoolean();
 
     DiskReplicaWriter(ReplicaCatalog catalog, OpenReplica replica, DiskFile file) {
         this.catalog = catalog;
@@ -35,6 +37,7 @@ final class DiskReplicaWriter implements ReplicaWriter {
         this.blockId = replica.getName().blockId();
         this.generationStamp = replica.toReplica().generationStamp();
         this.listed = replica.getName().kind() != ReplicaName.Kind.COPY;
+        volume.getWriterCount().incrementAndGet();
     }
 
     @Override
@@ -55,7 +58,10 @@ final class DiskReplicaWriter implements ReplicaWriter {
                         Reason.MISMATCH, "Cannot write at offset " + offset + " of " + replica.toReplica());
             }
             if (offset + data.remaining() > replica.getLength()) {
-                replica.appendPacket(file, offset, data, checksums, format);
+                return volume.runAllocating(data.remaining(), () -> {
+                    replica.appendPacket(file, offset, data, checksums, format);
+                    return replica;
+                });
             }
             return replica;
         });
@@ -92,18 +98,21 @@ final class DiskReplicaWriter implements ReplicaWriter {
 
     @Override
     public void close() {
-        synchronized (catalog.getLock(blockId)) {
-            failed = true;
-            try (file) {
-                if (!listed && replica.getName().kind() == ReplicaName.Kind.COPY) {
-                    volume.deleteFile(replica.getName());
-                } else if (catalog.findWriter(blockId) == this) {
-                    catalog.stopWriter(blockId);
-                    catalog.publishReplica(replica);
-                }
-            } catch (IOException e) {
-                LOG.warn("Cannot release the writer of block {}: {}", blockId, e.toString());
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        failed = true;
+        volume.getWriterCount().decrementAndGet();
+        try (file;
+                var _ = catalog.lockBlock(blockId)) {
+            if (!listed && replica.getName().kind() == ReplicaName.Kind.COPY) {
+                volume.deleteFile(replica.getName());
+            } else if (catalog.findWriter(blockId) == this) {
+                catalog.stopWriter(blockId);
+                catalog.publishReplica(replica);
             }
+        } catch (IOException e) {
+            LOG.warn("Cannot release the writer of block {}: {}", blockId, e.toString());
         }
     }
 
@@ -122,7 +131,7 @@ final class DiskReplicaWriter implements ReplicaWriter {
         }
         if (existing != null && existing.volumeIndex() != volume.getIndex()) {
             catalog.trashFile(existing);
-            catalog.forgetReplica(existing);
+            catalog.unlistReplica(existing);
         } else if (existing != null && !catalog.getName(existing).equals(replica.getName())) {
             catalog.trashFile(existing);
         }
@@ -145,14 +154,15 @@ final class DiskReplicaWriter implements ReplicaWriter {
     }
 
     private <T> T runStep(Volume.Operation<T> step) throws IOException {
-        synchronized (catalog.getLock(blockId)) {
+        try (var _ = catalog.lockBlock(blockId)) {
             if (failed || (listed && catalog.findWriter(blockId) != this)) {
                 throw new ReplicaException(
                         Reason.FENCED,
                         "The writer of block " + blockId + " with stamp " + generationStamp + " was stopped");
             }
-            if (!volume.getState().isServing()) {
-                throw new ReplicaException(Reason.VOLUME_UNAVAILABLE, "The volume of block " + blockId + " has failed");
+            if (!volume.isServing()) {
+                throw new ReplicaException(
+                        Reason.VOLUME_UNAVAILABLE, "The volume of block " + blockId + " is out of service");
             }
             try {
                 return volume.runChecked(step);

@@ -1,10 +1,10 @@
 package org.keelfs.storage.volume;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,10 +19,9 @@ final class DuplicateFiles {
 
     private final Map<Long, List<Duplicate>> duplicatesByBlockId = new ConcurrentHashMap<>();
 
-    /** Called before the volumes enter service. */
     void addFile(Volume volume, ReplicaName name) {
         duplicatesByBlockId
-                .computeIfAbsent(name.blockId(), _ -> new ArrayList<>())
+                .computeIfAbsent(name.blockId(), _ -> new CopyOnWriteArrayList<>())
                 .add(new Duplicate(volume, name));
     }
 
@@ -37,7 +36,7 @@ final class DuplicateFiles {
     void trashFiles(Volume listedVolume, ReplicaName listedName) throws IOException {
         for (Duplicate duplicate : duplicatesByBlockId.getOrDefault(listedName.blockId(), List.of())) {
             Volume volume = duplicate.volume();
-            if (volume.getState().isServing() && !duplicate.equals(new Duplicate(listedVolume, listedName))) {
+            if (volume.isServing() && !duplicate.equals(new Duplicate(listedVolume, listedName))) {
                 volume.trashFile(duplicate.name(), duplicate.name());
                 LOG.info("Moved the duplicate {} on volume {} to the trash", duplicate.name(), volume.getIndex());
             }

@@ -1,9 +1,11 @@
 package org.keelfs.storage.volume;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.storage.replica.InventoryListener;
 import org.keelfs.storage.replica.InventorySnapshot;
 import org.keelfs.storage.replica.Replica;
@@ -20,17 +22,19 @@ final class Inventory {
     private static final Logger LOG = LoggerFactory.getLogger(Inventory.class);
 
     private static final class VolumeEntry {
-        final long volumeId;
+        final Path directory;
+        long volumeId;
         ReplicaTable table;
         VolumeState state = VolumeState.SCANNING;
         String problem = "";
         long capacityBytes;
         long availableBytes;
         boolean full;
+        boolean slow;
         int scannedReplicaCount;
 
-        VolumeEntry(int volumeIndex, long volumeId) {
-            this.volumeId = volumeId;
+        VolumeEntry(int volumeIndex, Path directory) {
+            this.directory = directory;
             this.table = new ReplicaTable(volumeIndex);
         }
     }
@@ -38,12 +42,17 @@ final class Inventory {
     private final List<VolumeEntry> volumes = new ArrayList<>();
     private final List<InventoryListener> listeners = new ArrayList<>();
     private long changeNumber;
-    private int lastChosenIndex = -1;
 
     /** Adds a volume in state SCANNING, and returns its index. */
-    synchronized int addVolume(long volumeId) {
-        volumes.add(new VolumeEntry(volumes.size(), volumeId));
+    synchronized int addVolume(Path directory) {
+        volumes.add(new VolumeEntry(volumes.size(), directory));
         return volumes.size() - 1;
+    }
+
+    /** Sets the id that a volume has at start-up. */
+    synchronized void setVolumeId(int volumeIndex, long volumeId) {
+        requireUniqueId(volumeIndex, volumeId);
+        volumes.get(volumeIndex).volumeId = volumeId;
     }
 
     synchronized void addListener(InventoryListener listener) {
@@ -87,23 +96,15 @@ final class Inventory {
                 "Block " + blockId + " is on no working volume, but a volume is unavailable");
     }
 
-    /** Chooses the next volume with space, in rotation. */
-    synchronized int chooseVolume() throws ReplicaException {
-        requireScanned();
-        for (int attempt = 0; attempt < volumes.size(); attempt++) {
-            lastChosenIndex = (lastChosenIndex + 1) % volumes.size();
-            if (volumes.get(lastChosenIndex).state == VolumeState.HEALTHY) {
-                return lastChosenIndex;
-            }
-        }
-        throw new ReplicaException(Reason.NO_SPACE, "All " + volumes.size() + " volumes are full or unavailable");
-    }
-
     synchronized void putReplica(Replica replica) throws ReplicaException {
         VolumeEntry volume = volumes.get(replica.volumeIndex());
         if (!volume.state.isServing()) {
             throw new ReplicaException(
-                    Reason.VOLUME_UNAVAILABLE, "The volume of block " + replica.blockId() + " has failed");
+                    Reason.VOLUME_UNAVAILABLE, "The volume of block " + replica.blockId() + " is out of service");
+        }
+        Replica listed = findReplica(replica.blockId());
+        if (listed != null && listed.volumeIndex() != replica.volumeIndex()) {
+            throw new ReplicaException(Reason.EXISTS, "A volume has returned with " + listed);
         }
         publishChange(replica, volume.table.putReplica(replica), replica);
     }
@@ -119,12 +120,36 @@ final class Inventory {
         volumes.get(volumeIndex).scannedReplicaCount = replicaCount;
     }
 
-    /** Puts a scanned volume into service, unless it has failed meanwhile. */
-    synchronized void installTable(int volumeIndex, ReplicaTable table) {
+    /** Puts a scanned volume into service. Another {@code volumeId} than before means that the disk was replaced. */
+    synchronized void installTable(int volumeIndex, long volumeId, ReplicaTable table) {
         VolumeEntry volume = volumes.get(volumeIndex);
-        if (volume.state == VolumeState.SCANNING) {
-            volume.table = table;
-            changeState(volumeIndex, volume.full ? VolumeState.FULL : VolumeState.HEALTHY);
+        if (volume.volumeId != volumeId && volume.state == VolumeState.TIMED_OUT) {
+            changeState(volumeIndex, VolumeState.FAILED);
+        }
+        volume.volumeId = volumeId;
+        volume.table = table;
+        volume.problem = "";
+        changeState(volumeIndex, volume.full ? VolumeState.FULL : VolumeState.HEALTHY);
+    }
+
+    /** Throws if a volume other than {@code volumeIndex} has {@code volumeId}. */
+    synchronized void requireUniqueId(int volumeIndex, long volumeId) {
+        for (int index = 0; index < volumes.size(); index++) {
+            if (index != volumeIndex && volumes.get(index).volumeId == volumeId) {
+                throw new ConfigurationException("Volume '" + volumes.get(volumeIndex).directory
+                        + "' is listed twice or is a copy of another volume: both have the id " + volumeId);
+            }
+        }
+    }
+
+    synchronized void setSlow(int volumeIndex, boolean slow) {
+        VolumeEntry volume = volumes.get(volumeIndex);
+        if (volume.slow != slow) {
+            volume.slow = slow;
+            if (volume.state.isServing()) {
+                LOG.warn("Volume {} is {}", volumeIndex, slow ? "slow" : "no longer slow");
+                listeners.forEach(listener -> listener.onVolumeChanged(getStatus(volumeIndex)));
+            }
         }
     }
 
@@ -138,12 +163,15 @@ final class Inventory {
         }
     }
 
-    /** Takes a volume out of service, as MISSING or FAILED, until the process restarts. */
+    /** Takes a volume out of service. One that is out of service already keeps its state, and gets the new problem. */
     synchronized void retireVolume(int volumeIndex, VolumeState state, String problem) {
         VolumeEntry volume = volumes.get(volumeIndex);
-        if (volume.problem.isEmpty()) {
+        boolean wasInService = volume.problem.isEmpty();
+        if (!problem.equals(volume.problem)) {
             LOG.error("Volume {} is out of service: {}", volumeIndex, problem);
             volume.problem = problem;
+        }
+        if (wasInService) {
             volume.table = new ReplicaTable(volumeIndex);
             changeState(volumeIndex, state);
         }
@@ -168,7 +196,7 @@ final class Inventory {
                 volume.table.getUsedBytes(),
                 serving ? volume.availableBytes : 0,
                 volume.state == VolumeState.SCANNING ? volume.scannedReplicaCount : volume.table.getReplicaCount(),
-                volume.problem);
+                serving && volume.slow ? volume.directory + ": disk operations are slow" : volume.problem);
     }
 
     private void changeState(int volumeIndex, VolumeState state) {

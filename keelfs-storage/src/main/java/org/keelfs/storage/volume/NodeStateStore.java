@@ -2,48 +2,104 @@ package org.keelfs.storage.volume;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.DiskFile;
+import org.keelfs.core.runtime.StallScope;
+import org.keelfs.storage.order.proto.SavedLogPosition;
 import org.keelfs.storage.proto.NodeStateCopy;
 import org.keelfs.storage.replica.VolumeState;
+import org.keelfs.storage.replica.VolumeStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The node's small durable record, copied to every volume so that it outlives any of them. Thread-safe. */
+/**
+ * The node's small durable record, copied to every volume so that it outlives any of them. A volume has two files of a
+ * fixed size, which are overwritten in turn. So a save needs no free space, and a torn write leaves one intact. No lock is
+ * held during I/O.
+ */
 final class NodeStateStore {
     private static final Logger LOG = LoggerFactory.getLogger(NodeStateStore.class);
+    private static final int PADDED_BYTES = 120;
 
-    private final Disk disk;
+    private final Inventory inventory;
     private final List<Volume> volumes;
+    private final List<Volume> damagedVolumes = new CopyOnWriteArrayList<>();
+    private final AtomicLong lastSequence = new AtomicLong();
     private volatile NodeStateCopy current = NodeStateCopy.getDefaultInstance();
-    private long lastSequence;
 
-    /** Loads the newest copy. If there are only damaged copies, the volumes that hold them fail. */
-    NodeStateStore(Disk disk, List<Volume> volumes) {
-        this.disk = disk;
+    NodeStateStore(Inventory inventory, List<Volume> volumes) {
+        this.inventory = inventory;
         this.volumes = volumes;
-        List<Volume> damagedVolumes = new ArrayList<>();
-        for (Volume volume : getWorkingVolumes()) {
-            try {
-                NodeStateCopy copy =
-                        RecordFile.readRecord(disk, volume.getLayout().getNodeStateFile(), NodeStateCopy.parser());
-                if (copy.getSequence() > lastSequence) {
-                    lastSequence = copy.getSequence();
-                    current = copy;
-                }
-            } catch (NoSuchFileException e) {
-                LOG.debug(
-                        "Volume '{}' has no node state yet", volume.getLayout().root());
-            } catch (IOException e) {
-                LOG.warn("Cannot read a copy of the node state: {}", e.toString());
-                damagedVolumes.add(volume);
+    }
+
+    /** Reads a volume's copy at start-up. The newest becomes the state. */
+    void loadCopy(Volume volume) {
+        try {
+            NodeStateCopy copy = readCopy(volume);
+            if (copy.getSequence() > lastSequence.get()) {
+                lastSequence.set(copy.getSequence());
+                current = copy;
             }
+        } catch (IOException e) {
+            LOG.warn("Cannot read a copy of the node state: {}", e.toString());
+            damagedVolumes.add(volume);
         }
-        if (lastSequence == 0) {
+    }
+
+    /** Fails the volumes with damaged copies, if {@link #loadCopy} found no other. */
+    void failDamagedVolumes() {
+        if (lastSequence.get() == 0) {
             damagedVolumes.forEach(
                     volume -> volume.failVolume("its node state is damaged and no other volume has one"));
+        }
+    }
+
+    /** Creates the files of a volume that lacks them, while it has space. */
+    void reserveSpace(Volume volume) {
+        try {
+            if (!volume.getDisk().exists(volume.getLayout().getNodeStateFiles().getFirst())) {
+                writeCopy(volume, current);
+            }
+        } catch (IOException e) {
+            LOG.warn(
+                    "Cannot create the node state on volume '{}': {}",
+                    volume.getLayout().root(),
+                    e.toString());
+        }
+    }
+
+    /**
+     * Prepares a volume that joins the running node. It fails while the volume has seen a later epoch than the node, which
+     * could then obey a deposed server's order for that volume's replicas.
+     */
+    void adoptVolume(Volume volume) throws IOException {
+        NodeStateCopy ours = current;
+        NodeStateCopy theirs = ours;
+        try {
+            theirs = readCopy(volume);
+        } catch (IOException e) {
+            if (ours.getSequence() == 0) {
+                throw e;
+            }
+        }
+        if (!theirs.getState().isEmpty() && !theirs.getState().equals(ours.getState())) {
+            requireKnownEpoch(
+                    SavedLogPosition.parseFrom(theirs.getState()), SavedLogPosition.parseFrom(ours.getState()));
+        }
+        lastSequence.accumulateAndGet(theirs.getSequence(), Math::max);
+        try {
+            writeCopy(volume, ours);
+        } catch (IOException e) {
+            if (!volume.getMonitor().isOutOfSpace()) {
+                throw e;
+            }
         }
     }
 
@@ -51,27 +107,97 @@ final class NodeStateStore {
         return current.getState().toByteArray();
     }
 
-    synchronized void saveState(byte[] state) throws IOException {
+    /** Orders wait for a save, so it writes to a slow volume only if no other has taken the state. */
+    void saveState(byte[] state) throws IOException {
         NodeStateCopy copy = NodeStateCopy.newBuilder()
-                .setSequence(++lastSequence)
+                .setSequence(lastSequence.incrementAndGet())
                 .setState(ByteString.copyFrom(state))
                 .build();
-        for (Volume volume : getWorkingVolumes()) {
-            try {
-                RecordFile.writeRecord(disk, volume.getLayout().getNodeStateFile(), copy);
-                current = copy;
-            } catch (IOException e) {
-                volume.examineAfterError(e);
+        List<Volume> instances = List.copyOf(volumes);
+        List<VolumeStatus> targets = inventory.getVolumes().stream()
+                .filter(status -> status.state().isServing() || status.state() == VolumeState.SCANNING)
+                .sorted(Comparator.comparing(VolumeStatus::slow))
+                .toList();
+        boolean saved = false;
+        try (StallScope scope = StallScope.open(() -> {})) {
+            for (VolumeStatus target : targets) {
+                if (!saved || !target.slow()) {
+                    saved |= tryWriteCopy(instances.get(target.volumeIndex()), copy);
+                }
+                if (scope.isStalled()) {
+                    throw new IOException(
+                            "Volume " + target.volumeIndex() + " stalled, so a later save may be running");
+                }
             }
         }
-        if (current != copy) {
+        if (!saved) {
             throw new IOException("None of the " + volumes.size() + " volumes could save the node state");
+        }
+        current = copy;
+    }
+
+    private static void requireKnownEpoch(SavedLogPosition volume, SavedLogPosition node) throws IOException {
+        if (volume.getNamespaceId() != node.getNamespaceId()
+                || volume.getIncarnation() > node.getIncarnation()
+                || (volume.getIncarnation() == node.getIncarnation() && volume.getEpoch() > node.getEpoch())) {
+            throw new IOException(
+                    "the volume has seen namespace id %x, incarnation %d and epoch %d; this node has %x, %d and %d"
+                            .formatted(
+                                    volume.getNamespaceId(),
+                                    volume.getIncarnation(),
+                                    volume.getEpoch(),
+                                    node.getNamespaceId(),
+                                    node.getIncarnation(),
+                                    node.getEpoch()));
         }
     }
 
-    private List<Volume> getWorkingVolumes() {
-        return volumes.stream()
-                .filter(volume -> volume.getState().isServing() || volume.getState() == VolumeState.SCANNING)
-                .toList();
+    /** Returns the newer intact copy, or the default instance if no file exists. */
+    private static NodeStateCopy readCopy(Volume volume) throws IOException {
+        List<NodeStateCopy> copies = new ArrayList<>();
+        IOException failure = null;
+        for (Path file : volume.getLayout().getNodeStateFiles()) {
+            try {
+                if (volume.getDisk().exists(file)) {
+                    copies.add(RecordFile.readRecord(volume.getDisk(), file, NodeStateCopy.parser()));
+                }
+            } catch (IOException e) {
+                failure = e;
+            }
+        }
+        if (failure != null && (copies.isEmpty() || volume.getDisk().isRevoked())) {
+            throw failure;
+        }
+        return copies.stream()
+                .max(Comparator.comparingLong(NodeStateCopy::getSequence))
+                .orElse(NodeStateCopy.getDefaultInstance());
+    }
+
+    private static boolean tryWriteCopy(Volume volume, NodeStateCopy copy) {
+        try {
+            writeCopy(volume, copy);
+            return true;
+        } catch (IOException e) {
+            volume.examineAfterError(e);
+            return false;
+        }
+    }
+
+    private static void writeCopy(Volume volume, NodeStateCopy copy) throws IOException {
+        NodeStateCopy.Builder padded = copy.toBuilder().clearPadding();
+        padded.setPadding(ByteString.copyFrom(
+                new byte[Math.max(1, PADDED_BYTES - padded.build().getSerializedSize())]));
+        byte[] contents = RecordFile.encodeRecord(padded.build());
+        Disk disk = volume.getDisk();
+        for (Path path : volume.getLayout().getNodeStateFiles()) {
+            if (disk.exists(path) && disk.getSize(path) == contents.length) {
+                try (DiskFile file = disk.open(path, Disk.OpenMode.WRITE)) {
+                    file.write(ByteBuffer.wrap(contents), 0);
+                    file.sync();
+                }
+            } else {
+                disk.replaceFile(path, contents);
+            }
+        }
     }
 }

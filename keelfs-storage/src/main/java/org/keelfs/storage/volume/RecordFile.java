@@ -13,11 +13,15 @@ final class RecordFile {
     private RecordFile() {}
 
     static void writeRecord(Disk disk, Path file, MessageLite message) throws IOException {
+        disk.replaceFile(file, encodeRecord(message));
+    }
+
+    static byte[] encodeRecord(MessageLite message) {
         byte[] payload = message.toByteArray();
         ByteBuffer contents = ByteBuffer.allocate(Integer.BYTES + payload.length)
                 .putInt(ChecksumFormat.DEFAULT.computeChecksum(ByteBuffer.wrap(payload)))
                 .put(payload);
-        disk.replaceFile(file, contents.array());
+        return contents.array();
     }
 
     static <M> M readRecord(Disk disk, Path file, Parser<M> parser) throws IOException {

@@ -1,5 +1,7 @@
 package org.keelfs.storage.volume;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -8,11 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.keelfs.core.BlockId;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
+import org.keelfs.storage.replica.InventorySnapshot;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaException.Reason;
@@ -28,15 +29,13 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaCatalog {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaCatalog.class);
-    private static final int LOCK_COUNT = 1024;
 
     /** Evicting a fence is as safe as a restart: the recovery that set it fails and is repeated. */
     private static final int MAX_FENCE_COUNT = 4096;
 
     private final Inventory inventory;
     private final List<Volume> volumes;
-    private final Object[] locks =
-            Stream.generate(Object::new).limit(LOCK_COUNT).toArray();
+    private final LockTable locks = new LockTable();
     private final Map<Long, OpenReplica> openReplicas = new ConcurrentHashMap<>();
     private final Map<Long, ReplicaWriter> writers = new ConcurrentHashMap<>();
     private final SequencedMap<Long, Long> fenceStamps = new LinkedHashMap<>();
@@ -48,12 +47,16 @@ final class ReplicaCatalog {
         this.volumes = volumes;
     }
 
-    Object getLock(long blockId) {
-        return locks[Math.floorMod(BlockId.getSlot(blockId), LOCK_COUNT)];
+    LockTable.Lock lockBlock(long blockId) throws IOException {
+        return locks.acquire(blockId);
     }
 
-    Volume getVolume(Replica replica) {
-        return volumes.get(replica.volumeIndex());
+    Volume getVolume(Replica replica) throws ReplicaException {
+        return getVolume(replica.volumeIndex());
+    }
+
+    Volume getVolume(int volumeIndex) throws ReplicaException {
+        return requireServing(volumes.get(volumeIndex));
     }
 
     /** Returns the block's replica with its exact length, or null. */
@@ -65,7 +68,16 @@ final class ReplicaCatalog {
     }
 
     Replica getReplica(long blockId) throws ReplicaException {
-        Replica listed = inventory.getReplica(blockId);
+        Replica listed;
+        try {
+            listed = inventory.getReplica(blockId);
+        } catch (ReplicaException e) {
+            if (volumes.stream().anyMatch(volume -> volume.getSuspects().isRecentlyMissing(blockId))) {
+                throw new ReplicaException(
+                        Reason.VOLUME_UNAVAILABLE, "The file of block " + blockId + " has disappeared, and may return");
+            }
+            throw e;
+        }
         OpenReplica open = openReplicas.get(blockId);
         return open == null ? listed : open.toReplica();
     }
@@ -88,10 +100,51 @@ final class ReplicaCatalog {
         return openReplicas.get(blockId);
     }
 
-    /** Registers the open replicas and the duplicates that a start-up scan found. */
-    void addScan(VolumeScanner scan) {
-        openReplicas.putAll(scan.getOpenReplicas());
-        scan.getDuplicateNames().forEach(name -> duplicates.addFile(scan.getVolume(), name));
+    /**
+     * Puts a scanned volume into service, unless it was retired meanwhile. Of a block that another volume lists too, the
+     * worse replica becomes a duplicate. It takes the locks of such blocks itself.
+     */
+    void installScan(VolumeScanner scan, long volumeId) throws IOException {
+        for (LongList conflicts = tryInstallScan(scan, volumeId);
+                !conflicts.isEmpty();
+                conflicts = tryInstallScan(scan, volumeId)) {
+            for (long blockId : conflicts) {
+                try (var _ = lockBlock(blockId)) {
+                    Replica listed = findReplica(blockId);
+                    if (listed != null && scan.resolveDuplicate(listed)) {
+                        addDuplicate(getVolume(listed), getName(listed));
+                        unlistReplica(listed);
+                    }
+                }
+            }
+        }
+    }
+
+    /** Puts a scanned volume into service whose blocks no other volume lists, unless it was retired meanwhile. */
+    void installDisjointScan(VolumeScanner scan, long volumeId) {
+        Volume volume = scan.getVolume();
+        synchronized (inventory) {
+            if (volume.getDisk().isRevoked()) {
+                return;
+            }
+            inventory.requireUniqueId(volume.getIndex(), volumeId);
+            openReplicas.forEach((blockId, open) -> {
+                if (open.getVolume().getMonitor().isRetired()) {
+                    ReplicaWriter writer = writers.get(blockId);
+                    if (openReplicas.remove(blockId, open) && writer != null) {
+                        writers.remove(blockId, writer);
+                    }
+                }
+            });
+            openReplicas.putAll(scan.getOpenReplicas());
+            scan.getDuplicateNames().forEach(name -> addDuplicate(volume, name));
+            volume.markInstalled();
+            inventory.installTable(volume.getIndex(), volumeId, scan.getTable());
+        }
+    }
+
+    void addDuplicate(Volume volume, ReplicaName name) {
+        duplicates.addFile(volume, name);
     }
 
     List<Long> getDuplicatedBlockIds() {
@@ -108,7 +161,8 @@ final class ReplicaCatalog {
         RecentDeletions.Deletion deletion = recentDeletions.findDeletion(blockId);
         return deletion != null
                         && deletion.replica().generationStamp() >= minStamp
-                        && getVolume(deletion.replica()).getState().isServing()
+                        && volumes.get(deletion.replica().volumeIndex()).isServing()
+                        && inventory.findReplica(blockId) == null
                 ? deletion
                 : null;
     }
@@ -119,7 +173,9 @@ final class ReplicaCatalog {
             return volume.runChecked(() -> volume.openFile(getName(replica), mode));
         } catch (NoSuchFileException e) {
             LOG.error("The file of {} has disappeared", replica);
-            forgetReplica(replica);
+            ReplicaName name = getName(replica);
+            unlistReplica(replica);
+            volume.getSuspects().addSuspect(replica, name);
             throw e;
         }
     }
@@ -140,6 +196,7 @@ final class ReplicaCatalog {
 
     /** Lists the current state of {@code replica}, which may be finalized. */
     Replica publishReplica(OpenReplica replica) throws ReplicaException {
+        requireServing(replica.getVolume());
         Replica entry = replica.toReplica();
         listReplica(entry, entry.state() == ReplicaState.OPEN ? replica : null);
         return entry;
@@ -149,6 +206,11 @@ final class ReplicaCatalog {
         if (!entry.equals(inventory.findReplica(entry.blockId()))) {
             inventory.putReplica(entry);
             recentDeletions.removeDeletion(entry.blockId());
+            SuspectReplicas suspects = volumes.get(entry.volumeIndex()).getSuspects();
+            suspects.removeSuspect(entry.blockId());
+            if (entry.state() == ReplicaState.CORRUPT) {
+                suspects.addSuspect(entry, ReplicaName.of(entry));
+            }
         }
         if (open == null) {
             openReplicas.remove(entry.blockId());
@@ -181,7 +243,7 @@ final class ReplicaCatalog {
         OpenReplica open = openReplicas.get(replica.blockId());
         trashDuplicates(replica);
         Path trashFile = trashFile(replica);
-        forgetReplica(replica);
+        unlistReplica(replica);
         if (trashFile != null && replica.state() != ReplicaState.CORRUPT && (open == null || !open.isRestarted())) {
             recentDeletions.addDeletion(new RecentDeletions.Deletion(replica, open, trashFile));
         }
@@ -197,7 +259,8 @@ final class ReplicaCatalog {
         return getVolume(replica).trashFile(name, trashName);
     }
 
-    void forgetReplica(Replica replica) {
+    void unlistReplica(Replica replica) {
+        volumes.get(replica.volumeIndex()).getSuspects().removeSuspect(replica.blockId());
         stopWriter(replica.blockId());
         openReplicas.remove(replica.blockId());
         inventory.removeReplica(replica);
@@ -240,5 +303,28 @@ final class ReplicaCatalog {
                     Reason.FENCED,
                     "Block " + blockId + " is being recovered with stamp " + fenceStamp + ", above " + generationStamp);
         }
+    }
+
+    /** Returns the scan's blocks that another volume lists, and installs the scan if there are none. */
+    private LongList tryInstallScan(VolumeScanner scan, long volumeId) {
+        LongList conflicts = new LongArrayList();
+        synchronized (inventory) {
+            for (InventorySnapshot cursor = scan.getTable().takeSnapshot(0); cursor.advance(); ) {
+                if (inventory.findReplica(cursor.getBlockId()) != null) {
+                    conflicts.add(cursor.getBlockId());
+                }
+            }
+            if (conflicts.isEmpty()) {
+                installDisjointScan(scan, volumeId);
+            }
+        }
+        return conflicts;
+    }
+
+    private static Volume requireServing(Volume volume) throws ReplicaException {
+        if (!volume.isServing()) {
+            throw new ReplicaException(Reason.VOLUME_UNAVAILABLE, "Volume " + volume.getIndex() + " is out of service");
+        }
+        return volume;
     }
 }

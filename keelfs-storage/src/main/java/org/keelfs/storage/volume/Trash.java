@@ -33,7 +33,7 @@ final class Trash {
     private final long retentionMillis;
 
     /** Held while files leave the trash, which can take long and must not delay {@link #addFile}. */
-    private final Object removalLock = new Object();
+    private final LockTable removalLock = new LockTable();
 
     private long usedBytes;
     private long oldestDeletionMillis = Long.MAX_VALUE;
@@ -67,7 +67,7 @@ final class Trash {
     }
 
     void restoreEntry(Entry entry, Path target) throws IOException {
-        synchronized (removalLock) {
+        try (var _ = removalLock.acquire(volumeIndex)) {
             disk.rename(entry.file(), target);
             disk.syncDirectory(target.resolveSibling(""));
             disk.syncDirectory(directory);
@@ -101,7 +101,7 @@ final class Trash {
     /** Deletes the expired entries, and further ones, oldest first, until {@code neededBytes} are freed. Returns the bytes freed. */
     long purgeEntries(long neededBytes) throws IOException {
         long expiryMillis = clock.wallTimeMillis() - retentionMillis;
-        synchronized (removalLock) {
+        try (var _ = removalLock.acquire(volumeIndex)) {
             if (!beginPurge(expiryMillis, neededBytes)) {
                 return 0;
             }
@@ -121,6 +121,7 @@ final class Trash {
 
     /** Listing a large trash is costly, so entries may outlive their retention by a hundredth of it. */
     private synchronized boolean beginPurge(long expiryMillis, long neededBytes) {
+
         if (neededBytes <= 0 && oldestDeletionMillis > expiryMillis - retentionMillis / 100) {
             return false;
         }

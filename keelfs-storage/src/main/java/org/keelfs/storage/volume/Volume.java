@@ -2,11 +2,12 @@ package org.keelfs.storage.volume;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.disk.Disk;
@@ -14,13 +15,14 @@ import org.keelfs.core.disk.DiskFile;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.VolumeState;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The files of one volume, and the decision whether it is healthy, full or failed. Thread-safe; methods block. */
+/**
+ * The files of one volume, from one scan until it is retired. A volume that returns gets a new instance, so no earlier
+ * reader or writer can reach it. Thread-safe; methods block.
+ */
 final class Volume {
-    private static final Logger LOG = LoggerFactory.getLogger(Volume.class);
-    private static final int PROBE_BYTES = 4096;
+    /** Covers the directory, header and checksum pages that one operation can allocate. */
+    private static final int OVERHEAD_BYTES = 64 << 10;
 
     /** A disk operation. */
     interface Operation<T> {
@@ -29,33 +31,46 @@ final class Volume {
 
     private final int index;
     private final VolumeLayout layout;
-    private final Disk disk;
-    private final Inventory inventory;
+    private final VolumeDisk disk;
+    private final VolumeMonitor monitor;
     private final Trash trash;
     private final SpareFiles spareFiles;
-    private final long maxReservedBytes;
-    private final AtomicBoolean refreshPending = new AtomicBoolean();
-    private @Nullable DiskFile probeFile;
+    private final SuspectReplicas suspects;
+    private final Executor worker;
+    private final AtomicBoolean checkPending = new AtomicBoolean();
+    private final AtomicInteger writerCount = new AtomicInteger();
+    private final Queue<Closeable> heldFiles = new ConcurrentLinkedQueue<>();
+    private volatile boolean installed;
 
-    Volume(
-            int index,
-            VolumeLayout layout,
-            NodeRuntime runtime,
-            Configuration configuration,
-            Inventory inventory,
-            Executor workers) {
-        this.spareFiles = new SpareFiles(runtime.getDisk(), workers);
+    Volume(int index, VolumeLayout layout, NodeRuntime runtime, Configuration configuration, Inventory inventory) {
         this.index = index;
         this.layout = layout;
-        this.disk = runtime.getDisk();
-        this.inventory = inventory;
-        this.trash = new Trash(
-                disk,
-                runtime.getClock(),
-                index,
-                layout.getTrashDirectory(),
-                configuration.get(VolumeSettings.TRASH_RETENTION));
-        this.maxReservedBytes = configuration.get(VolumeSettings.RESERVED_BYTES);
+        monitor = new VolumeMonitor(index, layout, runtime, configuration, inventory);
+        disk = monitor.getDisk();
+        trash = monitor.getTrash();
+        worker = runtime.getWorkerPool("volume-" + index, 1);
+        spareFiles = new SpareFiles(disk, worker);
+        suspects = new SuspectReplicas(runtime.getClock());
+    }
+
+    VolumeDisk getDisk() {
+        return disk;
+    }
+
+    VolumeMonitor getMonitor() {
+        return monitor;
+    }
+
+    SuspectReplicas getSuspects() {
+        return suspects;
+    }
+
+    Executor getWorker() {
+        return worker;
+    }
+
+    AtomicInteger getWriterCount() {
+        return writerCount;
     }
 
     int getIndex() {
@@ -79,15 +94,33 @@ final class Volume {
         return spareFiles.adoptFile(layout.getBlockDirectory(name.blockId()), name.toString());
     }
 
-    VolumeState getState() {
-        return inventory.getState(index);
+    boolean isServing() {
+        return installed && !disk.isRevoked();
+    }
+
+    void markInstalled() {
+        installed = true;
+    }
+
+    /** Fails on a read-only file system, and if another process has the lock. */
+    void lockDirectory() throws IOException {
+        heldFiles.add(disk.lockDirectory(layout.root()));
+        heldFiles.add(monitor.openProbeFile());
+    }
+
+    /** Releases the lock and the files that nobody uses, so that the disk can be unmounted. */
+    void releaseFiles() throws IOException {
+        for (Closeable file = heldFiles.poll(); file != null; file = heldFiles.poll()) {
+            file.close();
+        }
+        disk.closeRemainingFiles();
     }
 
     DiskFile openFile(ReplicaName name, Disk.OpenMode mode) throws IOException {
         return disk.open(layout.getReplicaFile(name), mode);
     }
 
-    /** Moves a file to the trash as {@code trashName}. Returns its new path, or null if the file was absent. */
+    /** Moves a file to the trash as {@code trashName}. Returns its new path, or null if the file is gone. */
     @Nullable
     Path trashFile(ReplicaName name, ReplicaName trashName) throws IOException {
         try {
@@ -95,7 +128,11 @@ final class Volume {
         } catch (IOException e) {
             examineAfterError(e);
             if (disk.exists(layout.getReplicaFile(name))) {
-                throw e;
+                if (!monitor.isOutOfSpace()) {
+                    throw e;
+                }
+                // A rename can need a new directory block, and the trash of a full volume is emptied at once anyway.
+                deleteFile(name);
             }
             return null;
         }
@@ -129,77 +166,35 @@ final class Volume {
         }
     }
 
-    /** Opens the file for test writes now, because it is needed when the process may have no descriptor left. */
-    synchronized Closeable openProbeFile() throws IOException {
-        probeFile = disk.open(layout.getProbeFile(), Disk.OpenMode.OVERWRITE);
-        return probeFile;
-    }
-
-    /**
-     * An error can be one bad file, a full disk or a lack of file descriptors. The volume fails only if its identity file
-     * is gone, or if it has space and cannot be written.
-     */
-    synchronized void examineAfterError(IOException error) {
-        LOG.warn("Disk error on volume '{}': {}", layout.root(), error.toString());
-        if (!getState().isServing()) {
-            return;
-        }
+    /** Runs a repeatable {@code operation} that allocates {@code byteCount} bytes, which the trash may be using. */
+    <T> T runAllocating(long byteCount, Operation<T> operation) throws IOException {
         try {
-            refreshSpace();
+            return operation.run();
+        } catch (ReplicaException e) {
+            throw e;
         } catch (IOException e) {
-            LOG.warn("Cannot refresh the free space of volume '{}': {}", layout.root(), e.toString());
-        }
-        try {
-            if (probeFile != null && getUsableBytes(readSpace()) > 2 * PROBE_BYTES) {
-                probeFile.write(ByteBuffer.allocate(PROBE_BYTES), 0);
-                probeFile.sync();
-            }
-        } catch (IOException e) {
-            failVolume(e.toString());
+            monitor.refreshSpace(byteCount + OVERHEAD_BYTES);
+            return operation.run();
         }
     }
 
-    /** Returns false if the previous {@link #runRefresh} has not finished, so that a stuck disk holds one thread. */
-    boolean reserveRefresh() {
-        return getState().isServing() && refreshPending.compareAndSet(false, true);
-    }
-
-    void runRefresh() {
-        try {
-            refreshSpace();
-        } catch (IOException e) {
-            examineAfterError(e);
-        } finally {
-            refreshPending.set(false);
+    void examineAfterError(IOException error) {
+        if (isServing()) {
+            monitor.examineAfterError(error);
         }
     }
 
-    /** Empties the trash as far as needed, and publishes the free space. */
-    void refreshSpace() throws IOException {
-        Disk.Space space = readSpace();
-        if (trash.purgeEntries(2 * getReservedBytes(space) - space.availableBytes()) > 0) {
-            space = readSpace();
+    /** Has the worker check the volume, unless the previous check is unfinished. It never blocks. */
+    void startPeriodicCheck() {
+        if (isServing() && checkPending.compareAndSet(false, true)) {
+            worker.execute(() -> {
+                monitor.runPeriodicCheck();
+                checkPending.set(false);
+            });
         }
-        long usableBytes = getUsableBytes(space);
-        inventory.updateSpace(index, space.capacityBytes(), usableBytes + trash.getUsedBytes(), usableBytes == 0);
     }
 
     void failVolume(String problem) {
-        inventory.retireVolume(index, VolumeState.FAILED, layout.root() + ": " + problem);
-    }
-
-    private Disk.Space readSpace() throws IOException {
-        if (!disk.exists(layout.getIdentityFile())) {
-            throw new NoSuchFileException(layout.getIdentityFile().toString());
-        }
-        return disk.getSpace(layout.root());
-    }
-
-    private long getReservedBytes(Disk.Space space) {
-        return Math.min(maxReservedBytes, space.capacityBytes() / 10);
-    }
-
-    private long getUsableBytes(Disk.Space space) {
-        return Math.max(0, space.availableBytes() - getReservedBytes(space));
+        monitor.retireVolume(VolumeState.FAILED, problem);
     }
 }

@@ -26,8 +26,9 @@ record VolumeLayout(Path root, List<Path> blockDirectories) {
         return root.resolve(IDENTITY_NAME);
     }
 
-    Path getNodeStateFile() {
-        return root.resolve("node-state");
+    /** Returns the two copies in the order of writing. Version 0.1 has only the second. */
+    List<Path> getNodeStateFiles() {
+        return List.of(root.resolve("node-state-2"), root.resolve("node-state"));
     }
 
     Path getProbeFile() {

@@ -1,5 +1,7 @@
 package org.keelfs.storage.volume;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds one volume's inventory at start-up. Of two replicas of a block it lists the better one, and leaves the
+ * Builds one volume's inventory from its files. Of two replicas of a block it lists the better one, and leaves the
  * other file untouched as a {@linkplain DuplicateFiles duplicate}. Not thread-safe.
  */
 final class VolumeScanner {
@@ -38,8 +40,8 @@ final class VolumeScanner {
     private final Map<Long, OpenReplica> openReplicas = new HashMap<>();
     private final List<ReplicaName> duplicateNames = new ArrayList<>();
 
-    VolumeScanner(Disk disk, Volume volume) {
-        this.disk = disk;
+    VolumeScanner(Volume volume) {
+        this.disk = volume.getDisk();
         this.volume = volume;
         this.table = new ReplicaTable(volume.getIndex());
     }
@@ -63,7 +65,7 @@ final class VolumeScanner {
     /** Scans the volume, passing the number of replicas found so far to {@code progressListener}. */
     void scanVolume(IntConsumer progressListener) throws IOException {
         volume.getTrash().loadEntries();
-        volume.refreshSpace();
+        volume.getMonitor().refreshSpace(0);
         for (Path directory : volume.getLayout().blockDirectories()) {
             // The previous process can have died between a rename and its sync.
             disk.syncDirectory(directory);
@@ -80,11 +82,19 @@ final class VolumeScanner {
         while (snapshot.advance()) {
             long blockId = snapshot.getBlockId();
             Replica theirs = other.table.findReplica(blockId);
-            Replica ours = theirs == null ? null : table.findReplica(blockId);
-            if (ours != null && theirs != null) {
-                (isPreferred(ours, theirs) ? other : this).unlistReplica(blockId);
+            if (theirs != null && resolveDuplicate(theirs)) {
+                other.unlistReplica(blockId);
             }
         }
+    }
+
+    /** Returns true if this scan's replica of the block is better than {@code other}, and otherwise unlists it. */
+    boolean resolveDuplicate(Replica other) {
+        boolean preferred = isPreferred(requireNonNull(table.findReplica(other.blockId())), other);
+        if (!preferred) {
+            unlistReplica(other.blockId());
+        }
+        return preferred;
     }
 
     /** Reads a replica file's state, recovering the tail of an open one. */
@@ -131,7 +141,7 @@ final class VolumeScanner {
         }
     }
 
-    /** One unreadable sector condemns its replica, not the volume. */
+    /** One unreadable sector makes its replica corrupt, and does not fail the volume. */
     private static @Nullable TailRecovery examineReadableFile(DiskFile file, ReplicaName name) {
         try {
             return TailRecovery.examineFile(file, name);
@@ -147,6 +157,9 @@ final class VolumeScanner {
         if (existing == null || isPreferred(loaded.replica(), existing)) {
             unlistReplica(blockId);
             table.putReplica(loaded.replica());
+            if (loaded.replica().state() == ReplicaState.CORRUPT) {
+                volume.getSuspects().addSuspect(loaded.replica(), ReplicaName.of(loaded.replica()));
+            }
             if (loaded.openReplica() != null) {
                 openReplicas.put(blockId, loaded.openReplica());
             }
@@ -158,6 +171,7 @@ final class VolumeScanner {
     private void unlistReplica(long blockId) {
         Replica replica = table.removeReplica(blockId);
         if (replica != null) {
+            volume.getSuspects().removeSuspect(blockId);
             addDuplicate(replica, openReplicas.remove(blockId));
         }
     }

@@ -2,174 +2,164 @@ package org.keelfs.storage.volume;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.keelfs.core.config.ClusterSettings;
-import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
-import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.storage.replica.VolumeState;
 import org.keelfs.storage.replica.VolumeStatus;
 
-/** Opens, scans and watches a node's volumes. */
+/** Opens and scans a node's volumes at start-up, and runs their timers. */
 final class VolumeSet implements Closeable {
-    private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MIN_TICK_INTERVAL = Duration.ofMillis(1);
 
-    private final NodeRuntime runtime;
-    private final Configuration configuration;
+    private final VolumeContext context;
     private final Inventory inventory;
-    private final Executor workers;
-    private final List<Volume> volumes = new ArrayList<>();
-    private final List<Closeable> openFiles = new ArrayList<>();
+    private final List<Volume> volumes;
+    private final ReplicaReinstater reinstater;
+    private final List<VolumeReopener> reopeners = new ArrayList<>();
     private final List<Cancellable> timers = new ArrayList<>();
     private final List<VolumeScanner> finishedScans = new ArrayList<>();
-    private boolean scansPublished;
+    private volatile boolean scansPublished;
 
-    VolumeSet(NodeRuntime runtime, Configuration configuration, Inventory inventory, int volumeCount) {
-        this.runtime = runtime;
-        this.configuration = configuration;
-        this.inventory = inventory;
-        this.workers = runtime.getWorkerPool("storage-volumes", Math.max(1, volumeCount));
+    VolumeSet(VolumeContext context) {
+        this.context = context;
+        inventory = context.inventory();
+        volumes = context.volumes();
+        reinstater = new ReplicaReinstater(context.catalog(), context.runtime().getWorkerPool("reinstate", 1));
     }
 
     List<Volume> getVolumes() {
         return volumes;
     }
 
-    /** Identifies every volume before it locks any, so that a foreign one is refused without a change. */
-    void openVolumes(List<Path> directories) {
-        for (Path directory : directories) {
-            addVolume(new VolumeLayout(directory));
-        }
-        for (Volume volume : volumes) {
-            if (volume.getState() == VolumeState.SCANNING) {
-                lockVolume(volume);
-            }
-        }
-    }
-
     /**
-     * Scans the volumes in parallel. They enter service together, so that duplicates are resolved before any
-     * operation runs; {@code scanSink} receives each finished scan first.
+     * Identifies every volume before it locks any, so that a foreign one is refused without a change. It then loads the
+     * node state, and starts the scans in parallel.
      */
-    void startScans(Consumer<VolumeScanner> scanSink) {
-        List<VolumeStatus> statuses = inventory.getVolumes();
-        if (statuses.stream().noneMatch(status -> status.state() == VolumeState.SCANNING)) {
-            throw new ConfigurationException("This node has no usable volume: "
-                    + statuses.stream().map(VolumeStatus::problem).collect(Collectors.joining("; ")));
+    void start(List<Path> directories) {
+        for (Path directory : directories) {
+            int volumeIndex = inventory.addVolume(directory);
+            volumes.add(context.createVolume(volumeIndex, new VolumeLayout(directory)));
+            reopeners.add(new VolumeReopener(context, volumeIndex));
         }
-        for (Volume volume : volumes) {
-            if (volume.getState() == VolumeState.SCANNING) {
-                workers.execute(() -> scanVolume(volume, scanSink));
+        EventLoop loop = context.runtime().getEventLoop("control");
+        Duration tickInterval =
+                context.configuration().get(VolumeSettings.DISK_TIMEOUT).dividedBy(VolumeMonitor.TICKS_PER_TIMEOUT);
+        timers.add(loop.scheduleRepeating(
+                Collections.max(List.of(tickInterval, MIN_TICK_INTERVAL)),
+                () -> volumes.forEach(volume -> volume.getMonitor().handleTick())));
+        runOnStartingVolumes(volume -> {
+            long volumeId = context.readVolumeId(volume);
+            if (volumeId != 0) {
+                inventory.setVolumeId(volume.getIndex(), volumeId);
             }
+        });
+        runOnStartingVolumes(this::lockVolume);
+        context.nodeState().failDamagedVolumes();
+        runOnStartingVolumes(context.nodeState()::reserveSpace);
+        if (volumes.stream().noneMatch(this::isStarting)) {
+            throw new ConfigurationException("This node has no usable volume: "
+                    + inventory.getVolumes().stream().map(VolumeStatus::problem).collect(Collectors.joining("; ")));
         }
-        EventLoop loop = runtime.getEventLoop("control");
-        Duration timeout = configuration.get(VolumeSettings.SCAN_TIMEOUT);
-        timers.add(loop.schedule(timeout, () -> failUnfinishedScans(timeout, scanSink)));
-        timers.add(loop.scheduleRepeating(REFRESH_INTERVAL, this::refreshVolumes));
+        volumes.stream()
+                .filter(this::isStarting)
+                .forEach(volume -> volume.getWorker().execute(() -> scanVolume(volume)));
+        Duration scanTimeout = context.configuration().get(VolumeSettings.SCAN_TIMEOUT);
+        timers.add(loop.schedule(scanTimeout, () -> retireUnfinishedScans(scanTimeout)));
+        timers.add(loop.scheduleRepeating(CHECK_INTERVAL, this::checkVolumes));
     }
 
     @Override
     public void close() throws IOException {
         timers.forEach(Cancellable::cancel);
-        for (Closeable file : openFiles) {
-            file.close();
+        for (Volume volume : volumes) {
+            volume.releaseFiles();
         }
     }
 
-    private void addVolume(VolumeLayout layout) {
-        try {
-            String clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
-            long volumeId = VolumeFormatter.readIdentity(runtime.getDisk(), layout, clusterId)
-                    .getVolumeId();
-            if (inventory.getVolumes().stream().anyMatch(status -> status.volumeId() == volumeId)) {
-                throw new ConfigurationException("Volume '" + layout.root()
-                        + "' is listed twice or is a copy of another volume: both have the id " + volumeId);
-            }
-            registerVolume(layout, volumeId);
-        } catch (NoSuchFileException e) {
-            inventory.retireVolume(
-                    registerVolume(layout, 0).getIndex(),
-                    VolumeState.MISSING,
-                    layout.root() + ": it is absent or not formatted; mount it, or run 'keelfs format'");
-        } catch (IOException e) {
-            registerVolume(layout, 0).failVolume(e.toString());
-        }
+    private void runOnStartingVolumes(Consumer<Volume> step) {
+        volumes.stream()
+                .filter(this::isStarting)
+                .forEach(volume -> context.runtime().runUntilStalled(volume.getWorker(), () -> step.accept(volume)));
     }
 
-    private Volume registerVolume(VolumeLayout layout, long volumeId) {
-        Volume volume = new Volume(inventory.addVolume(volumeId), layout, runtime, configuration, inventory, workers);
-        volumes.add(volume);
-        return volume;
-    }
-
-    /** A read-only file system and another process's lock both make the volume unusable. */
     private void lockVolume(Volume volume) {
         try {
-            openFiles.add(runtime.getDisk().lockDirectory(volume.getLayout().root()));
-            openFiles.add(volume.openProbeFile());
+            volume.lockDirectory();
+            context.nodeState().loadCopy(volume);
         } catch (IOException e) {
             volume.failVolume(e.toString());
         }
     }
 
-    private void scanVolume(Volume volume, Consumer<VolumeScanner> scanSink) {
-        VolumeScanner scanner = new VolumeScanner(runtime.getDisk(), volume);
+    private void scanVolume(Volume volume) {
+        VolumeScanner scanner = new VolumeScanner(volume);
         try {
             scanner.scanVolume(replicaCount -> inventory.recordScanProgress(volume.getIndex(), replicaCount));
         } catch (IOException e) {
             volume.failVolume(e.toString());
         }
         synchronized (this) {
-            finishedScans.add(scanner);
-            publishFinishedScans(scanSink);
+            if (!scansPublished) {
+                finishedScans.add(scanner);
+                publishFinishedScans();
+            }
         }
     }
 
-    private synchronized void failUnfinishedScans(Duration timeout, Consumer<VolumeScanner> scanSink) {
+    private synchronized void retireUnfinishedScans(Duration timeout) {
         volumes.stream()
                 .filter(this::isScanRunning)
-                .forEach(volume -> volume.failVolume("its scan exceeded " + timeout.toSeconds() + " s"));
-        publishFinishedScans(scanSink);
+                .forEach(volume -> volume.getMonitor()
+                        .retireVolume(VolumeState.TIMED_OUT, "its scan exceeded " + timeout.toSeconds() + " s"));
+        publishFinishedScans();
     }
 
-    private synchronized void publishFinishedScans(Consumer<VolumeScanner> scanSink) {
+    /** The volumes enter service together, so that duplicates are resolved before any operation runs. */
+    private synchronized void publishFinishedScans() {
         if (scansPublished || volumes.stream().anyMatch(this::isScanRunning)) {
             return;
         }
-        scansPublished = true;
-        finishedScans.removeIf(scan -> scan.getVolume().getState() != VolumeState.SCANNING);
+        finishedScans.removeIf(scan -> !isStarting(scan.getVolume()));
         finishedScans.sort(Comparator.comparingInt(scan -> scan.getVolume().getIndex()));
         for (int index = 1; index < finishedScans.size(); index++) {
             finishedScans.subList(0, index).forEach(finishedScans.get(index)::resolveDuplicates);
         }
-        finishedScans.forEach(scanSink);
         synchronized (inventory) {
-            finishedScans.forEach(
-                    scan -> inventory.installTable(scan.getVolume().getIndex(), scan.getTable()));
+            List<VolumeStatus> statuses = inventory.getVolumes();
+            finishedScans.forEach(scan -> context.catalog()
+                    .installDisjointScan(
+                            scan, statuses.get(scan.getVolume().getIndex()).volumeId()));
         }
         finishedScans.clear();
+        scansPublished = true;
+    }
+
+    private boolean isStarting(Volume volume) {
+        return inventory.getState(volume.getIndex()) == VolumeState.SCANNING;
     }
 
     private boolean isScanRunning(Volume volume) {
-        return volume.getState() == VolumeState.SCANNING
-                && finishedScans.stream().noneMatch(scan -> scan.getVolume() == volume);
+        return isStarting(volume) && finishedScans.stream().noneMatch(scan -> scan.getVolume() == volume);
     }
 
-    private void refreshVolumes() {
-        for (Volume volume : volumes) {
-            if (volume.reserveRefresh()) {
-                workers.execute(volume::runRefresh);
-            }
+    private void checkVolumes() {
+        if (!scansPublished) {
+            // The last running scan may have timed out, and its thread is then still blocked.
+            publishFinishedScans();
+            return;
         }
+        volumes.forEach(Volume::startPeriodicCheck);
+        volumes.forEach(reinstater::startChecks);
+        reopeners.forEach(VolumeReopener::handleTick);
     }
 }

@@ -17,9 +17,15 @@ public final class VolumeSettings {
     public static final ConfigKey<Duration> SCAN_TIMEOUT = ConfigKey.ofPositiveDuration(
             "storage.scan-timeout",
             "10m",
-            "A volume whose start-up scan takes longer is reported as failed, and the node serves the others.");
+            "A volume whose start-up scan takes longer times out, and the node serves the others.");
 
-    public static final List<ConfigKey<?>> KEYS = List.of(RESERVED_BYTES, TRASH_RETENTION, SCAN_TIMEOUT);
+    public static final ConfigKey<Duration> DISK_TIMEOUT = ConfigKey.ofPositiveDuration(
+            "storage.disk-timeout",
+            "10s",
+            "A volume on which one operation takes longer is absent until that operation ends. After a tenth of this time"
+                    + " it is slow, and new replicas go to other volumes.");
+
+    public static final List<ConfigKey<?>> KEYS = List.of(RESERVED_BYTES, TRASH_RETENTION, SCAN_TIMEOUT, DISK_TIMEOUT);
 
     private VolumeSettings() {}
 }

@@ -1,6 +1,7 @@
 package org.keelfs.storage.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -93,6 +94,26 @@ class OrderTest {
 
         assertThat(confirmed.getOutcome()).isEqualTo(Outcome.OUTCOME_FAILED);
         assertThat(confirmed.getDetail()).contains("being deleted");
+        assertThat(simulation.awaitResult(deleted).getOutcome()).isEqualTo(Outcome.OUTCOME_DONE);
+    }
+
+    @Test
+    void doesNotConfirmAReinstatedReplicaWithAnOutstandingDeletion() throws IOException {
+        SimulatedDisk disk = storage.machine.getDisk();
+        disk.setFirstUnreadablePosition(8192);
+        assertThatIOException().isThrownBy(() -> storage.readReplica(1));
+        disk.setFirstUnreadablePosition(Long.MAX_VALUE);
+        assertThat(client.runOrder(client.createOrder(1).setConfirm(confirmation)))
+                .isEqualTo(Outcome.OUTCOME_MISMATCH);
+        storage.machine.setWorkerDelay(Duration.ofSeconds(10), Duration.ofSeconds(11));
+        CompletableFuture<OrderResult> deleted = client.sendOrder(client.createOrder(1)
+                .setDelete(DeleteOrder.newBuilder().addReplicas(OrderProtocol.createVersion(1, 10, 0))));
+        simulation.runFor(Duration.ofMillis(20));
+        storage.machine.setWorkerDelay(Duration.ZERO, Duration.ofMillis(1));
+        simulation.runUntil(() -> storage.store.findReplica(1).state() == ReplicaState.FINALIZED);
+
+        assertThat(client.runOrder(client.createOrder(1).setConfirm(confirmation)))
+                .isEqualTo(Outcome.OUTCOME_FAILED);
         assertThat(simulation.awaitResult(deleted).getOutcome()).isEqualTo(Outcome.OUTCOME_DONE);
     }
 

@@ -21,10 +21,13 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.storage.order.proto.SavedLogPosition;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException.Reason;
@@ -163,6 +166,87 @@ final class VolumeFaultTest {
         fixture.store.deleteReplica(1, 1);
         fixture.simulation.runUntil(() -> !fixture.getVolumeStates().contains(FULL));
         assertThat(fixture.store.listTrash()).isEmpty();
+    }
+
+    @Test
+    void savesNodeStateOnFullVolumes() throws IOException {
+        fixture.directories.forEach(directory -> fixture.disk.setCapacity(directory, 0));
+
+        fixture.store.saveNodeState(new byte[] {1, 2, 3});
+        fixture.node.losePower();
+        fixture.restartStore();
+
+        assertThat(fixture.store.getNodeState()).containsExactly(1, 2, 3);
+        assertThat(fixture.getVolumeStates()).containsOnly(FULL);
+    }
+
+    @Test
+    void keepsOldOrNewNodeStateThroughPowerLossAtAnyStep() throws IOException {
+        for (int seed = 0; seed < 100; seed++) {
+            StoreFixture single = new StoreFixture(seed, 1);
+            single.store.saveNodeState(new byte[] {1});
+            single.node.losePowerAfterDiskOperations(seed % 4);
+            assertThatThrownBy(() -> single.store.saveNodeState(new byte[] {2})).isInstanceOf(Error.class);
+
+            single.restartStore();
+
+            assertThat(single.store.getNodeState()).isIn(new byte[] {1}, new byte[] {2});
+        }
+    }
+
+    @Test
+    void emptiesTrashForAWriteInProgress() throws IOException {
+        fixture.store.deleteReplica(1, 1);
+        fixture.store.deleteReplica(2, 1);
+        fixture.directories.forEach(directory -> fixture.disk.setCapacity(directory, 200_000));
+        fixture.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(fixture.writeFinalized(3, 1, new byte[150_000]).length()).isEqualTo(150_000);
+    }
+
+    @Test
+    void prefersVolumeWithRoomForAWholeReplica() throws IOException {
+        fixture.disk.setCapacity(firstVolume, 200_000);
+        fixture.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(fixture.writeFinalized(3, 1, CONTENTS).volumeIndex()).isEqualTo(1);
+        assertThat(fixture.writeFinalized(4, 1, CONTENTS).volumeIndex()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {4, 6})
+    void listsTheNewerReplicaWhenAFailedVolumeReturns(long copyStamp) throws IOException {
+        fixture.writeFinalized(3, 5, CONTENTS);
+        fixture.disk.failOperations(firstVolume);
+        fixture.simulation.runUntil(() -> fixture.getVolumeStates().contains(FAILED));
+        fixture.writeCopy(3, copyStamp, CONTENTS);
+
+        fixture.disk.clearFaults();
+        fixture.simulation.runUntil(() -> !fixture.getVolumeStates().contains(FAILED));
+
+        assertThat(fixture.readBlock(1)).isEqualTo(CONTENTS);
+        assertThat(fixture.store.findReplica(3).generationStamp()).isEqualTo(Math.max(5, copyStamp));
+        fixture.store.deleteReplica(3, Math.max(5, copyStamp));
+        assertThat(fixture.store.findReplica(3)).isNull();
+        assertThat(fixture.findFiles(3)).isEmpty();
+    }
+
+    @Test
+    void keepsOutReturningVolumeUntilTheNodeHasSavedItsEpoch() throws IOException {
+        byte[] state = SavedLogPosition.newBuilder().setEpoch(7).build().toByteArray();
+        fixture.disk.failOperations(fixture.directories.getLast());
+        fixture.store.saveNodeState(state);
+        fixture.disk.clearFaults();
+        fixture.disk.failOperations(firstVolume);
+        fixture.restartStore();
+
+        fixture.disk.clearFaults();
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(fixture.getVolumeStates()).containsExactly(FAILED, HEALTHY);
+
+        fixture.store.saveNodeState(state);
+        fixture.simulation.runFor(Duration.ofSeconds(3));
+        assertThat(fixture.getVolumeStates()).containsOnly(HEALTHY);
     }
 
     @Test

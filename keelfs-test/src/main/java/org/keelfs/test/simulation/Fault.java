@@ -39,6 +39,10 @@ enum Fault {
     FULL_DISK,
     EXHAUSTED_DESCRIPTORS,
     FAILED_VOLUME,
+    /** Operations on one volume time out, at any point of a replica's update. */
+    HUNG_VOLUME,
+    /** A replica fails one verification, although its file is intact afterwards. */
+    TRANSIENT_REPLICA_DAMAGE,
     CORRUPT_REPLICA,
     EMPTY_STORAGE_DISK,
     OLD_STORAGE_DISK,

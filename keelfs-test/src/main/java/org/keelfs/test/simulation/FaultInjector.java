@@ -108,7 +108,6 @@ final class FaultInjector {
             node.setWorkerDelay(Duration.ZERO, NORMAL_WORKER_DELAY);
             restartAfterTrap(node);
         }
-        storageDamage.restartNodesWithFailedVolumes();
     }
 
     private List<SimulatedNode> getCandidates(Fault fault) {
@@ -127,6 +126,8 @@ final class FaultInjector {
                     CORRUPT_JOURNAL_DISK -> cluster.journalMachines;
             case ISOLATION_FROM_SERVERS,
                     FAILED_VOLUME,
+                    HUNG_VOLUME,
+                    TRANSIENT_REPLICA_DAMAGE,
                     CORRUPT_REPLICA,
                     EMPTY_STORAGE_DISK,
                     OLD_STORAGE_DISK,
@@ -200,6 +201,11 @@ final class FaultInjector {
             case EXHAUSTED_DESCRIPTORS -> applyDiskErrors(node, node.getDisk()::exhaustDescriptors);
             case FAILED_VOLUME ->
                 storageDamage.mayDamageNode(node) && applyDiskErrors(node, () -> storageDamage.failVolume(node));
+            case HUNG_VOLUME ->
+                applyDiskErrors(
+                        node,
+                        () -> node.getDisk().hangOperations(choose(SimulatedCluster.VOLUMES), 1 << random.nextInt(7)));
+            case TRANSIENT_REPLICA_DAMAGE -> storageDamage.failOneVerification(node);
             case CORRUPT_REPLICA -> storageDamage.corruptReplica(node);
             case EMPTY_STORAGE_DISK ->
                 storageDamage.mayDamageNode(node) && stopNodes(List.of(node), storageDamage::replaceDisk);

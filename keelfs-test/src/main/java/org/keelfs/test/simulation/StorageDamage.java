@@ -2,6 +2,7 @@ package org.keelfs.test.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,12 +14,17 @@ import java.util.stream.Stream;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ReplicaReader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The faults that destroy replicas. To stay within what P1 promises, a block loses at most one replica this way, and only
  * if its replication has always been 3 or more and another replica exists.
  */
 final class StorageDamage {
+    private static final Logger LOG = LoggerFactory.getLogger(StorageDamage.class);
+
     private final SimulatedCluster cluster;
     private final ReferenceState reference;
     private final DiskChecker disks;
@@ -84,17 +90,28 @@ final class StorageDamage {
         node.getDisk().failOperations(SimulatedCluster.VOLUMES.getFirst());
     }
 
-    /** A failed or missing volume stays out of service until its node restarts. */
-    void restartNodesWithFailedVolumes() {
-        for (SimulatedNode node : cluster.storageMachines) {
-            SimulatedCluster.StorageProcess process = cluster.findStorageProcess(node);
-            if (process != null
-                    && process.store().getVolumes().stream()
-                            .anyMatch(volume -> !volume.problem().isEmpty())) {
-                node.crash();
-                cluster.startNode(node);
-            }
+    /** Makes the node read one of its replicas while that file is unreadable. No bytes change, so any replica may be chosen. */
+    boolean failOneVerification(SimulatedNode node) {
+        SimulatedCluster.StorageProcess process = cluster.findStorageProcess(node);
+        List<BlockFacts> blocks = findBlocksOn(node).stream()
+                .filter(facts -> !reference.state.blocks().isOpen(facts.blockId))
+                .toList();
+        if (process == null || blocks.isEmpty()) {
+            return false;
         }
+        BlockFacts facts = blocks.get(random.nextInt(blocks.size()));
+        process.runtime().getWorkerPool("injected-read", 1).execute(() -> {
+            try (ReplicaReader reader = process.store().openReader(facts.blockId, 0)) {
+                facts.neededRepair = true;
+                node.getDisk().setFirstUnreadablePosition(DiskReplica.DATA_POSITION);
+                reader.verifyRange(0, Long.MAX_VALUE);
+            } catch (IOException e) {
+                LOG.info("The injected read failed: {}", e.toString());
+            } finally {
+                node.getDisk().setFirstUnreadablePosition(Long.MAX_VALUE);
+            }
+        });
+        return true;
     }
 
     /** Corrupts a replica of a random block, preferring open ones. */

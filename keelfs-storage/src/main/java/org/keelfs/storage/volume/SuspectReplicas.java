@@ -1,0 +1,76 @@
+package org.keelfs.storage.volume;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.keelfs.core.runtime.Clock;
+import org.keelfs.storage.replica.Replica;
+
+/** One volume's replicas that were found corrupt or missing, and when each is checked again. Thread-safe. */
+final class SuspectReplicas {
+    private static final int MAX_SUSPECT_COUNT = 65_536;
+    private static final long MIN_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MAX_DELAY_NANOS = Duration.ofMinutes(10).toNanos();
+
+    /** For this long after a file has disappeared, the node does not claim that it lacks the replica. */
+    private static final long UNCERTAIN_NANOS = Duration.ofMinutes(10).toNanos();
+
+    /**
+     * A replica as it was last listed, and its file.
+     *
+     * @param damagedOffset the block offset at which the last verification failed, which the next one reads first
+     */
+    record Suspect(Replica replica, ReplicaName name, long foundNanos, long dueNanos, long damagedOffset) {
+        boolean isMissing() {
+            return name.kind() != ReplicaName.Kind.CORRUPT;
+        }
+    }
+
+    private final Clock clock;
+    private final Map<Long, Suspect> suspectsByBlockId = new LinkedHashMap<>();
+
+    SuspectReplicas(Clock clock) {
+        this.clock = clock;
+    }
+
+    /** Beyond the limit, a replica is checked only after the volume's next scan. */
+    synchronized void addSuspect(Replica replica, ReplicaName name) {
+        long nowNanos = clock.nowNanos();
+        if (suspectsByBlockId.size() < MAX_SUSPECT_COUNT) {
+            suspectsByBlockId.put(
+                    replica.blockId(), new Suspect(replica, name, nowNanos, nowNanos + MIN_DELAY_NANOS, 0));
+        }
+    }
+
+    synchronized void removeSuspect(long blockId) {
+        suspectsByBlockId.remove(blockId);
+    }
+
+    synchronized boolean containsSuspect(Suspect suspect) {
+        return suspect.equals(suspectsByBlockId.get(suspect.replica().blockId()));
+    }
+
+    synchronized boolean isRecentlyMissing(long blockId) {
+        Suspect suspect = suspectsByBlockId.get(blockId);
+        return suspect != null && suspect.isMissing() && clock.nowNanos() - suspect.foundNanos() < UNCERTAIN_NANOS;
+    }
+
+    synchronized List<Suspect> listDueSuspects() {
+        long nowNanos = clock.nowNanos();
+        return suspectsByBlockId.values().stream()
+                .filter(suspect -> nowNanos - suspect.dueNanos() >= 0)
+                .toList();
+    }
+
+    /** The delay is a quarter of the damage's age, because reading a bad sector can block a disk for seconds. */
+    synchronized void postponeCheck(Suspect suspect, long damagedOffset) {
+        long nowNanos = clock.nowNanos();
+        long delayNanos = Math.clamp((nowNanos - suspect.foundNanos()) / 4, MIN_DELAY_NANOS, MAX_DELAY_NANOS);
+        suspectsByBlockId.replace(
+                suspect.replica().blockId(),
+                suspect,
+                new Suspect(
+                        suspect.replica(), suspect.name(), suspect.foundNanos(), nowNanos + delayNanos, damagedOffset));
+    }
+}

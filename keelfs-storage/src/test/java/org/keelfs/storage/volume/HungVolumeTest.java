@@ -1,0 +1,144 @@
+package org.keelfs.storage.volume;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.keelfs.storage.volume.StoreFixture.assertRefused;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.DiskFile;
+import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.sim.SimulatedDisk;
+import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaException;
+import org.keelfs.storage.replica.ReplicaException.Reason;
+import org.keelfs.storage.replica.ReplicaReader;
+import org.keelfs.storage.replica.ReplicaWriter;
+import org.keelfs.storage.replica.VolumeState;
+import org.keelfs.storage.replica.VolumeStatus;
+
+/** Real threads on a disk whose calls block, which the simulator cannot do. */
+@Timeout(120)
+final class HungVolumeTest {
+    private static final byte[] CONTENTS = StoreFixture.createBytes(1, 10_000);
+    private static final Path HUNG_VOLUME = Path.of("/volume-0");
+    private static final List<Path> DIRECTORIES = List.of(HUNG_VOLUME, Path.of("/volume-1"));
+    private static final Configuration CONFIGURATION =
+            StoreFixture.CONFIGURATION.with(VolumeSettings.DISK_TIMEOUT, "1s");
+
+    private final SimulatedDisk files = new SimulatedDisk(new SplittableRandom(1));
+    private final Semaphore blockedCalls = new Semaphore(0);
+    private volatile CountDownLatch hangEnd = new CountDownLatch(0);
+    private ProcessRuntime process;
+    private NodeRuntime runtime;
+    private DiskReplicaStore store;
+
+    @BeforeEach
+    void formatVolumes() throws IOException {
+        process = new ProcessRuntime("test", new ClusterSecret("the secret of this test"));
+        Disk disk = createBlockingProxy(Disk.class, files, Path.of("/"));
+        runtime = (NodeRuntime) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {NodeRuntime.class},
+                (_, method, arguments) ->
+                        method.getName().equals("getDisk") ? disk : method.invoke(process, arguments));
+        VolumeFormatter.format(runtime, CONFIGURATION, DIRECTORIES);
+    }
+
+    @AfterEach
+    void stopThreads() {
+        hangEnd.countDown();
+        process.close();
+    }
+
+    @Test
+    void isolatesHungVolumeAndReopensItAfterItsCallsHaveEnded() throws Exception {
+        store = DiskReplicaStore.open(runtime, CONFIGURATION, DIRECTORIES);
+        waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
+        ReplicaWriter writer = store.createReplica(1, 1, ChecksumFormat.DEFAULT);
+        StoreFixture.writeAll(writer, CONTENTS);
+        writer.sync();
+        Executor pool = runtime.getWorkerPool("test", 1);
+
+        hangEnd = new CountDownLatch(1);
+        FutureTask<Replica> stuckCall = new FutureTask<>(writer::finalizeReplica);
+        pool.execute(stuckCall);
+        blockedCalls.acquire();
+        assertRefused(Reason.VOLUME_UNAVAILABLE, () -> store.fenceReplica(1, 2));
+        waitForStates(VolumeState.TIMED_OUT, VolumeState.HEALTHY);
+        FutureTask<Replica> laterCall = new FutureTask<>(() -> {
+            store.saveNodeState(new byte[0]);
+            try (ReplicaWriter other = store.createReplica(1 + 1024, 1, ChecksumFormat.DEFAULT)) {
+                return other.finalizeReplica();
+            }
+        });
+        pool.execute(laterCall);
+        assertThat(laterCall.get().volumeIndex()).isEqualTo(1);
+        assertThat(stuckCall).isNotDone();
+
+        hangEnd.countDown();
+        assertThatThrownBy(stuckCall::get).hasCauseInstanceOf(ReplicaException.class);
+        waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
+        assertThatIOException().isThrownBy(writer::sync);
+        try (ReplicaReader reader = store.openReader(1, 1)) {
+            assertThat(StoreFixture.readAll(reader)).isEqualTo(CONTENTS);
+        }
+    }
+
+    @Test
+    void startsWithAVolumeThatIsHungAlready() throws Exception {
+        hangEnd = new CountDownLatch(1);
+
+        store = DiskReplicaStore.open(runtime, CONFIGURATION, DIRECTORIES);
+        waitForStates(VolumeState.TIMED_OUT, VolumeState.HEALTHY);
+        assertThat(store.getVolumes().getFirst().problem()).contains(HUNG_VOLUME.toString(), "1000 ms");
+
+        hangEnd.countDown();
+        waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
+    }
+
+    private void waitForStates(VolumeState... expected) throws InterruptedException {
+        while (!store.getVolumes().stream().map(VolumeStatus::state).toList().equals(List.of(expected))) {
+            Thread.sleep(10);
+        }
+    }
+
+    private <T> T createBlockingProxy(Class<T> type, T target, Path defaultPath) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    Path path = arguments != null && arguments[0] instanceof Path argument ? argument : defaultPath;
+                    if (path.startsWith(HUNG_VOLUME) && hangEnd.getCount() > 0) {
+                        blockedCalls.release(method.getName().equals("write") ? 1 : 0);
+                        hangEnd.await();
+                    }
+                    try {
+                        synchronized (files) {
+                            Object result = method.invoke(target, arguments);
+                            return result instanceof DiskFile file
+                                    ? createBlockingProxy(DiskFile.class, file, path)
+                                    : result;
+                        }
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                }));
+    }
+}

@@ -1,0 +1,85 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.VolumeState;
+import org.keelfs.storage.volume.VolumeFormatter;
+
+/** Volumes that fill up, time out or are replaced while their node keeps running. */
+class VolumeOutageTest {
+    private static final Path VOLUME = SimulatedCluster.VOLUMES.getFirst();
+
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 4, Map.of());
+    private final SimulatedNode node = cluster.getStorageNode(0);
+    private long blockId;
+
+    @BeforeEach
+    void writeBlock() throws IOException {
+        blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+    }
+
+    @Test
+    void deletesReplicasFromFullVolumesAfterAFailover() {
+        cluster.nodes.storageMachines.forEach(
+                machine -> machine.getDisk().setCapacity(SimulatedCluster.DATA_DIRECTORY, 0));
+        cluster.failOver();
+        cluster.runSeconds(5);
+
+        cluster.call(new ClientRequest.Delete("/file", false));
+        cluster.runSeconds(60);
+
+        assertThat(cluster.findHolders(blockId)).isEmpty();
+    }
+
+    @Test
+    void copiesNothingForAVolumeThatReturnsWithinTheAbsenceTimeout() throws IOException {
+        hangVolume();
+        cluster.failOver();
+        cluster.runSeconds(8 * 60);
+
+        node.getDisk().clearFaults();
+        cluster.runSeconds(15 * 60);
+
+        cluster.assertReplicas(blockId, 3, ScriptedCluster.BLOCK_LENGTH);
+        cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void repairsTimedOutVolumeAfterTheAbsenceTimeout() throws IOException {
+        hangVolume();
+
+        cluster.runSeconds(11 * 60);
+
+        cluster.assertReplicas(blockId, 3, ScriptedCluster.BLOCK_LENGTH);
+        cluster.assertOrderCounts(1, 0);
+    }
+
+    @Test
+    void repairsVolumeThatWasReplacedWhileItsNodeWasCutOff() throws IOException {
+        cluster.simulation.getNetwork().partition(List.of(node), cluster.nodes.serverMachines);
+        cluster.runSeconds(8);
+        node.getDisk().erase(VOLUME);
+        VolumeFormatter.format(node.getRuntime(), cluster.nodes.configuration, List.of(VOLUME));
+        cluster.runSeconds(5);
+
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(60);
+
+        assertThat(cluster.getStore(node).getVolumes()).allMatch(volume -> volume.state() == VolumeState.HEALTHY);
+        cluster.assertReplicas(blockId, 3, ScriptedCluster.BLOCK_LENGTH);
+    }
+
+    private void hangVolume() {
+        node.getDisk().hangOperations(VOLUME, 1);
+        cluster.runSeconds(2);
+        assertThat(cluster.findHolders(blockId)).hasSize(2);
+    }
+}
