@@ -14,6 +14,7 @@ import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.hdfs.namenode.NameNodeSettings;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 
 /** The Hadoop configuration with which any client reaches a cluster and follows its failovers. */
 public final class ClientConfiguration {
@@ -98,6 +99,8 @@ public final class ClientConfiguration {
         properties.put("dfs.client.failover.sleep.max.millis", "50");
         properties.put("dfs.client.failover.max.attempts", MAX_ATTEMPTS);
         properties.put("dfs.client.retry.max.attempts", MAX_ATTEMPTS);
+        // A stream that has all of its blocks never continues in a file that has replaced the one it opened.
+        properties.put("dfs.client.read.prefetch.size", Long.toString(GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH));
         // A stream sleeps for up to one window before it first opens its file again. All rounds take as long as
         // Hadoop's three.
         properties.put("dfs.client.retry.window.base", "200");

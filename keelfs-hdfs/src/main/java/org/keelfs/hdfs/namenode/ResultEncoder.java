@@ -3,6 +3,7 @@ package org.keelfs.hdfs.namenode;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
@@ -14,6 +15,7 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
 import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.Port;
 import org.keelfs.hdfs.rpc.MessageWriter;
 import org.keelfs.metadata.api.FileStatus;
@@ -86,6 +88,11 @@ final class ResultEncoder {
         com.google.protobuf.ByteString lastToken =
                 lastBlock == null ? com.google.protobuf.ByteString.EMPTY : lastBlock.issueToken();
         for (LocatedBlock block : blocks.blocks()) {
+            AtomicReference<byte @Nullable []> encodingCache = block.encodingCache();
+            if (encodingCache != null) {
+                writeSharedBlock(output, block, encodingCache);
+                continue;
+            }
             writeBlock(
                     output,
                     LocatedBlocksProto.BLOCKS_FIELD_NUMBER,
@@ -102,6 +109,18 @@ final class ResultEncoder {
 
     void writeBlock(MessageWriter output, int fieldNumber, LocatedBlock block) {
         writeBlock(output, fieldNumber, block, block.issueToken());
+    }
+
+    private void writeSharedBlock(
+            MessageWriter output, LocatedBlock block, AtomicReference<byte @Nullable []> encodingCache) {
+        byte[] encodedField = encodingCache.getAcquire();
+        if (encodedField != null) {
+            output.writeRawBytes(encodedField);
+            return;
+        }
+        int startPosition = output.getPosition();
+        writeBlock(output, LocatedBlocksProto.BLOCKS_FIELD_NUMBER, block);
+        encodingCache.setRelease(output.copyBytesFrom(startPosition));
     }
 
     private void writeBlock(

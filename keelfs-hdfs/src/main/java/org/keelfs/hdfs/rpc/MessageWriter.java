@@ -117,7 +117,18 @@ public final class MessageWriter {
         position = putVarint(putVarint(position, fieldNumber << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED), length);
     }
 
-    private void writeRawBytes(byte[] bytes) {
+    /** Returns the argument of {@link #copyBytesFrom}. */
+    public int getPosition() {
+        return position;
+    }
+
+    /** Returns the fields that were written to the current message since {@code startPosition}. */
+    public byte[] copyBytesFrom(int startPosition) {
+        return Arrays.copyOfRange(buffer, startPosition, position);
+    }
+
+    /** Writes fields that are encoded already. */
+    public void writeRawBytes(byte[] bytes) {
         ensureCapacity(bytes.length);
         System.arraycopy(bytes, 0, buffer, position, bytes.length);
         position += bytes.length;

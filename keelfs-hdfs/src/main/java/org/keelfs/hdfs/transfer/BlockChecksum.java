@@ -9,11 +9,13 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpBlockChecksumProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpBlockChecksumResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockChecksumOptionsProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockChecksumTypeProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.util.CrcComposer;
 import org.apache.hadoop.util.DataChecksum;
+import org.keelfs.core.token.InvalidTokenException;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaReader;
 
@@ -36,7 +38,11 @@ final class BlockChecksum {
         try {
             checksum = computeChecksum(context.replicas(), request);
         } catch (IOException e) {
-            throw RefusedRequestException.sendRefusal(socket, WireFormat.encodeError(e));
+            // After ERROR_ACCESS_TOKEN, Hadoop's client repeats the block but counts its length twice, and so
+            // returns the checksum of a shorter range.
+            Status status = e instanceof InvalidTokenException ? Status.ERROR : WireFormat.getStatus(e);
+            throw RefusedRequestException.sendRefusal(
+                    socket, WireFormat.encodeError(e).setStatus(status));
         }
         socket.writeMessage(
                 WireFormat.SUCCESS.toBuilder().setChecksumResponse(checksum).build());
@@ -47,6 +53,12 @@ final class BlockChecksum {
         replicas.verifyToken(request.getHeader());
         long length = request.getHeader().getBlock().getNumBytes();
         BlockChecksumOptionsProto options = request.getBlockChecksumOptions();
+        if (length == 0) {
+            // No closed block is empty. The client was given blocks beyond its range, and would digest them too.
+            throw new ProtocolException(
+                    "Cannot checksum 0 bytes of a block: the length of a checksummed prefix must not be"
+                            + " a multiple of 640 MiB, which is taken for a stream's prefetch size");
+        }
         if (length < 0 || options.getStripeLength() != 0) {
             throw new ProtocolException(
                     "Cannot checksum " + length + " bytes with a stripe length of " + options.getStripeLength());

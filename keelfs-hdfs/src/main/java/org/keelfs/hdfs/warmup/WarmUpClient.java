@@ -26,6 +26,7 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.server.ScratchServer;
 
 /**
@@ -37,7 +38,7 @@ public final class WarmUpClient implements AutoCloseable {
     private static final int CLIENT_ID_BYTES = 16;
     private static final int MAX_NAME_LENGTH = 64;
     private static final int MAX_DEPTH = 8;
-    private static final int PREFETCH_BLOCK_COUNT = 10;
+    private static final int MAX_BLOCK_COUNT = 20;
 
     private final WarmUpConnection connection;
     private final SplittableRandom random;
@@ -131,12 +132,12 @@ public final class WarmUpClient implements AutoCloseable {
                 GetBlockLocationsRequestProto.newBuilder()
                         .setSrc(path)
                         .setOffset(isRare() ? ScratchServer.BLOCK_LENGTH : 0)
-                        .setLength(PREFETCH_BLOCK_COUNT * ScratchServer.BLOCK_LENGTH)
+                        .setLength(isRare() ? Long.MAX_VALUE : GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH)
                         .build());
     }
 
     private void writeFile(String path) throws IOException {
-        int blockCount = isRare() ? 1 + random.nextInt(2 * PREFETCH_BLOCK_COUNT) : 1;
+        int blockCount = isRare() ? 1 + random.nextInt(MAX_BLOCK_COUNT) : 1;
         CreateRequestProto.Builder create = CreateRequestProto.newBuilder()
                 .setSrc(path)
                 .setMasked(encodePermission(0644))

@@ -377,6 +377,23 @@ final class DataTransferServerTest {
                 .isEqualTo(FORMAT.computeChecksum(prefix));
     }
 
+    @Test
+    void refusesChecksumRequestsThatWouldGiveAWrongFileChecksum() throws IOException {
+        writeBlock();
+        OpBlockChecksumProto.Builder request =
+                OpBlockChecksumProto.newBuilder().setHeader(createHeader(1, 0).getBaseHeader());
+        assertThat(connect(0)
+                        .sendRequest(WireFormat.BLOCK_CHECKSUM, request.build())
+                        .getStatus())
+                .hasToString("ERROR_INVALID");
+
+        request.setHeader(createHeader(1, 512).getBaseHeader().toBuilder().clearToken());
+        assertThat(connect(0)
+                        .sendRequest(WireFormat.BLOCK_CHECKSUM, request.build())
+                        .getStatus())
+                .hasToString("ERROR");
+    }
+
     /** Has node 0 seed node 2. */
     private void transferReplica(int acknowledgedLength) throws IOException {
         OpTransferBlockProto transfer = OpTransferBlockProto.newBuilder()

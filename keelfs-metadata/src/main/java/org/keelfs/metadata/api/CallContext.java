@@ -17,4 +17,8 @@ public record CallContext(
     public boolean hasCallIdentity() {
         return callId >= 0 && (clientIdHigh != 0 || clientIdLow != 0);
     }
+
+    public CallContext withClientHost(String newClientHost) {
+        return new CallContext(user, clientIdHigh, clientIdLow, callId, retryCount, newClientHost);
+    }
 }

@@ -30,7 +30,18 @@ public sealed interface ClientRequest<R> {
     record GetListing(String path, ByteString startAfter, boolean needLocations)
             implements Query<Optional<DirectoryListing>> {}
 
-    record GetBlockLocations(String path, long offset, long length) implements Query<LocatedBlocks> {}
+    record GetBlockLocations(String path, long offset, long length) implements Query<LocatedBlocks> {
+        /** By default a stream asks for ten times its client's block size setting, which is a multiple of 64 MiB. */
+        private static final long PREFETCH_UNIT = 10 * (64L << 20);
+
+        /** The prefetch size of the generated client configuration: 10 PiB, which exceeds the length of any file. */
+        public static final long WHOLE_FILE_PREFETCH_LENGTH = PREFETCH_UNIT << 24;
+
+        /** Returns whether the request is taken to come from an input stream. */
+        public boolean hasPrefetchLength() {
+            return length > 0 && length % PREFETCH_UNIT == 0;
+        }
+    }
 
     /** Also serves {@code getQuotaUsage}: there are no quotas. */
     record GetContentSummary(String path) implements Query<ContentSummary> {}

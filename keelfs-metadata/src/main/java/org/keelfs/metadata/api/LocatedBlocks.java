@@ -14,4 +14,8 @@ public record LocatedBlocks(
         boolean underConstruction,
         List<LocatedBlock> blocks,
         @Nullable LocatedBlock lastBlock,
-        boolean lastBlockComplete) {}
+        boolean lastBlockComplete) {
+    public LocatedBlocks withBlocks(List<LocatedBlock> newBlocks) {
+        return new LocatedBlocks(fileLength, underConstruction, newBlocks, lastBlock, lastBlockComplete);
+    }
+}

@@ -5,8 +5,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
-import org.keelfs.metadata.namespace.proto.NamespaceEdit;
-import org.keelfs.metadata.namespace.proto.NewPath;
 import org.keelfs.metadata.namespace.tree.DirectoryEntry;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
@@ -18,7 +16,7 @@ import org.keelfs.metadata.proto.EditRecord;
  * other, but those of different records overlap (journal/0100). It changes nothing, and tolerates records that name
  * inodes which an earlier record of the batch has yet to create.
  */
-public final class EditPrefetcher {
+public final class EditPrefetcher implements EditTargets {
     private final DirectoryTree tree;
     private final InodeTable inodes;
     private final List<CallIdentity> calls = new ArrayList<>();
@@ -43,29 +41,24 @@ public final class EditPrefetcher {
         if (record.hasCall()) {
             calls.add(record.getCall());
         }
-        NamespaceEdit edit = record.getNamespace();
-        switch (edit.getChangeCase()) {
-            case MKDIRS -> addPath(edit.getMkdirs().getPath());
-            case CREATE -> addPath(edit.getCreate().getPath());
-            case ADD_BLOCK -> changedInodes.add(edit.getAddBlock().getInode());
-            case CLOSE -> changedInodes.add(edit.getClose().getInode());
-            case SET_ATTRIBUTES -> changedInodes.add(edit.getSetAttributes().getInode());
-            case DELETE -> unlinkedInodes.add(edit.getDelete().getInode());
-            case RENAME -> {
-                unlinkedInodes.add(edit.getRename().getInode());
-                addEntry(edit.getRename().getNewParent(), edit.getRename().getNewName());
-            }
-            default -> {}
-        }
+        visitEdit(record.getNamespace());
     }
 
-    private void addPath(NewPath path) {
-        if (path.getNamesCount() > 0) {
-            addEntry(path.getParent(), path.getNames(0));
-        }
+    @Override
+    public void onChange(int inode) {
+        changedInodes.add(inode);
     }
 
-    private void addEntry(int directory, ByteString name) {
+    @Override
+    public void onUnlink(int inode) {
+        unlinkedInodes.add(inode);
+    }
+
+    @Override
+    public void onUnnamedChange() {}
+
+    @Override
+    public void onLink(int directory, ByteString name) {
         changedInodes.add(directory);
         entries.add(new DirectoryEntry(directory, name.toByteArray()));
     }

@@ -1,6 +1,8 @@
 package org.keelfs.metadata.namespace;
 
+import com.google.protobuf.ByteString;
 import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
@@ -27,6 +29,7 @@ public final class InodeVersions {
     private volatile long globalVersion;
 
     private volatile long lastVersion;
+    private final AtomicLong appliedVersion = new AtomicLong();
 
     public InodeVersions(InodeTable inodes) {
         this.inodes = inodes;
@@ -34,23 +37,18 @@ public final class InodeVersions {
 
     /** Call it before {@code edit} is applied. */
     public void raiseVersions(NamespaceEdit.Builder edit, long transactionId) {
-        switch (edit.getChangeCase()) {
-            case MKDIRS -> setVersion(edit.getMkdirs().getPath().getParent(), transactionId);
-            case CREATE -> setVersion(edit.getCreate().getPath().getParent(), transactionId);
-            case DELETE -> setVersion(inodes.getParent(edit.getDelete().getInode()), transactionId);
-            case RENAME -> {
-                setVersion(inodes.getParent(edit.getRename().getInode()), transactionId);
-                setVersion(edit.getRename().getNewParent(), transactionId);
-            }
-            case ADD_BLOCK -> setVersion(edit.getAddBlock().getInode(), transactionId);
-            case FSYNC -> setVersion(edit.getFsync().getInode(), transactionId);
-            case CLOSE -> setVersion(edit.getClose().getInode(), transactionId);
-            case SET_ATTRIBUTES -> setVersion(edit.getSetAttributes().getInode(), transactionId);
-            // These change only unlinked inodes and the retry cache.
-            case RECLAIM, FENCE_CALL -> {}
-            default -> globalVersion = transactionId;
-        }
+        new VersionUpdate(transactionId).visitEdit(edit);
         lastVersion = transactionId;
+    }
+
+    /** Call it after the edit that was passed to {@link #raiseVersions} is applied. */
+    public void finishEdit() {
+        appliedVersion.setRelease(lastVersion);
+    }
+
+    /** Returns the id of the last edit that is applied completely. */
+    public long getAppliedVersion() {
+        return appliedVersion.get();
     }
 
     /** Returns the id of the last edit that was started. Every earlier edit is applied completely. */
@@ -64,7 +62,7 @@ public final class InodeVersions {
      */
     public long findPathVersion(int inode) {
         VarHandle.acquireFence();
-        long version = globalVersion;
+        long version = 0;
         for (int current = inode; current != 0; current = inodes.getParent(current)) {
             version = Math.max(version, getVersion(current));
             if (current == DirectoryTree.ROOT) {
@@ -76,10 +74,34 @@ public final class InodeVersions {
 
     /** Returns the last edit that can have changed the status of {@code inode}, apart from {@link #findPathVersion}. */
     public long getVersion(int inode) {
-        return versionsByInode.get(inode & (VERSION_COUNT - 1));
+        return Math.max(globalVersion, versionsByInode.get(inode & (VERSION_COUNT - 1)));
     }
 
-    private void setVersion(int inode, long transactionId) {
-        versionsByInode.setRelease(inode & (VERSION_COUNT - 1), transactionId);
+    private final class VersionUpdate implements EditTargets {
+        private final long transactionId;
+
+        VersionUpdate(long transactionId) {
+            this.transactionId = transactionId;
+        }
+
+        @Override
+        public void onChange(int inode) {
+            versionsByInode.setRelease(inode & (VERSION_COUNT - 1), transactionId);
+        }
+
+        @Override
+        public void onUnlink(int inode) {
+            onChange(inodes.getParent(inode));
+        }
+
+        @Override
+        public void onLink(int directory, ByteString name) {
+            onChange(directory);
+        }
+
+        @Override
+        public void onUnnamedChange() {
+            globalVersion = transactionId;
+        }
     }
 }

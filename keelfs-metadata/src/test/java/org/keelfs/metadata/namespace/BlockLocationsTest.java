@@ -8,12 +8,17 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.ReportBadBlocks;
+import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.NodeLocation;
 
 class BlockLocationsTest extends NamespaceFixture {
+    /** The default of Hadoop's Java client. */
+    private static final long PREFETCH_LENGTH = 10 * (128L << 20);
+
     @Test
     void returnsTheRequestedRangeButEveryBlockToAStreamThatOpens() {
         writeFile("/f", 15 * BLOCK_SIZE);
@@ -24,19 +29,78 @@ class BlockLocationsTest extends NamespaceFixture {
         assertThat(call(new GetBlockLocations("/f", 15 * BLOCK_SIZE, Long.MAX_VALUE))
                         .blocks())
                 .isEmpty();
-        assertThat(call(new GetBlockLocations("/f", 0, 10 * BLOCK_SIZE)).blocks())
+        assertThat(call(new GetBlockLocations("/f", 0, PREFETCH_LENGTH)).blocks())
                 .hasSize(15);
     }
 
     @Test
-    void endsReplyBeforeFirstUnreportedBlock() {
+    void returnsExactlyARangeOfTenBlocks() {
+        writeFile("/f", 14 * BLOCK_SIZE);
+
+        assertThat(call(new GetBlockLocations("/f", 0, 10 * BLOCK_SIZE)).blocks())
+                .hasSize(10);
+    }
+
+    @Test
+    void listsAnUnreportedBlockWithoutLocationsOnceReportsHaveStalled() {
         writeFile("/f", 3 * BLOCK_SIZE);
         cluster.nodesByBlock.put(getBlocks("/f").get(1).blockId(), new int[0]);
         cluster.safeMode = true;
         cluster.unaccountedVolume = true;
+        GetBlockLocations wholeFile = new GetBlockLocations("/f", 0, Long.MAX_VALUE);
+        for (int second = 0; second < 10; second++) {
+            cluster.coveredBlockCount++;
+            simulation.runFor(Duration.ofSeconds(1));
+            assertRefused(RETRIABLE, wholeFile);
+        }
+
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(call(wholeFile).blocks())
+                .extracting(block -> block.nodes().size())
+                .containsExactly(3, 0, 3);
         simulation.runFor(Duration.ofMinutes(1));
-        assertThat(getBlocks("/f")).hasSize(1);
         assertRefused(RETRIABLE, new GetBlockLocations("/f", BLOCK_SIZE, 1));
+    }
+
+    @Test
+    void grantsTokensForALaterRangeToLibhdfs3() {
+        writeFile("/f", 3 * BLOCK_SIZE);
+        CallContext withoutRetryCount = new CallContext(user, 1, 2, 1000, -1, "host-1");
+
+        assertThat(call(withoutRetryCount, new GetBlockLocations("/f", BLOCK_SIZE, PREFETCH_LENGTH))
+                        .blocks())
+                .hasSize(2)
+                .noneMatch(block -> block.issueToken().isEmpty());
+    }
+
+    @Test
+    void sharesTheBlocksOfALargeFileUntilItChanges() {
+        maxBlockCount = 100;
+        failOver();
+        writeFile("/f", 70 * BLOCK_SIZE);
+        GetBlockLocations open = new GetBlockLocations("/f", 0, PREFETCH_LENGTH);
+        CallContext remoteContext = createContext().withClientHost("remote");
+        call(remoteContext, open);
+        LocatedBlock shared = call(remoteContext, open).blocks().get(5);
+
+        assertThat(call(remoteContext, open).blocks().get(5)).isSameAs(shared);
+        assertThat(call(open).blocks())
+                .hasSize(70)
+                .allMatch(block -> block.nodes().getFirst().host().equals("host-1"));
+
+        call(new Truncate("/f", 69 * BLOCK_SIZE, WRITER));
+        assertThat(call(remoteContext, open).blocks()).hasSize(69);
+
+        cluster.nodesByBlock.put(shared.block().blockId(), new int[] {4});
+        simulation.runFor(Duration.ofMillis(250));
+        assertThat(call(remoteContext, open).blocks().get(5).nodes())
+                .extracting(NodeLocation::name)
+                .containsExactly("4");
+
+        call(remoteContext, open);
+        BlockVersion newLastBlock = writeFile("/f", 69 * BLOCK_SIZE);
+        assertThat(call(remoteContext, open).blocks().getLast().block()).isEqualTo(newLastBlock);
     }
 
     @Test
@@ -45,7 +109,7 @@ class BlockLocationsTest extends NamespaceFixture {
         List<BlockVersion> blocks = getBlocks("/f");
         cluster.nodesByBlock.put(blocks.get(1).blockId(), new int[0]);
         cluster.unaccountedVolume = true;
-        GetBlockLocations open = new GetBlockLocations("/f", 0, 10 * BLOCK_SIZE);
+        GetBlockLocations open = new GetBlockLocations("/f", 0, PREFETCH_LENGTH);
 
         List<LocatedBlock> located = call(open).blocks();
         assertThat(located).extracting(LocatedBlock::block).isEqualTo(blocks);
@@ -57,7 +121,7 @@ class BlockLocationsTest extends NamespaceFixture {
         assertThat(located.getLast().issueToken().toByteArray())
                 .isNotEmpty()
                 .isNotEqualTo(BlockTokens.createPlaceholderToken());
-        assertRefused(RETRIABLE, new GetBlockLocations("/f", BLOCK_SIZE, 10 * BLOCK_SIZE));
+        assertRefused(RETRIABLE, new GetBlockLocations("/f", BLOCK_SIZE, PREFETCH_LENGTH));
 
         cluster.nodesByBlock.put(blocks.getFirst().blockId(), new int[0]);
         assertRefused(RETRIABLE, open);
@@ -66,7 +130,7 @@ class BlockLocationsTest extends NamespaceFixture {
     @Test
     void grantsAStreamNoTokenForALaterRange() {
         writeFile("/f", 3 * BLOCK_SIZE);
-        LocatedBlock block = call(new GetBlockLocations("/f", BLOCK_SIZE, 10 * BLOCK_SIZE))
+        LocatedBlock block = call(new GetBlockLocations("/f", BLOCK_SIZE, PREFETCH_LENGTH))
                 .blocks()
                 .getFirst();
         assertThat(block.nodes()).isNotEmpty();

@@ -34,6 +34,7 @@ final class FakeStorageCluster implements StorageCluster {
     boolean safeMode;
     boolean unaccountedVolume;
     int reconnectingNodeCount;
+    long coveredBlockCount;
 
     /** The holders of every block that is not in {@link #nodesByBlock}. */
     int[] defaultNodes = {0, 1, 2};
@@ -51,6 +52,11 @@ final class FakeStorageCluster implements StorageCluster {
     @Override
     public ServiceState getServiceState(int nodeIndex) {
         return ServiceState.IN_SERVICE;
+    }
+
+    @Override
+    public long getCoveredBlockCount() {
+        return coveredBlockCount;
     }
 
     @Override

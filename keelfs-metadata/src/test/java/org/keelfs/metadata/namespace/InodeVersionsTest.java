@@ -106,4 +106,13 @@ class InodeVersionsTest extends NamespaceFixture {
             default -> new Truncate(path, 0, WRITER);
         };
     }
+
+    @Test
+    void doesNotFollowTheFreeListFromADeletedInode() {
+        makeDirectory("/a/b/c", 0755);
+        int inode = (int) getStatus("/a").fileId();
+        call(new Delete("/a", true));
+
+        assertThat(image.namespace().getInodes().getParent(inode)).isZero();
+    }
 }

@@ -46,6 +46,7 @@ abstract class NamespaceFixture {
     final List<EditRecord> records = new ArrayList<>();
     StateImage image = StateImage.replay(List.of());
     NamespaceService service;
+    int maxBlockCount = 20;
 
     /** The user whom calls are sent as. */
     String user = SUPERUSER;
@@ -59,7 +60,7 @@ abstract class NamespaceFixture {
         Configuration configuration = Configuration.of(Map.of())
                 .with(NamespaceSettings.SUPERUSER, SUPERUSER)
                 .with(NamespaceSettings.GROUP_MEMBERSHIPS, "alice:lab, bob : lab, carol:supergroup")
-                .with(NamespaceSettings.MAX_BLOCKS_PER_FILE, 20)
+                .with(NamespaceSettings.MAX_BLOCKS_PER_FILE, maxBlockCount)
                 .with(NamespaceSettings.LISTING_PAGE_SIZE, 3)
                 .with(NamespaceSettings.RETRY_CACHE_CAPACITY, RETRY_CACHE_CAPACITY);
         BlockTokens tokens = new BlockTokens(new ClusterSecret("0123456789abcdef"), runtime.getClock(), configuration);

@@ -33,6 +33,7 @@ import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.ClientRequest.SetPermission;
 import org.keelfs.metadata.api.ClientRequest.SetXAttr;
 import org.keelfs.metadata.api.ContentSummary;
+import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.ExtendedAttribute;
 import org.keelfs.metadata.api.OpenFileListing;
 
@@ -186,5 +187,22 @@ class TreeCallsTest extends NamespaceFixture {
     private static ExtendedAttribute createAttribute(
             ExtendedAttribute.Namespace namespace, String name, int valueBytes) {
         return new ExtendedAttribute(namespace, name, ByteString.copyFromUtf8("v".repeat(valueBytes)));
+    }
+
+    @Test
+    void refusesEveryWayToExceedTheDepthLimit() {
+        makeDirectory("/deep" + "/d".repeat(998), 0755);
+        writeFile("/deep" + "/d".repeat(998) + "/file", 0);
+        makeDirectory("/target", 0755);
+
+        assertRefused(ErrorKind.IO, new Rename("/deep", "/target"));
+        assertRefused(ErrorKind.IO, new Rename2("/deep", "/target/deep", false, false));
+        long deepestId = getStatus("/deep" + "/d".repeat(998)).fileId();
+        assertRefused(ErrorKind.IO, new Mkdirs("/.reserved/.inodes/" + deepestId + "/a/b", 0755, true));
+
+        call(new Delete("/deep" + "/d".repeat(998) + "/file", false));
+        assertThat(call(new Rename("/deep", "/target"))).isTrue();
+        writeFile("/file", 0);
+        assertRefused(ErrorKind.IO, new Rename("/file", "/target/deep" + "/d".repeat(998)));
     }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.GetListing;
 import org.keelfs.metadata.api.Done;
@@ -74,6 +75,48 @@ final class FileReader {
     }
 
     CompletableFuture<Done> readFile(String path) {
+        return reference.getRecordCount() % 3 == 0
+                ? locateRange(path).thenCompose(_ -> openAndRead(path))
+                : openAndRead(path);
+    }
+
+    /** Asks for a range, as a checksum or the Go client does. The reply must list exactly its blocks (I13). */
+    private CompletableFuture<Done> locateRange(String path) {
+        long startSequence = reference.getRecordCount();
+        long fileLength = reference.getView(path).blocks().stream()
+                .mapToLong(BlockVersion::length)
+                .sum();
+        long length = startSequence % 2 == 0 ? Long.MAX_VALUE : 1 + fileLength * 2 / 3;
+        CompletableFuture<Done> checked = client.call(new GetBlockLocations(path, 0, length))
+                .thenApply(located -> {
+                    List<BlockVersion> blocks =
+                            located.blocks().stream().map(LocatedBlock::block).toList();
+                    List<FileView> views = reference.getViewsSince(path, startSequence);
+                    check(
+                            views.stream()
+                                    .anyMatch(view ->
+                                            getBlocksBefore(view, length).equals(blocks)),
+                            "I13: the first %d bytes of %s were listed as %s, but the log had %s",
+                            length,
+                            path,
+                            blocks,
+                            views);
+                    return Done.INSTANCE;
+                });
+        return Futures.catchRefusal(checked, _ -> DONE);
+    }
+
+    /** Returns the blocks that start before {@code endOffset}. A file without bytes has none. */
+    private static List<BlockVersion> getBlocksBefore(FileView view, long endOffset) {
+        int blockCount = 0;
+        long offset = 0;
+        while (blockCount < view.blocks().size() && offset < endOffset) {
+            offset += view.blocks().get(blockCount++).length();
+        }
+        return view.blocks().subList(0, offset == 0 ? 0 : blockCount);
+    }
+
+    private CompletableFuture<Done> openAndRead(String path) {
         long startSequence = reference.getRecordCount();
         Map<Long, Long> durableLengths = new HashMap<>();
         Map<Long, Integer> contentIndexes = new HashMap<>();
@@ -83,7 +126,7 @@ final class FileReader {
             durableLengths.put(block.blockId(), block.length() == 0 ? 0 : facts.savedLength);
             contentIndexes.put(block.blockId(), facts.contentVersions.size() - 1);
         }
-        // With and without tokens, the call runs on different threads of the server.
+
         return client.call(new GetFileInfo(path, true, startSequence % 2 == 0)).thenCompose(status -> {
             checkStatus(path, status.orElse(null), startSequence);
             LocatedBlocks locations = status.map(FileStatus::locations).orElse(null);
@@ -153,7 +196,7 @@ final class FileReader {
                         == view.blocks().stream()
                                 .mapToLong(BlockVersion::length)
                                 .sum()
-                && view.blocks().stream().limit(blocks.size()).toList().equals(blocks);
+                && getBlocksBefore(view, Long.MAX_VALUE).equals(blocks);
     }
 
     /** Asks the nodes in turn. A node that lacks a block with no recorded bytes answers 0. */

@@ -97,6 +97,12 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     ".addAllLeases(capturedLeases)",
                     ""),
             new PlantedBug(
+                    "A reply ends before an unreported block",
+                    "metadata.namespace.location.ReaderLocations",
+                    "if (awaitedBlock != null) {",
+                    "located = located.withBlocks(located.blocks().stream().takeWhile(b -> !b.nodes().isEmpty())"
+                            + ".toList()); if (awaitedBlock != null && located.blocks().isEmpty()) {"),
+            new PlantedBug(
                     "A stale replica counts",
                     "metadata.block.ReplicaLocations",
                     "replica.isFinalized() && rows.matches(slot, blockId, replica.stamp(), replica.length())",

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileChecksum;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
@@ -144,6 +146,37 @@ class OverwriteUnderStreamIT {
             }
         } finally {
             cluster.startAll();
+        }
+    }
+
+    @Test
+    void answersCompletelyOrFailsWhileABlockIsUnreported() throws IOException {
+        Path path = new Path("/partial");
+        try (FileSystem fileSystem = createFileSystem(1)) {
+            long unreportedOffset =
+                    writeFileWithUnreportedBlock(fileSystem, path).unreportedOffset();
+
+            BlockLocation[] locations = fileSystem.getFileBlockLocations(path, 0, Long.MAX_VALUE);
+
+            assertThat(locations).hasSize(FILE_BYTES / BLOCK_BYTES);
+            assertThat(locations[(int) (unreportedOffset / BLOCK_BYTES)].getHosts())
+                    .isEmpty();
+            assertThatIOException().isThrownBy(() -> fileSystem.getFileChecksum(path));
+            assertThatIOException().isThrownBy(() -> fileSystem.getFileChecksum(path, 10 * (128L << 20)));
+        } finally {
+            cluster.startAll();
+        }
+    }
+
+    @Test
+    void checksumOfTenBlocksEqualsThatOfAFileOfThatLength() throws IOException {
+        Path path = new Path("/checksummed");
+        try (FileSystem fileSystem = createFileSystem(3)) {
+            writeFile(fileSystem, path, OLD_BYTE);
+            FileChecksum prefixChecksum = fileSystem.getFileChecksum(path, 10 * BLOCK_BYTES);
+            fileSystem.truncate(path, 10 * BLOCK_BYTES);
+
+            assertThat(prefixChecksum).isEqualTo(fileSystem.getFileChecksum(path));
         }
     }
 

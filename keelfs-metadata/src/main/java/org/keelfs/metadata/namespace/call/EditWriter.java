@@ -103,6 +103,7 @@ public final class EditWriter {
         lastUnmarkedId = getLastUnmarkedTransactionId();
         versions.raiseVersions(edit, editLog.getLastAppliedTransactionId() + 1);
         lastEditId = editLog.append(record);
+        versions.finishEdit();
         return state.getLastOutcome();
     }
 

@@ -8,23 +8,29 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.access.Permissions;
 import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 
 /**
- * Checks a user's access to a whole subtree, a slice at a time. Inodes that are linked into the subtree between slices,
+ * Checks a user's access to a whole subtree, and the subtree's height, a slice at a time. Inodes that are linked into the subtree between slices,
  * or whose owner or mode changes, are checked again, so a pass holds for the subtree as it is after the last slice.
  */
 public final class SubtreeCheck {
     /** What the user needs. */
     public enum Purpose {
+        /** No access. */
+        MOVE,
         /** Read and search access to every directory. */
         SUMMARIZE,
         /** Full access to every directory that is not empty, and no sticky bit in the way. */
         DELETE
     }
+
+    public static final int UNLIMITED_HEIGHT = Integer.MAX_VALUE;
 
     /** The children of a directory that remain to be checked. */
     private record Cursor(long directoryId, byte[] startAfter) {}
@@ -38,10 +44,13 @@ public final class SubtreeCheck {
     private final User user;
     private final Purpose purpose;
     private final long rootId;
+    private final int maxHeight;
     private final ArrayDeque<Cursor> cursors = new ArrayDeque<>();
     private final LongArrayList changedFileIds = new LongArrayList();
 
-    SubtreeCheck(DirectoryTree tree, Permissions permissions, User user, Purpose purpose, int root) {
+    /** {@code maxHeight} is the most levels that may be below {@code root}. */
+    SubtreeCheck(DirectoryTree tree, Permissions permissions, User user, Purpose purpose, int root, int maxHeight) {
+        this.maxHeight = maxHeight;
         this.tree = tree;
         this.inodes = tree.getInodes();
         this.permissions = permissions;
@@ -51,8 +60,8 @@ public final class SubtreeCheck {
         changedFileIds.add(rootId);
     }
 
-    long getRootId() {
-        return rootId;
+    boolean hasParameters(int root, int expectedMaxHeight) {
+        return rootId == inodes.getFileId(root) && maxHeight == expectedMaxHeight;
     }
 
     public void noteAccessChange(int inode) {
@@ -71,7 +80,7 @@ public final class SubtreeCheck {
                     checkDirectory(inodes.getParent(inode));
                     checkRemovable(inode);
                 }
-                visitInode(inode);
+                visitInode(inode, getLevel(inode));
             }
         }
         int checkedCount = 0;
@@ -88,19 +97,32 @@ public final class SubtreeCheck {
         if (children.size() == PAGE_SIZE) {
             cursors.push(new Cursor(cursor.directoryId(), inodes.getName(children.getInt(PAGE_SIZE - 1))));
         }
+        int childLevel = getLevel(directory) + 1;
         for (int index = 0; index < children.size(); index++) {
             checkRemovable(children.getInt(index));
-            visitInode(children.getInt(index));
+            visitInode(children.getInt(index), childLevel);
         }
         return children.size();
     }
 
-    private void visitInode(int inode) throws ClientException {
+    private int getLevel(int inode) {
+        return tree.getDepth(inode) - tree.getDepth(inodes.findInode(rootId));
+    }
+
+    private void visitInode(int inode, int level) throws ClientException {
+        if (level > maxHeight) {
+            throw new ClientException(
+                    ErrorKind.IO,
+                    "Cannot move " + tree.getPath(inodes.findInode(rootId))
+                            + ": a path below it would exceed the depth limit of " + Limits.MAX_PATH_DEPTH);
+        }
         if (!inodes.isDirectory(inode)) {
             return;
         }
         checkDirectory(inode);
-        if (inodes.getUsageBelow(inode).directoryCount() > 0
+        int directoryCount = inodes.getUsageBelow(inode).directoryCount();
+        if (directoryCount >= maxHeight - level
+                || (purpose != Purpose.MOVE && directoryCount > 0)
                 || (purpose == Purpose.DELETE && permissions.isSticky(inode))) {
             cursors.push(new Cursor(inodes.getFileId(inode), new byte[0]));
         }
@@ -109,7 +131,7 @@ public final class SubtreeCheck {
     private void checkDirectory(int directory) throws ClientException {
         if (purpose == Purpose.SUMMARIZE) {
             permissions.checkAccess(user, directory, READ | EXECUTE);
-        } else if (inodes.getChildCount(directory) > 0) {
+        } else if (purpose == Purpose.DELETE && inodes.getChildCount(directory) > 0) {
             permissions.checkAccess(user, directory, READ | WRITE | EXECUTE);
         }
     }

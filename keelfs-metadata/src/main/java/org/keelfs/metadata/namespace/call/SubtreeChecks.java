@@ -33,17 +33,25 @@ public final class SubtreeChecks {
 
     /** Checks one more slice. Returns true if the subtree has passed, and false if the call will be run again. */
     public boolean checkSubtree(Call call, SubtreeCheck.Purpose purpose, int root) throws ClientException {
-        if (call.getUser().superuser() || root == 0 || !state.getInodes().isDirectory(root)) {
+        return checkSubtree(call, purpose, root, SubtreeCheck.UNLIMITED_HEIGHT);
+    }
+
+    /** Also checks that at most {@code maxHeight} levels are below {@code root}. */
+    public boolean checkSubtree(Call call, SubtreeCheck.Purpose requestedPurpose, int root, int maxHeight)
+            throws ClientException {
+        SubtreeCheck.Purpose purpose = call.getUser().superuser() ? SubtreeCheck.Purpose.MOVE : requestedPurpose;
+        if ((purpose == SubtreeCheck.Purpose.MOVE && maxHeight == SubtreeCheck.UNLIMITED_HEIGHT)
+                || root == 0
+                || !state.getInodes().isDirectory(root)) {
             return true;
         }
         CallContext context = call.getContext();
         CallKey key = new CallKey(
                 context.user(), context.clientIdHigh(), context.clientIdLow(), context.callId(), call.getRequest());
         RunningCheck running = runningChecks.remove(key);
-        SubtreeCheck check = running != null
-                        && running.check().getRootId() == state.getInodes().getFileId(root)
+        SubtreeCheck check = running != null && running.check().hasParameters(root, maxHeight)
                 ? running.check()
-                : new SubtreeCheck(state.getTree(), permissions, call.getUser(), purpose, root);
+                : new SubtreeCheck(state.getTree(), permissions, call.getUser(), purpose, root, maxHeight);
         if (check.checkSlice()) {
             return true;
         }

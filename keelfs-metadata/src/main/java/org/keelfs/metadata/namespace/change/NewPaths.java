@@ -42,6 +42,7 @@ public final class NewPaths {
         List<ByteString> names = path.getInode() == 0
                 ? path.missingNames()
                 : List.of(ByteString.copyFrom(inodes.getName(path.getInode())));
+        checkDepth(path);
         PathResolver.checkNewNames(parent, names);
         state.getOwnerships()
                 .checkStorable(
@@ -54,6 +55,14 @@ public final class NewPaths {
                 .setPermission(permission & Limits.PERMISSION_MASK)
                 .setAncestorPermission(names.size() > 1 ? (ancestorPermission & 0777) | OWNER_WRITE_EXECUTE : 0)
                 .build();
+    }
+
+    /** Returns the depth of {@code path}, which its text understates if it starts at a file id. Fails if that is too deep. */
+    int checkDepth(ResolvedPath path) throws ClientException {
+        int depth = state.getTree().getDepth(path.deepestInode())
+                + path.missingNames().size();
+        Limits.checkRange(ErrorKind.IO, "The depth of a path", depth, 0, Limits.MAX_PATH_DEPTH);
+        return depth;
     }
 
     void checkInodeCapacity(ResolvedPath path, int inodeCount) throws ClientException {

@@ -10,6 +10,7 @@ import org.keelfs.metadata.api.ClientRequest.Rename;
 import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.Permissions;
 import org.keelfs.metadata.namespace.access.ResolvedPath;
@@ -44,7 +45,8 @@ public final class RenameCalls {
         this.edits = support.edits();
     }
 
-    public boolean rename(Call call, Rename request) throws ClientException {
+    /** Returns null while the call is held. */
+    public @Nullable Boolean rename(Call call, Rename request) throws ClientException {
         User user = call.getUser();
         PathResolver.checkPathLength(request.targetPath());
         ResolvedPath source = resolver.resolvePath(user, request.sourcePath());
@@ -65,6 +67,9 @@ public final class RenameCalls {
         if (target.getParent() == 0 || tree.isWithin(target.deepestInode(), inode)) {
             return false;
         }
+        if (!subtreeChecks.checkSubtree(call, SubtreeCheck.Purpose.MOVE, inode, getMaxHeight(inode, target))) {
+            return null;
+        }
         moveInode(call, inode, target);
         return true;
     }
@@ -77,7 +82,8 @@ public final class RenameCalls {
         ResolvedPath source = resolver.resolvePath(user, request.sourcePath());
         ResolvedPath target = resolver.resolveNewPath(user, request.targetPath());
         permissions.checkRemovable(user, source);
-        if (request.toTrash() && !subtreeChecks.checkSubtree(call, SubtreeCheck.Purpose.DELETE, source.getInode())) {
+        SubtreeCheck.Purpose purpose = request.toTrash() ? SubtreeCheck.Purpose.DELETE : SubtreeCheck.Purpose.MOVE;
+        if (!subtreeChecks.checkSubtree(call, purpose, source.getInode(), getMaxHeight(source.getInode(), target))) {
             return null;
         }
         permissions.checkAccess(user, target.getExistingAncestor(), WRITE);
@@ -115,6 +121,14 @@ public final class RenameCalls {
         }
         // HDFS omits this check, which lets any user destroy another's file in a sticky directory.
         permissions.checkStickyBit(user, target.getParent(), replacedInode);
+    }
+
+    /** Returns the most levels that may be below {@code inode} for it to move to {@code target}. */
+    private int getMaxHeight(int inode, ResolvedPath target) throws ClientException {
+        int targetDepth = newPaths.checkDepth(target);
+        return targetDepth <= tree.getDepth(inode)
+                ? SubtreeCheck.UNLIMITED_HEIGHT
+                : Limits.MAX_PATH_DEPTH - targetDepth;
     }
 
     private void moveInode(Call call, int inode, ResolvedPath target) throws ClientException {

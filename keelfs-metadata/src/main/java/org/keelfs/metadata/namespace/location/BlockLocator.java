@@ -1,13 +1,11 @@
 package org.keelfs.metadata.namespace.location;
 
 import com.google.protobuf.UnsafeByteOperations;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import org.keelfs.core.runtime.Clock;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.BlockVersion;
@@ -26,93 +24,43 @@ import org.keelfs.metadata.namespace.tree.InodeTable;
 
 /** Builds the block locations in replies. It lists only current replicas, and never calls a block missing too early. */
 public final class BlockLocator {
-    /** A receipt can reach this server after the record that closed its block, so a shortage gets this long to end. */
-    private static final long RECEIPT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
-
-    private static final int MAX_SHORTAGE_COUNT = 100_000;
-
-    private static final BlockTokenSource PLACEHOLDER_TOKENS =
-            _ -> UnsafeByteOperations.unsafeWrap(BlockTokens.createPlaceholderToken());
-
     private final NamespaceState state;
     private final InodeTable inodes;
     private final FileBlocks blocks;
     private final StorageCluster cluster;
     private final BlockTokens tokens;
-    private final BlockTokenSource readTokens;
-    private final Clock clock;
+    private final ReportProgress reports;
 
-    /** For blocks that a call found short of replicas, when that first happened; oldest first. */
-    private final LinkedHashMap<BlockVersion, Long> shortageNanosByBlock = new LinkedHashMap<>();
-
-    public BlockLocator(NamespaceState state, StorageCluster cluster, BlockTokens tokens, Clock clock) {
-        this.clock = clock;
+    public BlockLocator(NamespaceState state, StorageCluster cluster, BlockTokens tokens, ReportProgress reports) {
+        this.reports = reports;
         this.state = state;
         this.inodes = state.getInodes();
         this.blocks = state.getFileBlocks();
         this.cluster = cluster;
         this.tokens = tokens;
-        this.readTokens = block -> UnsafeByteOperations.unsafeWrap(tokens.issueReadToken(block.blockId()));
     }
 
-    /** Locates the blocks that overlap {@code [offset, endOffset)}, with read tokens. A block may have no locations. */
-    public LocatedBlocks locateForReading(int file, long offset, long endOffset, CallContext context) {
-        return locateBlocks(file, offset, endOffset, context, readTokens);
-    }
-
-    /** Returns the number of blocks before the first that has no locations. */
-    public static int countLeadingLocated(LocatedBlocks located) {
-        int count = 0;
-        while (count < located.blocks().size()
-                && !located.blocks().get(count).nodes().isEmpty()) {
-            count++;
-        }
-        return count;
-    }
-
-    /**
-     * Ends a reader's reply before the first block whose replicas may only be unreported, and makes it retryable if that
-     * leaves nothing (I8).
-     */
-    public LocatedBlocks withholdUnreported(LocatedBlocks located) throws ClientException {
-        List<LocatedBlock> locatedBlocks = located.blocks();
-        int knownCount = countLeadingLocated(located);
-        if (knownCount == locatedBlocks.size()
-                || !mayBeUnreported(locatedBlocks.get(knownCount).block())) {
-            return located;
-        }
-        if (knownCount == 0) {
-            throw createUnreportedError(locatedBlocks.getFirst().block().blockId());
-        }
-        return replaceBlocks(located, locatedBlocks.subList(0, knownCount));
-    }
-
-    /**
-     * Completes the reply that opens a stream. A block whose replicas may only be unreported gets placeholder locations
-     * and a token that they refuse, which makes the stream ask for that block again and receive a retryable error (I8). An
-     * unreported first block makes the open itself retryable.
-     */
-    public LocatedBlocks addPlaceholders(LocatedBlocks located) throws ClientException {
-        List<LocatedBlock> locatedBlocks = new ArrayList<>(located.blocks().size());
-        List<NodeLocation> placeholders = List.of();
-        for (LocatedBlock block : located.blocks()) {
-            if (!block.nodes().isEmpty() || !mayBeUnreported(block.block())) {
-                locatedBlocks.add(block);
-                if (placeholders.isEmpty()) {
-                    placeholders = block.nodes().stream()
-                            .map(NodeLocation::toPlaceholder)
-                            .toList();
+    /** Returns the first block that {@link #locateBlocks} would list without locations, or null. It builds no reply. */
+    @Nullable
+    BlockVersion findUnlocatedBlock(int file, long offset, long endOffset) {
+        long blockEndOffset = 0;
+        long blockId = blocks.getFirstBlock(file);
+        for (int index = inodes.getBlockCount(file); index > 0 && blockId != 0; index--) {
+            blockEndOffset += blocks.getLength(blockId);
+            if (blockEndOffset > offset) {
+                if (!blocks.isOpen(blockId) && cluster.getCurrentNodes(blockId).length == 0) {
+                    return blocks.getVersion(blockId);
                 }
-            } else if (placeholders.isEmpty()) {
-                throw createUnreportedError(block.block().blockId());
-            } else {
-                locatedBlocks.add(new LocatedBlock(block.block(), block.offset(), placeholders, PLACEHOLDER_TOKENS));
+                if (blockEndOffset >= endOffset) {
+                    break;
+                }
             }
+            blockId = blocks.getNextBlock(blockId);
         }
-        return replaceBlocks(located, locatedBlocks);
+        return null;
     }
 
-    /** Like {@link #locateForReading}, but grants no access: the locations are a hint for scheduling. */
+    /** Like {@link #locateBlocks}, but grants no access: the locations are a hint for scheduling. */
     public LocatedBlocks locateForScheduling(int file, long offset, long endOffset, CallContext context) {
         return locateBlocks(file, offset, endOffset, context, BlockTokenSource.NONE);
     }
@@ -147,7 +95,8 @@ public final class BlockLocator {
             return PipelineHolders.selectHolders(
                     cluster, blockId, nodes, inodes.getReplication(blocks.findOwner(blockId)), minReplicaCount);
         }
-        if (mayBeUnreported(blocks.getVersion(blockId))) {
+        reports.refresh();
+        if (reports.mayBeUnreported(blocks.getVersion(blockId))) {
             throw createUnreportedError(blockId);
         }
         throw new ClientException(
@@ -169,18 +118,8 @@ public final class BlockLocator {
         return Done.INSTANCE;
     }
 
-    private boolean mayBeUnreported(BlockVersion block) {
-        if (cluster.hasUnaccountedVolume()) {
-            return true;
-        }
-        if (shortageNanosByBlock.size() > MAX_SHORTAGE_COUNT) {
-            shortageNanosByBlock.pollFirstEntry();
-        }
-        long nowNanos = clock.nowNanos();
-        return nowNanos - shortageNanosByBlock.computeIfAbsent(block, _ -> nowNanos) < RECEIPT_TIMEOUT_NANOS;
-    }
-
-    private LocatedBlocks locateBlocks(
+    /** Locates the blocks that overlap {@code [offset, endOffset)}, and at least the one at {@code offset}. */
+    LocatedBlocks locateBlocks(
             int file, long offset, long endOffset, CallContext context, BlockTokenSource tokenSource) {
         boolean underConstruction = state.isOpenForWriting(file);
         int blockCount = inodes.getBlockCount(file);
@@ -210,7 +149,7 @@ public final class BlockLocator {
     }
 
     /** Orders the holders: those on the client's host first, silent ones last, and the rest in an order that varies from call to call. */
-    private LocatedBlock locateBlock(long blockId, long offset, CallContext context, BlockTokenSource tokenSource) {
+    LocatedBlock locateBlock(long blockId, long offset, CallContext context, BlockTokenSource tokenSource) {
         if (blocks.isOpen(blockId)) {
             return new LocatedBlock(blocks.getVersion(blockId), offset, locateMembers(blockId), tokenSource);
         }
@@ -246,16 +185,7 @@ public final class BlockLocator {
                 .toList();
     }
 
-    private static LocatedBlocks replaceBlocks(LocatedBlocks located, List<LocatedBlock> locatedBlocks) {
-        return new LocatedBlocks(
-                located.fileLength(),
-                located.underConstruction(),
-                locatedBlocks,
-                located.lastBlock(),
-                located.lastBlockComplete());
-    }
-
-    private static ClientException createUnreportedError(long blockId) {
+    static ClientException createUnreportedError(long blockId) {
         return new ClientException(ErrorKind.RETRIABLE, "The replicas of block " + blockId + " are not reported yet");
     }
 }

@@ -77,6 +77,11 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
+    public long getCoveredBlockCount() {
+        return locations.getCoveredBlockCount();
+    }
+
+    @Override
     public int findNode(String name) {
         RosterNode node = roster.findNode(name);
         return node == null ? -1 : node.index();

@@ -20,6 +20,9 @@ public interface StorageCluster {
     /** Returns whether a volume may hold replicas that this server has not heard of (I8). */
     boolean hasUnaccountedVolume();
 
+    /** Returns the number of blocks with a reported replica. */
+    long getCoveredBlockCount();
+
     /** Returns the index of the node called {@code name}, or -1. */
     int findNode(String name);
 

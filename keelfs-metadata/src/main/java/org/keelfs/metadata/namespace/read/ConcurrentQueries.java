@@ -12,7 +12,6 @@ import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.GetListing;
 import org.keelfs.metadata.api.DirectoryListing;
 import org.keelfs.metadata.api.FileStatus;
-import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.namespace.InodeVersions;
 import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.ResolvedPath;
@@ -95,11 +94,9 @@ public final class ConcurrentQueries {
             return switch (request) {
                 case GetBlockLocations open -> {
                     ResolvedPath path = resolver.walkPath(user, open.path());
-                    LocatedBlocks blocks = queries.tryGetBlockLocations(user, context, open, path);
-                    yield blocks == null ? null : createResult(blocks, path);
+                    yield createResult(queries.getBlockLocations(user, context, open, path), path);
                 }
-                case GetFileInfo stat
-                when !stat.needTokens() -> {
+                case GetFileInfo stat -> {
                     ResolvedPath path = resolver.walkPath(user, stat.path());
                     yield createResult(queries.getFileInfo(user, context, stat, path), path);
                 }

@@ -42,14 +42,14 @@ import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.SubtreeCheck;
 import org.keelfs.metadata.namespace.call.SubtreeChecks;
 import org.keelfs.metadata.namespace.location.BlockLocator;
+import org.keelfs.metadata.namespace.location.ReaderLocations;
+import org.keelfs.metadata.namespace.location.ReportProgress;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.keelfs.metadata.namespace.tree.Usage;
 
 /** The calls that only read. None of them updates an access time. {@link ConcurrentQueries} runs some on other threads. */
 public final class QueryCalls {
-    /** A stream of Hadoop's client asks for the locations of this many times its own block size setting. */
-    private static final int PREFETCH_BLOCK_COUNT = 10;
 
     private final NamespaceState state;
     private final DirectoryTree tree;
@@ -57,10 +57,15 @@ public final class QueryCalls {
     private final PathResolver resolver;
     private final Permissions permissions;
     private final BlockLocator locator;
+    private final ReaderLocations readerLocations;
+    private final ReportProgress reports;
     private final SubtreeChecks subtreeChecks;
     private final int pageSize;
 
-    public QueryCalls(CallSupport support, SubtreeChecks subtreeChecks) {
+    public QueryCalls(
+            CallSupport support, SubtreeChecks subtreeChecks, ReaderLocations readerLocations, ReportProgress reports) {
+        this.readerLocations = readerLocations;
+        this.reports = reports;
         this.state = support.state();
         this.tree = state.getTree();
         this.inodes = state.getInodes();
@@ -74,24 +79,21 @@ public final class QueryCalls {
     public LocatedBlocks getBlockLocations(User user, CallContext context, GetBlockLocations request)
             throws ClientException {
         checkRange(request);
-        int file = requireReadableFile(user, resolver.walkPath(user, request.path()));
-        LocatedBlocks located = locateRange(file, request, context);
-        return isFromStream(request) && request.offset() == 0
-                ? locator.addPlaceholders(located)
-                : locator.withholdUnreported(located);
+        reports.refresh();
+        return getBlockLocations(user, context, request, resolver.walkPath(user, request.path()));
     }
 
-    /** Returns what {@link #getBlockLocations} would, or null if that depends on state of the apply thread. */
-    @Nullable
-    LocatedBlocks tryGetBlockLocations(User user, CallContext context, GetBlockLocations request, ResolvedPath path)
+    LocatedBlocks getBlockLocations(User user, CallContext context, GetBlockLocations request, ResolvedPath path)
             throws ClientException {
         checkRange(request);
-        LocatedBlocks located = locateRange(requireReadableFile(user, path), request, context);
-        return BlockLocator.countLeadingLocated(located) == located.blocks().size() ? located : null;
+        return readerLocations.locateBlocks(requireReadableFile(user, path), request, context);
     }
 
     public Optional<FileStatus> getFileInfo(User user, CallContext context, GetFileInfo request)
             throws ClientException {
+        if (request.needTokens()) {
+            reports.refresh();
+        }
         return getFileInfo(user, context, request, resolver.walkPath(user, request.path()));
     }
 
@@ -106,8 +108,7 @@ public final class QueryCalls {
         }
         if (request.needLocations() && request.needTokens() && !inodes.isDirectory(inode)) {
             permissions.checkAccess(user, inode, READ);
-            LocatedBlocks locations =
-                    locator.addPlaceholders(locator.locateForReading(inode, 0, Long.MAX_VALUE, context));
+            LocatedBlocks locations = readerLocations.locateForStream(inode, context);
             return Optional.of(createStatus(state, inode, ByteString.EMPTY, locations));
         }
         return Optional.of(createEntry(context, inode, ByteString.EMPTY, request.needLocations()));
@@ -228,25 +229,5 @@ public final class QueryCalls {
         resolver.checkSearchable(user, path);
         permissions.checkAccess(user, file, READ);
         return file;
-    }
-
-    /**
-     * A stream fetches further locations by path, and would continue in a file that has replaced the one it opened. So it
-     * gets all of them when it opens the file, and no tokens for a later range: to read that, it has to open the file
-     * again, which compares the blocks. See journal/0240-placeholders-for-unreported-blocks.md.
-     */
-    private LocatedBlocks locateRange(int file, GetBlockLocations request, CallContext context) {
-        long offset = request.offset();
-        long endOffset = offset + Math.min(request.length(), Long.MAX_VALUE - offset);
-        if (!isFromStream(request)) {
-            return locator.locateForReading(file, offset, endOffset, context);
-        }
-        return offset == 0
-                ? locator.locateForReading(file, 0, Long.MAX_VALUE, context)
-                : locator.locateForScheduling(file, offset, endOffset, context);
-    }
-
-    private static boolean isFromStream(GetBlockLocations request) {
-        return request.length() > 0 && request.length() % (PREFETCH_BLOCK_COUNT * Limits.MIN_BLOCK_SIZE) == 0;
     }
 }

@@ -68,6 +68,8 @@ import org.keelfs.metadata.namespace.change.DirectoryCalls;
 import org.keelfs.metadata.namespace.change.RenameCalls;
 import org.keelfs.metadata.namespace.change.XAttrCalls;
 import org.keelfs.metadata.namespace.location.BlockLocator;
+import org.keelfs.metadata.namespace.location.ReaderLocations;
+import org.keelfs.metadata.namespace.location.ReportProgress;
 import org.keelfs.metadata.namespace.location.StorageCluster;
 import org.keelfs.metadata.namespace.proto.FormatEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
@@ -100,6 +102,7 @@ public final class NamespaceService implements AutoCloseable {
     private final EventLoop loop;
     private final UserDirectory users;
     private final EditWriter edits;
+    private final ReportProgress reports;
     private final BlockLocator locator;
     private final LeaseManager leaseManager;
     private final QueryCalls queries;
@@ -133,13 +136,18 @@ public final class NamespaceService implements AutoCloseable {
         this.loop = loop;
         users = new UserDirectory(configuration);
         edits = new EditWriter(state, editLog);
-        locator = new BlockLocator(state, cluster, tokens, clock);
+        reports = new ReportProgress(cluster, clock);
+        locator = new BlockLocator(state, cluster, tokens, reports);
         Permissions permissions = new Permissions(state);
         PathResolver resolver = new PathResolver(state.getTree(), permissions);
         CallSupport support = new CallSupport(configuration, state, cluster, permissions, resolver, locator, edits);
         SubtreeChecks subtreeChecks = new SubtreeChecks(state, permissions, loop);
         leaseManager = new LeaseManager(support, clock);
-        queries = new QueryCalls(support, subtreeChecks);
+        queries = new QueryCalls(
+                support,
+                subtreeChecks,
+                new ReaderLocations(state, edits.getVersions(), locator, reports, tokens, clock),
+                reports);
         concurrentQueries = new ConcurrentQueries(support, queries);
         directories = new DirectoryCalls(support, subtreeChecks);
         renames = new RenameCalls(support, subtreeChecks);
@@ -324,6 +332,7 @@ public final class NamespaceService implements AutoCloseable {
     }
 
     private void runMaintenance() {
+        reports.refresh();
         if (cluster.findSafeModeReason() == null) {
             leaseManager.checkLeases();
             prefixCopies.releaseUnusedBlocks();

@@ -27,7 +27,7 @@ public final class DirectoryTree {
     /** The top of the stack of discarded inodes, in row 0 after the allocator's fields. */
     private static final int DISCARDED_TOP = 16;
 
-    /** Ends a prefetch that starts in a free row, whose parent field leads into the free list. */
+    /** Bounds the work of a prefetch. */
     private static final int MAX_PREFETCHED_DEPTH = 12;
 
     private final InodeTable inodes;
@@ -108,6 +108,15 @@ public final class DirectoryTree {
             current = inodes.getParent(current);
         }
         return current != 0;
+    }
+
+    /** Returns the number of names in the path of a linked inode. */
+    public int getDepth(int inode) {
+        int depth = 0;
+        for (int current = inodes.getParent(inode); current != 0; current = inodes.getParent(current)) {
+            depth++;
+        }
+        return depth;
     }
 
     /** Returns the inode with {@code fileId} if a path leads to it, or 0. */

@@ -113,8 +113,9 @@ public final class InodeTable {
         return (rows.getByte(inode, FLAGS) & DIRECTORY_FLAG) != 0;
     }
 
+    /** Returns 0 for a free row, whose parent field is a link of the free list, which a concurrent reader must not follow. */
     public int getParent(int inode) {
-        return rows.getInt(inode, PARENT);
+        return rows.getByte(inode, FLAGS) == 0 ? 0 : rows.getInt(inode, PARENT);
     }
 
     public byte[] getName(int inode) {

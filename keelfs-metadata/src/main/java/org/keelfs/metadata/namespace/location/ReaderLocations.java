@@ -1,0 +1,178 @@
+package org.keelfs.metadata.namespace.location;
+
+import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.runtime.Clock;
+import org.keelfs.core.token.BlockTokens;
+import org.keelfs.metadata.api.BlockTokenSource;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.api.LocatedBlocks;
+import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.namespace.InodeVersions;
+import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+
+/**
+ * Answers a reader's request for block locations. A reply lists every block of the requested range, or is an error
+ * (I13): most clients take a shorter list for the end of the file. Thread-safe. journal/0400 has each client's requests.
+ */
+public final class ReaderLocations {
+    private static final BlockTokenSource PLACEHOLDER_TOKENS =
+            _ -> UnsafeByteOperations.unsafeWrap(BlockTokens.createPlaceholderToken());
+
+    private final NamespaceState state;
+    private final InodeTable inodes;
+    private final InodeVersions versions;
+    private final BlockLocator locator;
+    private final ReportProgress reports;
+    private final BlockTokenSource readTokens;
+    private final LocationCache cache;
+
+    public ReaderLocations(
+            NamespaceState state,
+            InodeVersions versions,
+            BlockLocator locator,
+            ReportProgress reports,
+            BlockTokens tokens,
+            Clock clock) {
+        this.state = state;
+        this.inodes = state.getInodes();
+        this.versions = versions;
+        this.locator = locator;
+        this.reports = reports;
+        this.readTokens = block -> UnsafeByteOperations.unsafeWrap(tokens.issueReadToken(block.blockId()));
+        this.cache = new LocationCache(clock);
+    }
+
+    /**
+     * A stream fetches blocks that it lacks by path, and would continue in a file that has replaced the one it opened. So
+     * it gets all of them when it opens the file. For a later range, Hadoop's Java client gets no tokens: to read that, it
+     * has to open the file again, which compares the blocks. libhdfs3, which sends no retry count, never opens a file
+     * again, so it needs the tokens.
+     */
+    public LocatedBlocks locateBlocks(int file, GetBlockLocations request, CallContext context) throws ClientException {
+        long offset = request.offset();
+        long endOffset = offset + Math.min(request.length(), Long.MAX_VALUE - offset);
+        if (request.hasPrefetchLength() && offset == 0) {
+            return locateForStream(file, context);
+        }
+        if (request.hasPrefetchLength() && context.retryCount() >= 0) {
+            checkReported(locator.findUnlocatedBlock(file, offset, offset));
+            return locator.locateForScheduling(file, offset, endOffset, context);
+        }
+        return locateRange(file, offset, endOffset, context);
+    }
+
+    /**
+     * Returns every block. One whose replicas may only be unreported gets placeholder locations and a token that they
+     * refuse, which makes the stream ask for that block again and receive a retryable error (I8). An unreported first
+     * block makes the open itself retryable, because a request for that block would pass for an open.
+     */
+    public LocatedBlocks locateForStream(int file, CallContext context) throws ClientException {
+        checkReported(locator.findUnlocatedBlock(file, 0, 0));
+        LocatedBlocks located = locateWithTokens(file, 0, Long.MAX_VALUE, context);
+        if (isFullyLocated(located)) {
+            return located;
+        }
+        // Without a located first block there are no placeholders, and the stream opens the file again instead.
+        List<NodeLocation> placeholders = located.blocks().getFirst().nodes().stream()
+                .map(NodeLocation::toPlaceholder)
+                .toList();
+        List<LocatedBlock> blocks = new ArrayList<>(located.blocks());
+        blocks.replaceAll(block -> block.nodes().isEmpty() && reports.mayBeUnreported(block.block())
+                ? new LocatedBlock(block.block(), block.offset(), placeholders, PLACEHOLDER_TOKENS)
+                : block);
+        return located.withBlocks(blocks);
+    }
+
+    /**
+     * Returns exactly the range. Its caller never asks again, so the reply is retryable while a missing report is
+     * imminent, or if no block could be read. Otherwise an unreported block is listed without locations.
+     */
+    private LocatedBlocks locateRange(int file, long offset, long endOffset, CallContext context)
+            throws ClientException {
+        if (reports.areFullReportsArriving()) {
+            checkReported(locator.findUnlocatedBlock(file, offset, endOffset));
+        }
+        LocatedBlocks located = locateWithTokens(file, offset, endOffset, context);
+        if (isFullyLocated(located)) {
+            return located;
+        }
+        boolean unreadable =
+                located.blocks().stream().allMatch(block -> block.nodes().isEmpty());
+        BlockVersion awaitedBlock = null;
+        // Every block is visited, so that their timeouts run in parallel.
+        for (LocatedBlock block : located.blocks()) {
+            if (block.nodes().isEmpty()
+                    && (unreadable
+                            ? reports.mayBeUnreported(block.block())
+                            : reports.isReportImminent(block.block()))) {
+                awaitedBlock = block.block();
+            }
+        }
+        if (awaitedBlock != null) {
+            throw BlockLocator.createUnreportedError(awaitedBlock.blockId());
+        }
+        return located;
+    }
+
+    private LocatedBlocks locateWithTokens(int file, long offset, long endOffset, CallContext context) {
+        if (inodes.getBlockCount(file) < LocationCache.MIN_BLOCK_COUNT
+                || offset > 0
+                || endOffset < inodes.getLength(file)
+                || state.isOpenForWriting(file)) {
+            return locator.locateBlocks(file, offset, endOffset, context, readTokens);
+        }
+        long appliedVersion = versions.getAppliedVersion();
+        long fileId = inodes.getFileId(file);
+        LocationCache.Entry entry = cache.findEntry(fileId, versions.getVersion(file));
+        if (entry == null) {
+            if (!cache.admitFile(fileId) || locator.findUnlocatedBlock(file, 0, Long.MAX_VALUE) != null) {
+                return locator.locateBlocks(file, 0, Long.MAX_VALUE, context, readTokens);
+            }
+            LocatedBlocks located =
+                    locator.locateBlocks(file, 0, Long.MAX_VALUE, context.withClientHost(""), readTokens);
+            if (!isFullyLocated(located)) {
+                return located;
+            }
+            entry = cache.putEntry(fileId, appliedVersion, located);
+        }
+        return orderForClient(entry, context);
+    }
+
+    /** Locates anew the blocks that have a replica on the client's host. */
+    private LocatedBlocks orderForClient(LocationCache.Entry entry, CallContext context) {
+        IntList localIndexes = entry.indexesByHost().get(context.clientHost());
+        if (localIndexes == null) {
+            return entry.located();
+        }
+        List<LocatedBlock> blocks = new ArrayList<>(entry.located().blocks());
+        localIndexes.forEach(index -> {
+            LocatedBlock shared = blocks.get(index);
+            blocks.set(index, locator.locateBlock(shared.block().blockId(), shared.offset(), context, readTokens));
+        });
+        return entry.located().withBlocks(blocks);
+    }
+
+    private void checkReported(@Nullable BlockVersion unlocatedBlock) throws ClientException {
+        if (unlocatedBlock != null && reports.mayBeUnreported(unlocatedBlock)) {
+            throw BlockLocator.createUnreportedError(unlocatedBlock.blockId());
+        }
+    }
+
+    private static boolean isFullyLocated(LocatedBlocks located) {
+        for (LocatedBlock block : located.blocks()) {
+            if (block.nodes().isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
