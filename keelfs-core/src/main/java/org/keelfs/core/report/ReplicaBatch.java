@@ -2,7 +2,7 @@ package org.keelfs.core.report;
 
 import org.keelfs.core.report.proto.ReplicaStatus;
 
-/** The entries of one snapshot chunk, as reusable primitive columns. Not thread-safe. */
+/** The entries of one full report chunk, as reusable primitive columns. Not thread-safe. */
 public final class ReplicaBatch {
     /** The most entries in a chunk. */
     public static final int CAPACITY = 4096;
@@ -18,7 +18,7 @@ public final class ReplicaBatch {
     /** Appends an entry. Any order is valid, and slot order encodes best. */
     public void add(long blockId, long stamp, long length, ReplicaStatus status) {
         if (status == ReplicaStatus.REPLICA_STATUS_REMOVED) {
-            throw new IllegalArgumentException("a snapshot cannot hold a removed replica, got blockId " + blockId);
+            throw new IllegalArgumentException("a full report cannot hold a removed replica, got blockId " + blockId);
         }
         blockIds[size] = blockId;
         stamps[size] = stamp;

@@ -1,4 +1,4 @@
-/** The heartbeat and block report protocols, with the snapshot encoding and the digest that both ends compute. */
+/** The heartbeat and block report protocols, with the full report encoding and the digest that both ends compute. */
 @NullMarked
 package org.keelfs.core.report;
 

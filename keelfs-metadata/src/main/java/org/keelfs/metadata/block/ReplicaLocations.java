@@ -27,7 +27,7 @@ public final class ReplicaLocations {
     private final BlockRows rows;
     private final ReplicaMap map;
     private final IntUnaryOperator nodeIndexByVolume;
-    private final List<ReceiptListener> receiptListeners = new CopyOnWriteArrayList<>();
+    private final List<BlockReportListener> reportListeners = new CopyOnWriteArrayList<>();
 
     public ReplicaLocations(BlockTable blocks, IntUnaryOperator nodeIndexByVolume) {
         this.blocks = blocks;
@@ -36,17 +36,17 @@ public final class ReplicaLocations {
         map = blocks.getReplicaMap();
     }
 
-    public void addReceiptListener(ReceiptListener listener) {
-        receiptListeners.add(listener);
+    public void addBlockReportListener(BlockReportListener listener) {
+        reportListeners.add(listener);
     }
 
-    public void removeReceiptListener(ReceiptListener listener) {
-        receiptListeners.remove(listener);
+    public void removeBlockReportListener(BlockReportListener listener) {
+        reportListeners.remove(listener);
     }
 
     /** Calls {@code notification} with each receipt listener. Called on the apply thread. */
-    public void notifyReceiptListeners(Consumer<ReceiptListener> notification) {
-        receiptListeners.forEach(notification);
+    public void notifyBlockReportListeners(Consumer<BlockReportListener> notification) {
+        reportListeners.forEach(notification);
     }
 
     /** Returns how many of {@link BlockTable#getExpectedBlockCount} have a current replica. */

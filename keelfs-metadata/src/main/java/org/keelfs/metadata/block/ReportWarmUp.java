@@ -8,17 +8,17 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.keelfs.core.BlockId;
+import org.keelfs.core.report.FullReportChunkCodec;
 import org.keelfs.core.report.ReplicaBatch;
 import org.keelfs.core.report.ReplicaDigest;
-import org.keelfs.core.report.SnapshotChunkCodec;
+import org.keelfs.core.report.proto.FullReportChunk;
 import org.keelfs.core.report.proto.ReplicaStatus;
-import org.keelfs.core.report.proto.SnapshotChunk;
 import org.keelfs.metadata.table.TableMemory;
 
 /**
- * Applies generated snapshots to a scratch table, so that the JIT compiler has compiled that code before the first real
+ * Applies generated full reports to a scratch table, so that the JIT compiler has compiled that code before the first real
  * one. Until it has, all report threads write to the same profiling counters, and together are slower than one
- * (journal/0033). The snapshots take every branch, because a branch that was never taken is compiled as a deoptimization.
+ * (journal/0033). The full reports take every branch, because a branch that was never taken is compiled as a deoptimization.
  */
 public final class ReportWarmUp {
     private static final int BLOCK_COUNT = 300;
@@ -62,7 +62,7 @@ public final class ReportWarmUp {
     }
 
     private void runRounds() {
-        SnapshotChunk chunk = createChunk();
+        FullReportChunk chunk = createChunk();
         ReplicaBatch batch = new ReplicaBatch();
         LongSet noBlockIds = new LongOpenHashSet();
         LongSet skippedBlockIds = LongOpenHashSet.of(blockIds[BLOCK_COUNT - 1]);
@@ -71,7 +71,7 @@ public final class ReportWarmUp {
             for (int index = 0; index < OVERFLOWING_VOLUMES.length; index++) {
                 int volumeIndex =
                         round % OVERFLOW_INTERVAL == 0 ? OVERFLOWING_VOLUMES[index] : index % ReplicaMap.INLINE_COUNT;
-                SnapshotChunkCodec.decode(chunk, batch);
+                FullReportChunkCodec.decode(chunk, batch);
                 updater.applyBatch(volumeIndex, batch, index == 0 ? skippedBlockIds : noBlockIds, new ReplicaDigest());
             }
             clearReplicas();
@@ -79,7 +79,7 @@ public final class ReportWarmUp {
     }
 
     /** One block is open, and one entry each has another status, stamp, length and id than its row. */
-    private SnapshotChunk createChunk() {
+    private FullReportChunk createChunk() {
         ReplicaBatch batch = new ReplicaBatch();
         for (int index = 0; index < BLOCK_COUNT; index++) {
             long blockId = blockIds[index];
@@ -89,7 +89,7 @@ public final class ReportWarmUp {
                     blocks.getLength(blockId) + (index == 3 ? 1 : 0),
                     index == 1 ? ReplicaStatus.REPLICA_STATUS_UNFINALIZED : ReplicaStatus.REPLICA_STATUS_FINALIZED);
         }
-        return SnapshotChunkCodec.encode("", batch);
+        return FullReportChunkCodec.encode("", batch);
     }
 
     private void clearReplicas() {

@@ -7,16 +7,16 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * Which rostered volumes this server has a complete snapshot of. A volume is accounted for when it has, or when its
+ * Which rostered volumes this server has a complete full report of. A volume is accounted for when it has, or when its
  * loss is journaled; any other volume may hold a replica of any block (I8). Used on the apply thread only.
  */
 public final class VolumeAccounting {
     /** How much this server knows about a volume's replicas. */
     public enum ReportState {
         UNREPORTED,
-        /** A snapshot was complete, but the stream of changes has broken since. The replicas still count. */
+        /** A full report was complete, but the stream of changes has broken since. The replicas still count. */
         INTERRUPTED,
-        /** A snapshot is complete, and the changes keep coming. */
+        /** A full report is complete, and the changes keep coming. */
         STREAMING
     }
 

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.metadata.block.BlockListener;
+import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.block.BlockTable;
-import org.keelfs.metadata.block.ReceiptListener;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.proto.ServiceState;
@@ -34,7 +34,7 @@ import org.keelfs.metadata.table.TableMemory;
  * <p>{@link #getWitnessedCount}, {@link #hasLostReplicaWhileOpen} and the two calls about current replicas are
  * thread-safe; the rest runs on the apply thread.
  */
-public final class RepairEvidence implements BlockListener, ReceiptListener, AutoCloseable {
+public final class RepairEvidence implements BlockListener, BlockReportListener, AutoCloseable {
     private static final int MAX_WITNESSED_COUNT = 254;
 
     /** Takes the place of the witnessed count of an open block that has lost a replica. */
@@ -65,7 +65,7 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
         awaitedNodes = new BlockNodeQueue(memory, "awaited-nodes");
         replayedMembers = new BlockNodeQueue(memory, "replayed-members");
         blocks.addListener(this);
-        cluster.locations().addReceiptListener(this);
+        cluster.locations().addBlockReportListener(this);
     }
 
     @Override
@@ -140,7 +140,7 @@ public final class RepairEvidence implements BlockListener, ReceiptListener, Aut
     public void close() {
         stopSweep();
         blocks.removeListener(this);
-        cluster.locations().removeReceiptListener(this);
+        cluster.locations().removeBlockReportListener(this);
     }
 
     int getWitnessedCount(long blockId) {

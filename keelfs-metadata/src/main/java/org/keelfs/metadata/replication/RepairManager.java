@@ -8,7 +8,7 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.metadata.block.BlockListener;
-import org.keelfs.metadata.block.ReceiptListener;
+import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
@@ -85,7 +85,7 @@ public final class RepairManager implements AutoCloseable {
         scanEndNanos = cluster.nowNanos();
         delayFirstScan();
         cluster.blocks().addListener(events);
-        cluster.locations().addReceiptListener(events);
+        cluster.locations().addBlockReportListener(events);
         cluster.accounting().addListener(events);
         tickTimer = cluster.applyLoop().scheduleRepeating(TICK_INTERVAL, this::handleTick);
     }
@@ -139,7 +139,7 @@ public final class RepairManager implements AutoCloseable {
         closed = true;
         tickTimer.cancel();
         cluster.accounting().removeListener(events);
-        cluster.locations().removeReceiptListener(events);
+        cluster.locations().removeBlockReportListener(events);
         cluster.blocks().removeListener(events);
         obsoleteReplicaDeleter.close();
         queue.close();
@@ -196,7 +196,7 @@ public final class RepairManager implements AutoCloseable {
         });
     }
 
-    private final class Events implements BlockListener, ReceiptListener, Runnable {
+    private final class Events implements BlockListener, BlockReportListener, Runnable {
         @Override
         public void onPipelineChanged(long blockId, int[] memberNodeIndexes) {
             drainMonitor.recordPipeline(memberNodeIndexes);
@@ -222,7 +222,7 @@ public final class RepairManager implements AutoCloseable {
         }
 
         @Override
-        public void onSnapshotApplied(int volumeIndex) {
+        public void onFullReportApplied(int volumeIndex) {
             scanNeeded = true;
         }
 

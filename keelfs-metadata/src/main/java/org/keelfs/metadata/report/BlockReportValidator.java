@@ -8,10 +8,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.Connection;
+import org.keelfs.core.report.proto.FullReportVerdict;
 import org.keelfs.core.report.proto.RecheckRequest;
 import org.keelfs.core.report.proto.RecheckResult;
 import org.keelfs.core.report.proto.ServerReportMessage;
-import org.keelfs.core.report.proto.SnapshotVerdict;
 import org.keelfs.metadata.block.JudgedReplica;
 import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.metadata.block.ReplicaScanner;
@@ -141,14 +141,14 @@ final class BlockReportValidator {
         int start = 0;
         do {
             int end = Math.min(start + MAX_REPLICAS_PER_MESSAGE, count);
-            SnapshotVerdict.Builder verdict = SnapshotVerdict.newBuilder()
+            FullReportVerdict.Builder verdict = FullReportVerdict.newBuilder()
                     .setVolumeId(request.volumeId())
                     .addAllRejectedBlockIds(rejections.blockIds().subList(start, end))
                     .addAllRejectedStamps(rejections.stamps().subList(start, end))
                     .setLast(end == count);
             request.connection()
                     .send(ServerReportMessage.newBuilder()
-                            .setSnapshotVerdict(verdict)
+                            .setFullReportVerdict(verdict)
                             .build());
             start = end;
         } while (start < count);

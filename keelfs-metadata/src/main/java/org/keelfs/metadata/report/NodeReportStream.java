@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.report.proto.FullReportBegin;
+import org.keelfs.core.report.proto.FullReportRequest;
 import org.keelfs.core.report.proto.NodeReportMessage;
 import org.keelfs.core.report.proto.RecheckRequest;
 import org.keelfs.core.report.proto.ReplicaChange;
@@ -20,8 +22,6 @@ import org.keelfs.core.report.proto.ReportAcknowledgement;
 import org.keelfs.core.report.proto.ReportHello;
 import org.keelfs.core.report.proto.ReportWelcome;
 import org.keelfs.core.report.proto.ServerReportMessage;
-import org.keelfs.core.report.proto.SnapshotBegin;
-import org.keelfs.core.report.proto.SnapshotRequest;
 import org.keelfs.core.report.proto.VolumeDigest;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
@@ -99,7 +99,7 @@ final class NodeReportStream {
         if (source != connection) {
             return;
         }
-        receivedChunkCount += message.hasSnapshotChunk() ? 1 : 0;
+        receivedChunkCount += message.hasFullReportChunk() ? 1 : 0;
         if (receivedChunkCount - appliedChunkCount > context.chunkWindow()
                 || waitingMessages.size() >= MAX_WAITING_MESSAGE_COUNT + context.chunkWindow()) {
             rejectConnection("it sent more than the server has granted credit for");
@@ -133,7 +133,7 @@ final class NodeReportStream {
         VolumeReport volume = volumesById.get(rosterVolume.id());
         if (volume != null) {
             volume.purge(false);
-            requestSnapshot(volume);
+            requestFullReport(volume);
         }
     }
 
@@ -153,7 +153,7 @@ final class NodeReportStream {
             case CHANGES ->
                 message.getChanges().getChangesList().stream()
                         .allMatch(change -> findVolume(change.getVolumeId()) != null);
-            case SNAPSHOT_BEGIN -> findVolume(message.getSnapshotBegin().getVolumeId()) != null;
+            case FULL_REPORT_BEGIN -> findVolume(message.getFullReportBegin().getVolumeId()) != null;
             default -> true;
         };
     }
@@ -166,18 +166,18 @@ final class NodeReportStream {
         switch (message.getMessageCase()) {
             case STREAM_START -> startStream(message.getStreamStart().getNextSequence());
             case CHANGES -> applyChanges(message.getChanges());
-            case SNAPSHOT_BEGIN -> {
-                SnapshotBegin begin = message.getSnapshotBegin();
-                getVolume(begin.getVolumeId()).beginSnapshot(begin.getVerdictRequested() ? connection : null);
+            case FULL_REPORT_BEGIN -> {
+                FullReportBegin begin = message.getFullReportBegin();
+                getVolume(begin.getVolumeId()).beginFullReport(begin.getVerdictRequested() ? connection : null);
             }
-            case SNAPSHOT_CHUNK -> {
-                getVolume(message.getSnapshotChunk().getVolumeId()).applyChunk(message.getSnapshotChunk());
+            case FULL_REPORT_CHUNK -> {
+                getVolume(message.getFullReportChunk().getVolumeId()).applyChunk(message.getFullReportChunk());
                 appliedChunkCount++;
                 sendAcknowledgement();
             }
-            case SNAPSHOT_END -> {
-                VolumeDigest digest = message.getSnapshotEnd().getDigest();
-                if (!getVolume(digest.getVolumeId()).endSnapshot(digest)) {
+            case FULL_REPORT_END -> {
+                VolumeDigest digest = message.getFullReportEnd().getDigest();
+                if (!getVolume(digest.getVolumeId()).endFullReport(digest)) {
                     handleDigestMismatch(digest);
                 }
             }
@@ -239,7 +239,7 @@ final class NodeReportStream {
         }
         context.applyLoop()
                 .execute(() -> context.locations()
-                        .notifyReceiptListeners(
+                        .notifyBlockReportListeners(
                                 listener -> changes.forEach(change -> listener.onReplicaChanged(change.getBlockId()))));
         if (appliedSequence - acknowledgedSequence >= ReportProtocols.ACKNOWLEDGEMENT_CHANGE_COUNT) {
             sendAcknowledgement();
@@ -260,13 +260,15 @@ final class NodeReportStream {
 
     private void handleDigestMismatch(VolumeDigest digest) {
         LOGGER.warn(
-                "The digest of volume {} on {} does not match; requesting a snapshot", digest.getVolumeId(), nodeName);
-        requestSnapshot(getVolume(digest.getVolumeId()));
+                "The digest of volume {} on {} does not match; requesting a full report",
+                digest.getVolumeId(),
+                nodeName);
+        requestFullReport(getVolume(digest.getVolumeId()));
     }
 
-    private void requestSnapshot(VolumeReport volume) {
+    private void requestFullReport(VolumeReport volume) {
         send(ServerReportMessage.newBuilder()
-                .setSnapshotRequest(SnapshotRequest.newBuilder().setVolumeId(volume.getVolumeId())));
+                .setFullReportRequest(FullReportRequest.newBuilder().setVolumeId(volume.getVolumeId())));
     }
 
     private void sendAcknowledgement() {
@@ -292,7 +294,7 @@ final class NodeReportStream {
     private VolumeReport getVolume(String volumeId) {
         VolumeReport volume = findVolume(volumeId);
         if (volume == null) {
-            throw new ProtocolViolationException("volume '" + volumeId + "' has no snapshot in progress");
+            throw new ProtocolViolationException("volume '" + volumeId + "' has no full report in progress");
         }
         return volume;
     }

@@ -11,7 +11,7 @@ import org.keelfs.metadata.membership.VolumeAccounting;
 /**
  * What all report streams share.
  *
- * @param applyLoop the only place where {@code accounting}, {@code validator} and receipt listeners may be called
+ * @param applyLoop the only place where {@code accounting}, {@code validator} and report listeners may be called
  * @param loaded whether the checkpoint is loaded, before which the roster and the block table must not be used
  * @param barrierEpoch the argument of the last {@link ReportServer#requestBarrier}, or 0
  */

@@ -114,7 +114,7 @@ public final class ReportServer implements AutoCloseable {
         });
     }
 
-    /** Sets the log at promotion, and null at demotion. Only an active server judges a restarted node's snapshots. */
+    /** Sets the log at promotion, and null at demotion. Only an active server validates a restarted node's full reports. */
     public void setEditLog(@Nullable EditLog editLog) {
         context.validator().setEditLog(editLog);
     }

@@ -6,13 +6,13 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.Connection;
+import org.keelfs.core.report.FullReportChunkCodec;
 import org.keelfs.core.report.ReplicaBatch;
 import org.keelfs.core.report.ReplicaDigest;
-import org.keelfs.core.report.SnapshotChunkCodec;
+import org.keelfs.core.report.proto.FullReportChunk;
 import org.keelfs.core.report.proto.ReplicaChange;
 import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.core.report.proto.ServerReportMessage;
-import org.keelfs.core.report.proto.SnapshotChunk;
 import org.keelfs.core.report.proto.VolumeDigest;
 import org.keelfs.metadata.block.Replica;
 import org.keelfs.metadata.membership.RosterVolume;
@@ -23,10 +23,10 @@ final class VolumeReport {
     private static final ThreadLocal<ReplicaBatch> BATCH = ThreadLocal.withInitial(ReplicaBatch::new);
 
     private enum Phase {
-        /** The map may differ from the inventory, until a snapshot arrives. */
+        /** The map may differ from the inventory, until a full report arrives. */
         INCOMPLETE,
         RECEIVING,
-        /** The snapshot has ended, and the replicas that it lacks are being removed. */
+        /** The full report has ended, and the replicas that it lacks are being removed. */
         SWEEPING,
         /** The volume has failed or is lost, and all its replicas are being removed. */
         PURGING,
@@ -45,7 +45,7 @@ final class VolumeReport {
     private ReportState reportState = ReportState.UNREPORTED;
     private boolean expectsSweep;
     private boolean failed;
-    private @Nullable Snapshot snapshot;
+    private @Nullable FullBlockReport fullReport;
     private @Nullable Connection<ServerReportMessage> verdictConnection;
 
     VolumeReport(ReportContext context, Executor nodeExecutor, RosterVolume volume) {
@@ -79,51 +79,51 @@ final class VolumeReport {
                                 change.getLength(),
                                 change.getStatus()),
                         mappedDigest);
-        if (snapshot != null) {
+        if (fullReport != null) {
             boolean removed = change.getStatus() == ReplicaStatus.REPLICA_STATUS_REMOVED;
             boolean wasMapped = mappedDigest.getReplicaCount() < previousCount + (removed ? 0 : 1);
-            snapshot.markChange(change.getBlockId(), wasMapped, removed);
+            fullReport.markChange(change.getBlockId(), wasMapped, removed);
         }
     }
 
-    /** Starts a snapshot, whose verdict goes to {@code newVerdictConnection} unless that is null. */
-    void beginSnapshot(@Nullable Connection<ServerReportMessage> newVerdictConnection) {
-        enterPhase(Phase.RECEIVING, new Snapshot(expectsSweep));
+    /** Starts a full report, whose verdict goes to {@code newVerdictConnection} unless that is null. */
+    void beginFullReport(@Nullable Connection<ServerReportMessage> newVerdictConnection) {
+        enterPhase(Phase.RECEIVING, new FullBlockReport(expectsSweep));
         verdictConnection = newVerdictConnection;
     }
 
-    /** Ignores the chunks of a snapshot that a purge has cancelled. */
-    void applyChunk(SnapshotChunk chunk) {
-        if (phase == Phase.RECEIVING && snapshot != null) {
+    /** Ignores the chunks of a full report that a purge has cancelled. */
+    void applyChunk(FullReportChunk chunk) {
+        if (phase == Phase.RECEIVING && fullReport != null) {
             ReplicaBatch batch = BATCH.get();
-            SnapshotChunkCodec.decode(chunk, batch);
-            snapshot.markChunk(
+            FullReportChunkCodec.decode(chunk, batch);
+            fullReport.markChunk(
                     chunk,
                     batch,
-                    context.updater().applyBatch(volumeIndex, batch, snapshot.getChangedBlockIds(), mappedDigest));
+                    context.updater().applyBatch(volumeIndex, batch, fullReport.getChangedBlockIds(), mappedDigest));
         }
     }
 
-    /** Returns false if the node has to send another snapshot, because this one is damaged or the map has more replicas. */
-    boolean endSnapshot(VolumeDigest digest) {
-        if (phase != Phase.RECEIVING || snapshot == null) {
+    /** Returns false if the node has to send another full report, because this one is damaged or the map has more replicas. */
+    boolean endFullReport(VolumeDigest digest) {
+        if (phase != Phase.RECEIVING || fullReport == null) {
             return true;
         }
-        boolean needsSweep = snapshot.needsSweep(mappedDigest.getReplicaCount());
-        if (!snapshot.matches(digest) || (needsSweep && !snapshot.isSweepable())) {
+        boolean needsSweep = fullReport.needsSweep(mappedDigest.getReplicaCount());
+        if (!fullReport.matches(digest) || (needsSweep && !fullReport.isSweepable())) {
             expectsSweep = true;
             invalidate();
             return false;
         }
         if (needsSweep) {
-            startSweep(Phase.SWEEPING, snapshot);
+            startSweep(Phase.SWEEPING, fullReport);
         } else {
-            completeSnapshot();
+            completeFullReport();
         }
         return true;
     }
 
-    /** Returns false if the map differs from the inventory, so that the node has to send a snapshot. */
+    /** Returns false if the map differs from the inventory, so that the node has to send a full report. */
     boolean checkDigest(VolumeDigest digest) {
         boolean consistent = phase != Phase.COMPLETE || mappedDigest.matches(digest);
         if (!consistent) {
@@ -140,11 +140,11 @@ final class VolumeReport {
         if (mappedDigest.getReplicaCount() == 0) {
             invalidate();
         } else if (phase != Phase.PURGING) {
-            startSweep(Phase.PURGING, new Snapshot(true));
+            startSweep(Phase.PURGING, new FullBlockReport(true));
         }
     }
 
-    /** The connection is gone. A complete snapshot stays valid in case the stream resumes. */
+    /** The connection is gone. A complete full report stays valid in case the stream resumes. */
     void interrupt() {
         if (phase == Phase.COMPLETE) {
             setReportState(ReportState.INTERRUPTED);
@@ -159,14 +159,14 @@ final class VolumeReport {
         }
     }
 
-    /** Requires a new snapshot. The known replicas keep counting until it ends, so counts never dip. */
+    /** Requires a new full report. The known replicas keep counting until it ends, so counts never dip. */
     void invalidate() {
         if (phase != Phase.PURGING) {
             enterPhase(Phase.INCOMPLETE, null);
         }
     }
 
-    private void startSweep(Phase sweepPhase, Snapshot marks) {
+    private void startSweep(Phase sweepPhase, FullBlockReport marks) {
         enterPhase(sweepPhase, marks);
         context.scan()
                 .findBlocks(
@@ -176,8 +176,8 @@ final class VolumeReport {
                         blockIds -> finishSweep(marks, blockIds));
     }
 
-    private void finishSweep(Snapshot marks, LongList mappedBlockIds) {
-        if (snapshot != marks) {
+    private void finishSweep(FullBlockReport marks, LongList mappedBlockIds) {
+        if (fullReport != marks) {
             return;
         }
         LongSet unmarkedBlockIds = new LongOpenHashSet(mappedBlockIds);
@@ -193,13 +193,13 @@ final class VolumeReport {
             }
         }
         if (phase == Phase.SWEEPING) {
-            completeSnapshot();
+            completeFullReport();
         } else {
             enterPhase(Phase.INCOMPLETE, null);
         }
     }
 
-    private void completeSnapshot() {
+    private void completeFullReport() {
         expectsSweep = false;
         failed = false;
         enterPhase(Phase.COMPLETE, null);
@@ -209,13 +209,13 @@ final class VolumeReport {
             if (connection != null) {
                 context.validator().requestVerdict(volumeIndex, volumeId, connection);
             }
-            context.locations().notifyReceiptListeners(listener -> listener.onSnapshotApplied(volumeIndex));
+            context.locations().notifyBlockReportListeners(listener -> listener.onFullReportApplied(volumeIndex));
         });
     }
 
-    private void enterPhase(Phase newPhase, @Nullable Snapshot newSnapshot) {
+    private void enterPhase(Phase newPhase, @Nullable FullBlockReport newFullReport) {
         phase = newPhase;
-        snapshot = newSnapshot;
+        fullReport = newFullReport;
         if (reportState == ReportState.STREAMING) {
             setReportState(ReportState.INTERRUPTED);
         }

@@ -7,7 +7,7 @@ import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.RepairReports;
 import org.keelfs.metadata.admin.SafeModeActions;
-import org.keelfs.metadata.block.ReceiptListener;
+import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.Liveness;
@@ -40,7 +40,7 @@ public final class ActiveServices implements AutoCloseable {
     private final RepairManager repair;
     private final RepairReports repairReports;
     private final NamespaceService namespace;
-    private final ReceiptListener receiptListener;
+    private final BlockReportListener reportListener;
 
     ActiveServices(ServerContext context, MetadataState state, StandingServices standing, EditLog editLog) {
         this.state = state;
@@ -105,8 +105,8 @@ public final class ActiveServices implements AutoCloseable {
                 runtime.getClock());
         RepairOperations.addHandlers(
                 adminHandlers, view, editLog, orders, recovery, namespace.getBlockReplacer(), repair, repairReports);
-        receiptListener = namespace::onReceipt;
-        state.locations().addReceiptListener(receiptListener);
+        reportListener = namespace::onReceipt;
+        state.locations().addBlockReportListener(reportListener);
     }
 
     RepairReports getRepairReports() {
@@ -124,7 +124,7 @@ public final class ActiveServices implements AutoCloseable {
 
     @Override
     public void close() {
-        state.locations().removeReceiptListener(receiptListener);
+        state.locations().removeBlockReportListener(reportListener);
         namespace.close();
         repair.close();
         recovery.close();

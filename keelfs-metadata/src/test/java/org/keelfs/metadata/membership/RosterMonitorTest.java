@@ -271,7 +271,7 @@ class RosterMonitorTest {
         runFor(ofSeconds(15));
         assertThat(server.liveness.countReconnectingNodes(server.accounting)).isEqualTo(1);
 
-        node.openStream(server).sendSnapshot(0);
+        node.openStream(server).sendFullReport(0);
         cluster.deliverMessages();
         assertThat(server.liveness.countReconnectingNodes(server.accounting)).isZero();
     }

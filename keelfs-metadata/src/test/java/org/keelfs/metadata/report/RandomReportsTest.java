@@ -19,7 +19,7 @@ import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.membership.VolumeAccounting.ReportState;
 
-/** Mixes edits, changes, snapshots and restarts at random, and compares the replica map with the nodes' inventories. */
+/** Mixes edits, changes, full reports and restarts at random, and compares the replica map with the nodes' inventories. */
 class RandomReportsTest {
     private static final int NODE_COUNT = 6;
     private static final int STEP_COUNT = 300;
@@ -57,7 +57,7 @@ class RandomReportsTest {
                                         .volumeIndexes()
                                         .getInt(volume))
                                 != ReportState.STREAMING) {
-                    stream.sendSnapshot(volume);
+                    stream.sendFullReport(volume);
                     cluster.deliverMessages();
                 }
                 assertThat(getMappedReplicas(server, node, volume))
@@ -79,12 +79,12 @@ class RandomReportsTest {
             case 1, 2, 3 -> changeRandomBlock(nodeIndex);
             case 4 -> {
                 node.loseReplicaSilently(volume, pickBlock());
-                Collection<ReplicaChange> snapshot = node.getInventory(volume);
+                Collection<ReplicaChange> fullReport = node.getInventory(volume);
                 stream.sendBegin(volume);
                 changeRandomReplica(node, volume);
-                stream.sendChunk(volume, snapshot);
+                stream.sendChunk(volume, fullReport);
                 changeRandomReplica(node, volume);
-                stream.sendEnd(volume, snapshot);
+                stream.sendEnd(volume, fullReport);
             }
             case 5 -> {
                 node.restart();

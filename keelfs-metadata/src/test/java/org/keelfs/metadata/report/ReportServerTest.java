@@ -23,15 +23,15 @@ class ReportServerTest {
 
     /** HDFS-6094. */
     @Test
-    void countsReplicaOnceWhenChangeAndSnapshotBothReportIt() {
+    void countsReplicaOnceWhenChangeAndFullReportBothReportIt() {
         long blockId = cluster.active.writeBlock(node);
         cluster.active.writeBlock(cluster.nodes.get(1));
         BlockServer server = cluster.restartActive();
 
         ScriptedStream stream = node.openStream(server);
         node.finalizeReplica(0, blockId, server.blocks.getStamp(blockId), BLOCK_LENGTH);
-        stream.sendSnapshot(0);
-        stream.sendSnapshot(0);
+        stream.sendFullReport(0);
+        stream.sendFullReport(0);
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
         assertThat(server.safeMode.getStatus().getCoverage()).isEqualTo(0.5);
@@ -41,12 +41,12 @@ class ReportServerTest {
 
     /** HDFS-12914. */
     @Test
-    void requestsSnapshotAgainWhenChunkIsMissing() {
+    void requestsFullReportAgainWhenChunkIsMissing() {
         cluster.active.writeBlock(node);
         long blockId = cluster.active.writeBlock(node);
         BlockServer server = cluster.restartActive();
         ScriptedStream stream = node.openStream(server);
-        stream.sendSnapshot(1);
+        stream.sendFullReport(1);
 
         stream.sendBegin(0);
         stream.sendChunk(0, List.copyOf(node.getInventory(0)).subList(0, 1));
@@ -56,7 +56,7 @@ class ReportServerTest {
         assertThat(stream.requestedVolumeIds).containsExactly(node.getVolumeId(0));
         assertThat(server.accounting.isNodeAccounted(server.getNodeIndex(node))).isFalse();
 
-        stream.sendSnapshot(0);
+        stream.sendFullReport(0);
         cluster.deliverMessages();
 
         assertThat(server.accounting.isNodeAccounted(server.getNodeIndex(node))).isTrue();
@@ -69,19 +69,19 @@ class ReportServerTest {
         cluster.active.writeBlock(node);
         BlockServer server = cluster.restartActive();
         ScriptedStream first = node.openStream(server);
-        first.sendSnapshot(0);
+        first.sendFullReport(0);
         first.sendBegin(1);
         cluster.deliverMessages();
         first.close();
 
         ScriptedStream second = node.openStream(server);
-        second.sendSnapshot(0);
+        second.sendFullReport(0);
         cluster.deliverMessages();
 
         assertThat(second.welcome.getCompleteVolumeIdsList()).containsExactly(node.getVolumeId(0));
         assertThat(server.accounting.getUnaccountedNodeCount()).isEqualTo(3);
 
-        second.sendSnapshot(1);
+        second.sendFullReport(1);
         cluster.deliverMessages();
 
         assertThat(server.accounting.getUnaccountedNodeCount()).isEqualTo(2);
@@ -117,21 +117,21 @@ class ReportServerTest {
     /** HDFS-17129. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void snapshotDoesNotUndoLaterAdditionOrRemoval(boolean sweeps) {
+    void fullReportDoesNotUndoLaterAdditionOrRemoval(boolean sweeps) {
         BlockServer server = cluster.active;
         long removedBlockId = server.writeBlock(node);
         ScriptedStream stream = cluster.streams.getFirst();
         if (sweeps) {
             node.loseReplicaSilently(0, server.writeBlock(node));
-            stream.sendSnapshot(0);
+            stream.sendFullReport(0);
         }
-        Collection<ReplicaChange> snapshot = node.getInventory(0);
+        Collection<ReplicaChange> fullReport = node.getInventory(0);
 
         stream.sendBegin(0);
         long addedBlockId = server.writeBlock(node);
         node.removeReplica(0, removedBlockId);
-        stream.sendChunk(0, snapshot);
-        stream.sendEnd(0, snapshot);
+        stream.sendChunk(0, fullReport);
+        stream.sendEnd(0, fullReport);
         cluster.deliverMessages();
         stream.sendDigestCheck(0);
         cluster.deliverMessages();
@@ -143,14 +143,14 @@ class ReportServerTest {
     }
 
     @Test
-    void witnessesLossOfReplicaThatNewSnapshotLacks() {
+    void witnessesLossOfReplicaThatNewFullReportLacks() {
         long blockId = cluster.active.writeBlock(node);
         node.loseReplicaSilently(0, blockId);
 
-        cluster.streams.getFirst().sendSnapshot(0);
+        cluster.streams.getFirst().sendFullReport(0);
         cluster.deliverMessages();
         assertThat(cluster.streams.getFirst().requestedVolumeIds).containsExactly(node.getVolumeId(0));
-        cluster.streams.getFirst().sendSnapshot(0);
+        cluster.streams.getFirst().sendFullReport(0);
         cluster.deliverMessages();
 
         assertThat(cluster.active.witnessedLosses.toLongArray()).containsExactly(blockId);
@@ -308,7 +308,7 @@ class ReportServerTest {
     }
 
     @Test
-    void resumesStreamWithoutSnapshot() {
+    void resumesStreamWithoutFullReport() {
         BlockServer server = cluster.active;
         server.writeBlock(node);
         cluster.deliverMessages();
@@ -325,7 +325,7 @@ class ReportServerTest {
     }
 
     @Test
-    void requestsSnapshotWhenDigestDiffers() {
+    void requestsFullReportWhenDigestDiffers() {
         long blockId = cluster.active.writeBlock(node);
         ScriptedStream stream = cluster.streams.getFirst();
         stream.sendDigestCheck(0);

@@ -101,12 +101,12 @@ public final class ScriptedNode {
         return stream;
     }
 
-    /** Heartbeats to {@code server}, and sends it a snapshot of each volume. */
+    /** Heartbeats to {@code server}, and sends it a full report of each volume. */
     public ScriptedStream reportTo(BlockServer server) {
         startHeartbeats(server);
         ScriptedStream stream = openStream(server);
         for (int volume = 0; volume < VOLUME_COUNT; volume++) {
-            stream.sendSnapshot(volume);
+            stream.sendFullReport(volume);
         }
         return stream;
     }

@@ -5,19 +5,19 @@ import java.util.Collection;
 import java.util.List;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
+import org.keelfs.core.report.FullReportChunkCodec;
 import org.keelfs.core.report.ReplicaBatch;
 import org.keelfs.core.report.ReplicaDigest;
 import org.keelfs.core.report.ReportProtocols;
-import org.keelfs.core.report.SnapshotChunkCodec;
+import org.keelfs.core.report.proto.FullReportBegin;
+import org.keelfs.core.report.proto.FullReportEnd;
+import org.keelfs.core.report.proto.FullReportVerdict;
 import org.keelfs.core.report.proto.NodeReportMessage;
 import org.keelfs.core.report.proto.ReplicaChange;
 import org.keelfs.core.report.proto.ReplicaChanges;
 import org.keelfs.core.report.proto.ReportHello;
 import org.keelfs.core.report.proto.ReportWelcome;
 import org.keelfs.core.report.proto.ServerReportMessage;
-import org.keelfs.core.report.proto.SnapshotBegin;
-import org.keelfs.core.report.proto.SnapshotEnd;
-import org.keelfs.core.report.proto.SnapshotVerdict;
 import org.keelfs.core.report.proto.StreamStart;
 import org.keelfs.core.report.proto.VolumeDigest;
 import org.keelfs.core.report.proto.VolumeFailure;
@@ -26,7 +26,7 @@ import org.keelfs.core.runtime.NodeRuntime;
 /** One report connection, message by message. */
 public final class ScriptedStream implements ConnectionHandler<ServerReportMessage> {
     final List<String> requestedVolumeIds = new ArrayList<>();
-    final List<SnapshotVerdict> verdicts = new ArrayList<>();
+    final List<FullReportVerdict> verdicts = new ArrayList<>();
     ReportWelcome welcome;
     long appliedChunkCount;
     boolean closedByServer;
@@ -48,7 +48,7 @@ public final class ScriptedStream implements ConnectionHandler<ServerReportMessa
                 .setStreamStart(StreamStart.newBuilder().setNextSequence(nextSequence)));
     }
 
-    public void sendSnapshot(int volume) {
+    public void sendFullReport(int volume) {
         sendBegin(volume);
         if (!node.getInventory(volume).isEmpty()) {
             sendChunk(volume, node.getInventory(volume));
@@ -63,19 +63,19 @@ public final class ScriptedStream implements ConnectionHandler<ServerReportMessa
 
     public void sendBegin(int volume) {
         send(NodeReportMessage.newBuilder()
-                .setSnapshotBegin(SnapshotBegin.newBuilder()
+                .setFullReportBegin(FullReportBegin.newBuilder()
                         .setVolumeId(node.getVolumeId(volume))
                         .setVerdictRequested(true)));
     }
 
     public void sendChunk(int volume, Collection<ReplicaChange> replicas) {
         send(NodeReportMessage.newBuilder()
-                .setSnapshotChunk(SnapshotChunkCodec.encode(node.getVolumeId(volume), createBatch(replicas))));
+                .setFullReportChunk(FullReportChunkCodec.encode(node.getVolumeId(volume), createBatch(replicas))));
     }
 
     void sendEnd(int volume, Collection<ReplicaChange> replicas) {
         send(NodeReportMessage.newBuilder()
-                .setSnapshotEnd(SnapshotEnd.newBuilder().setDigest(computeDigest(volume, replicas))));
+                .setFullReportEnd(FullReportEnd.newBuilder().setDigest(computeDigest(volume, replicas))));
     }
 
     void sendDigestCheck(int volume) {
@@ -98,9 +98,9 @@ public final class ScriptedStream implements ConnectionHandler<ServerReportMessa
             case WELCOME -> welcome = message.getWelcome();
             case ACKNOWLEDGEMENT ->
                 appliedChunkCount = message.getAcknowledgement().getAppliedChunkCount();
-            case SNAPSHOT_REQUEST ->
-                requestedVolumeIds.add(message.getSnapshotRequest().getVolumeId());
-            case SNAPSHOT_VERDICT -> verdicts.add(message.getSnapshotVerdict());
+            case FULL_REPORT_REQUEST ->
+                requestedVolumeIds.add(message.getFullReportRequest().getVolumeId());
+            case FULL_REPORT_VERDICT -> verdicts.add(message.getFullReportVerdict());
             default -> throw new AssertionError("the server sent " + message.getMessageCase());
         }
     }

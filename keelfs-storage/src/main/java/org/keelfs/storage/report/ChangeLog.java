@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.keelfs.core.report.proto.ReplicaChange;
 
-/** The numbered replica changes that some metadata server may still need. A server that is further behind gets snapshots. */
+/** The numbered replica changes that some metadata server may still need. A server that is further behind gets full reports. */
 final class ChangeLog {
     static final int MAX_CHANGE_COUNT = 65_536;
 

@@ -6,27 +6,27 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.report.proto.FullReportVerdict;
 import org.keelfs.core.report.proto.RecheckRequest;
 import org.keelfs.core.report.proto.RecheckResult;
-import org.keelfs.core.report.proto.SnapshotVerdict;
 import org.keelfs.storage.replica.Replica;
 
 /**
  * Decides which replicas clients may read. A node cannot know what changed while it was away, so a volume is closed
- * until an active server has judged its report, and the replicas that the server rejected stay closed (P4).
+ * until an active server has validated its report, and the replicas that the server rejected stay closed (P4).
  *
  * <p>A rejection can be outdated, or come from a server with old metadata. So each refused read has the active server
  * check the replica again. Thread-safe.
  */
 public final class ReadGate {
-    private final BitSet judgedVolumes = new BitSet();
+    private final BitSet validatedVolumes = new BitSet();
     private final Long2LongOpenHashMap rejectedStampsByBlockId = new Long2LongOpenHashMap(0);
 
     private final LongSet recheckBlockIds = new LongOpenHashSet(0);
     private Runnable recheckScheduler = () -> {};
 
     public synchronized boolean isReadable(Replica replica) {
-        if (!judgedVolumes.get(replica.volumeIndex())) {
+        if (!validatedVolumes.get(replica.volumeIndex())) {
             return false;
         }
         if (rejectedStampsByBlockId.getOrDefault(replica.blockId(), -1) != replica.generationStamp()) {
@@ -63,31 +63,31 @@ public final class ReadGate {
         }
     }
 
-    synchronized boolean isJudged(int volumeIndex) {
-        return judgedVolumes.get(volumeIndex);
+    synchronized boolean isValidated(int volumeIndex) {
+        return validatedVolumes.get(volumeIndex);
     }
 
-    synchronized void markJudged(int volumeIndex) {
-        judgedVolumes.set(volumeIndex);
+    synchronized void markValidated(int volumeIndex) {
+        validatedVolumes.set(volumeIndex);
     }
 
     synchronized void closeVolume(int volumeIndex) {
-        judgedVolumes.clear(volumeIndex);
+        validatedVolumes.clear(volumeIndex);
     }
 
     /** Applies one part of a verdict. Only the first complete verdict since a volume's scan counts. */
-    synchronized void applyVerdict(int volumeIndex, SnapshotVerdict verdict) {
+    synchronized void applyVerdict(int volumeIndex, FullReportVerdict verdict) {
         if (verdict.getRejectedBlockIdsCount() != verdict.getRejectedStampsCount()) {
             throw new ProtocolViolationException("verdict has " + verdict.getRejectedBlockIdsCount()
                     + " rejected_block_ids but " + verdict.getRejectedStampsCount() + " rejected_stamps");
         }
-        if (judgedVolumes.get(volumeIndex)) {
+        if (validatedVolumes.get(volumeIndex)) {
             return;
         }
         for (int index = 0; index < verdict.getRejectedBlockIdsCount(); index++) {
             rejectedStampsByBlockId.put(verdict.getRejectedBlockIds(index), verdict.getRejectedStamps(index));
         }
-        judgedVolumes.set(volumeIndex, verdict.getLast());
+        validatedVolumes.set(volumeIndex, verdict.getLast());
     }
 
     /** Drops the verdict on a replica that has been deleted or replaced. */

@@ -75,7 +75,7 @@ public final class ReportService {
         });
         context.readGate().setRecheckScheduler(() -> context.loop().schedule(RECHECK_DELAY, this::sendRechecks));
         volumes.addAll(context.inventory().getVolumes());
-        volumes.forEach(this::markJudgedIfEmpty);
+        volumes.forEach(this::markValidatedIfEmpty);
         changeLog.startAfter(volumes.stream()
                 .mapToLong(volume ->
                         context.inventory().takeSnapshot(volume.volumeIndex()).getChangeNumber())
@@ -83,7 +83,7 @@ public final class ReportService {
                 .orElse(0));
         timers.add(context.loop().scheduleRepeating(TICK_INTERVAL, this::handleTick));
         Duration digestPeriod = digestInterval.dividedBy(Math.max(1, volumes.size()));
-        // Nodes that start together must not all compute their digests, which delays their receipts, at the same
+        // Nodes that start together must not all compute their digests, which delays their changes, at the same
         // moment.
         Duration digestOffset =
                 Duration.ofNanos(context.runtime().createRandom().nextLong(digestPeriod.toNanos() + 1));
@@ -128,7 +128,7 @@ public final class ReportService {
         }
     }
 
-    /** No call waits for a new open replica, so it shares a wake-up and a message with a later receipt. Thread-safe. */
+    /** No call waits for a new open replica, so it shares a wake-up and a message with a later change. Thread-safe. */
     private void scheduleDelayedSend() {
         if (delayedSendScheduled.compareAndSet(false, true)) {
             context.loop().schedule(OPEN_REPLICA_DELAY, () -> sendEvents(delayedSendScheduled));
@@ -150,14 +150,14 @@ public final class ReportService {
             context.readGate().closeVolume(status.volumeIndex());
         }
         if (!previous.state().isServing() || !status.state().isServing()) {
-            markJudgedIfEmpty(status);
+            markValidatedIfEmpty(status);
             dialers.forEach(dialer -> dialer.runOnStream(stream -> stream.announceVolume(status)));
         }
     }
 
-    private void markJudgedIfEmpty(VolumeStatus volume) {
+    private void markValidatedIfEmpty(VolumeStatus volume) {
         if (volume.state().isServing() && volume.replicaCount() == 0) {
-            context.readGate().markJudged(volume.volumeIndex());
+            context.readGate().markValidated(volume.volumeIndex());
         }
     }
 

@@ -8,17 +8,17 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.report.FullReportChunkCodec;
 import org.keelfs.core.report.ReplicaBatch;
 import org.keelfs.core.report.ReplicaDigest;
 import org.keelfs.core.report.ReportProtocols;
-import org.keelfs.core.report.SnapshotChunkCodec;
+import org.keelfs.core.report.proto.FullReportBegin;
+import org.keelfs.core.report.proto.FullReportEnd;
 import org.keelfs.core.report.proto.NodeReportMessage;
 import org.keelfs.core.report.proto.RecheckRequest;
 import org.keelfs.core.report.proto.ReplicaChanges;
 import org.keelfs.core.report.proto.ReportWelcome;
 import org.keelfs.core.report.proto.ServerReportMessage;
-import org.keelfs.core.report.proto.SnapshotBegin;
-import org.keelfs.core.report.proto.SnapshotEnd;
 import org.keelfs.core.report.proto.StreamStart;
 import org.keelfs.core.report.proto.VolumeFailure;
 import org.keelfs.core.version.FeatureVersion;
@@ -27,8 +27,8 @@ import org.keelfs.storage.replica.VolumeState;
 import org.keelfs.storage.replica.VolumeStatus;
 
 /**
- * The sending side of one report connection; see report.proto. Changes always go before snapshot chunks, so a write
- * receipt waits behind at most one window of chunks.
+ * The sending side of one report connection; see report.proto. Changes always go before full report chunks, so an
+ * incremental report waits behind at most one window of chunks.
  */
 final class ReportStream {
     private static final ThreadLocal<ReplicaBatch> BATCH = ThreadLocal.withInitial(ReplicaBatch::new);
@@ -39,7 +39,7 @@ final class ReportStream {
      */
     private record Marker(long sequence, NodeReportMessage message) {}
 
-    private record RunningSnapshot(int volumeIndex, InventorySnapshot cursor, ReplicaDigest digest) {}
+    private record RunningFullReport(int volumeIndex, InventorySnapshot cursor, ReplicaDigest digest) {}
 
     private final ReportContext context;
     private final Connection<NodeReportMessage> connection;
@@ -48,8 +48,8 @@ final class ReportStream {
     private final int chunkWindow;
     private final boolean hasWireVersion2;
     private final Queue<Marker> markers = new ArrayDeque<>();
-    private final BitSet volumesNeedingSnapshot = new BitSet();
-    private @Nullable RunningSnapshot snapshot;
+    private final BitSet volumesNeedingFullReport = new BitSet();
+    private @Nullable RunningFullReport fullReport;
     private long sentSequence;
     private long appliedSequence;
     private long sentChunkCount;
@@ -79,7 +79,7 @@ final class ReportStream {
                     && volume.state().isServing()
                     && welcome.getCompleteVolumeIdsList().contains(ReportMessages.formatVolumeId(volume))
                     && !changeLog.hasGap(volume.volumeIndex())
-                    && context.readGate().isJudged(volume.volumeIndex());
+                    && context.readGate().isValidated(volume.volumeIndex());
             if (!isKnown) {
                 announceVolume(volume);
             }
@@ -99,7 +99,7 @@ final class ReportStream {
 
     /** Returns whether {@link #sendAvailable} has left something unsent. */
     boolean isWaitingForCredit() {
-        return snapshot != null || sentSequence < changeLog.getLastSequence();
+        return fullReport != null || sentSequence < changeLog.getLastSequence();
     }
 
     void handleMessage(ServerReportMessage message) {
@@ -110,24 +110,24 @@ final class ReportStream {
                 appliedChunkCount = message.getAcknowledgement().getAppliedChunkCount();
                 queueBarrier(message.getAcknowledgement().getBarrierEpoch());
             }
-            case SNAPSHOT_REQUEST ->
-                findVolume(message.getSnapshotRequest().getVolumeId()).ifPresent(this::announceVolume);
-            case SNAPSHOT_VERDICT ->
-                findVolume(message.getSnapshotVerdict().getVolumeId())
+            case FULL_REPORT_REQUEST ->
+                findVolume(message.getFullReportRequest().getVolumeId()).ifPresent(this::announceVolume);
+            case FULL_REPORT_VERDICT ->
+                findVolume(message.getFullReportVerdict().getVolumeId())
                         .ifPresent(volume ->
-                                context.readGate().applyVerdict(volume.volumeIndex(), message.getSnapshotVerdict()));
+                                context.readGate().applyVerdict(volume.volumeIndex(), message.getFullReportVerdict()));
             case RECHECK_RESULT -> context.readGate().applyRecheckResult(message.getRecheckResult());
             case WELCOME -> {}
             case MESSAGE_NOT_SET -> throw new ProtocolViolationException("report message is empty");
         }
     }
 
-    /** Queues a snapshot of a serving volume, or the absence or failure of another. */
+    /** Queues a full report of a serving volume, or the absence or failure of another. */
     void announceVolume(VolumeStatus volume) {
-        if (snapshot != null && snapshot.volumeIndex() == volume.volumeIndex()) {
-            snapshot = null;
+        if (fullReport != null && fullReport.volumeIndex() == volume.volumeIndex()) {
+            fullReport = null;
         }
-        volumesNeedingSnapshot.set(volume.volumeIndex(), volume.state().isServing());
+        volumesNeedingFullReport.set(volume.volumeIndex(), volume.state().isServing());
         String volumeId = getVolumeId(volume.volumeIndex());
         if (volume.state() == VolumeState.TIMED_OUT && hasWireVersion2) {
             queueMarker(
@@ -137,9 +137,9 @@ final class ReportStream {
         }
     }
 
-    /** Queues the digest of a volume, unless the stream is busy with snapshots. */
+    /** Queues the digest of a volume, unless the stream is busy with full reports. */
     void queueDigest(int volumeIndex) {
-        if (snapshot != null || !volumesNeedingSnapshot.isEmpty() || !markers.isEmpty()) {
+        if (fullReport != null || !volumesNeedingFullReport.isEmpty() || !markers.isEmpty()) {
             return;
         }
         InventorySnapshot cursor = takeSnapshot(volumeIndex);
@@ -167,10 +167,10 @@ final class ReportStream {
 
     void sendAvailable() {
         while (sendChangesAndMarkers()) {
-            if (snapshot != null && sentChunkCount - appliedChunkCount < chunkWindow) {
-                sendChunk(snapshot);
-            } else if (snapshot == null && !volumesNeedingSnapshot.isEmpty()) {
-                beginSnapshot(volumesNeedingSnapshot.nextSetBit(0));
+            if (fullReport != null && sentChunkCount - appliedChunkCount < chunkWindow) {
+                sendChunk(fullReport);
+            } else if (fullReport == null && !volumesNeedingFullReport.isEmpty()) {
+                beginFullReport(volumesNeedingFullReport.nextSetBit(0));
             } else {
                 return;
             }
@@ -204,21 +204,21 @@ final class ReportStream {
         }
     }
 
-    private void beginSnapshot(int volumeIndex) {
-        volumesNeedingSnapshot.clear(volumeIndex);
+    private void beginFullReport(int volumeIndex) {
+        volumesNeedingFullReport.clear(volumeIndex);
         InventorySnapshot cursor = takeSnapshot(volumeIndex);
         if (cursor != null) {
-            snapshot = new RunningSnapshot(volumeIndex, cursor, new ReplicaDigest());
+            fullReport = new RunningFullReport(volumeIndex, cursor, new ReplicaDigest());
             queueMarker(
                     cursor.getChangeNumber(),
                     NodeReportMessage.newBuilder()
-                            .setSnapshotBegin(SnapshotBegin.newBuilder()
+                            .setFullReportBegin(FullReportBegin.newBuilder()
                                     .setVolumeId(getVolumeId(volumeIndex))
-                                    .setVerdictRequested(!context.readGate().isJudged(volumeIndex))));
+                                    .setVerdictRequested(!context.readGate().isValidated(volumeIndex))));
         }
     }
 
-    private void sendChunk(RunningSnapshot running) {
+    private void sendChunk(RunningFullReport running) {
         InventorySnapshot cursor = running.cursor();
         ReplicaBatch batch = BATCH.get();
         batch.clear();
@@ -233,16 +233,16 @@ final class ReportStream {
         if (batch.size() > 0) {
             batch.addTo(running.digest());
             connection.send(NodeReportMessage.newBuilder()
-                    .setSnapshotChunk(SnapshotChunkCodec.encode(volumeId, batch))
+                    .setFullReportChunk(FullReportChunkCodec.encode(volumeId, batch))
                     .build());
             sentChunkCount++;
         }
         if (!batch.isFull()) {
             connection.send(NodeReportMessage.newBuilder()
-                    .setSnapshotEnd(
-                            SnapshotEnd.newBuilder().setDigest(running.digest().toMessage(volumeId)))
+                    .setFullReportEnd(FullReportEnd.newBuilder()
+                            .setDigest(running.digest().toMessage(volumeId)))
                     .build());
-            snapshot = null;
+            fullReport = null;
         }
     }
 

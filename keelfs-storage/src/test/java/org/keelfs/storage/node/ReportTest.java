@@ -19,6 +19,8 @@ import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.report.ReplicaDigest;
 import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.report.proto.FullReportBegin;
+import org.keelfs.core.report.proto.FullReportVerdict;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.HeartbeatReply;
 import org.keelfs.core.report.proto.LogPosition;
@@ -28,8 +30,6 @@ import org.keelfs.core.report.proto.ReplicaChanges;
 import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.core.report.proto.ReportWelcome;
 import org.keelfs.core.report.proto.ServerReportMessage;
-import org.keelfs.core.report.proto.SnapshotBegin;
-import org.keelfs.core.report.proto.SnapshotVerdict;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -78,10 +78,10 @@ class ReportTest {
 
     @Test
     void servesOnlyWhatAnActiveServerHasAccepted() throws IOException {
-        String volumeId = receiveSnapshot();
+        String volumeId = receiveFullReport();
         assertThat(storage.isReadable(1)).isFalse();
 
-        sendVerdict(SnapshotVerdict.newBuilder()
+        sendVerdict(FullReportVerdict.newBuilder()
                 .setVolumeId(volumeId)
                 .addRejectedBlockIds(2)
                 .addRejectedStamps(11));
@@ -94,9 +94,9 @@ class ReportTest {
     }
 
     @Test
-    void sendsChangesWhileASnapshotWaitsForCredit() throws IOException {
+    void sendsChangesWhileAFullReportWaitsForCredit() throws IOException {
         sendWelcome(ReportWelcome.newBuilder().setChunkWindow(0));
-        receiveMessage(MessageCase.SNAPSHOT_BEGIN);
+        receiveMessage(MessageCase.FULL_REPORT_BEGIN);
 
         storage.writeReplica(3, 12, 100);
 
@@ -106,13 +106,13 @@ class ReportTest {
                         .getBlockId())
                 .isEqualTo(3);
         simulation.runFor(Duration.ofSeconds(1));
-        assertThat(messages).noneMatch(NodeReportMessage::hasSnapshotChunk);
+        assertThat(messages).noneMatch(NodeReportMessage::hasFullReportChunk);
     }
 
     @Test
-    void resumesAfterTheLastAppliedChangeWithoutASnapshot() throws IOException {
-        String volumeId = receiveSnapshot();
-        sendVerdict(SnapshotVerdict.newBuilder().setVolumeId(volumeId));
+    void resumesAfterTheLastAppliedChangeWithoutAFullReport() throws IOException {
+        String volumeId = receiveFullReport();
+        sendVerdict(FullReportVerdict.newBuilder().setVolumeId(volumeId));
         storage.store.deleteReplica(1, 10);
         storage.store.deleteReplica(2, 11);
         long firstSequence = receiveMessage(MessageCase.CHANGES).getChanges().getFirstSequence();
@@ -134,7 +134,7 @@ class ReportTest {
 
     @Test
     void sendsADigestThatIncludesItsChanges() throws IOException {
-        receiveSnapshot();
+        receiveFullReport();
         storage.store.deleteReplica(1, 10);
         receiveMessage(MessageCase.CHANGES);
         simulation.runFor(Duration.ofMinutes(10));
@@ -193,11 +193,11 @@ class ReportTest {
         disk.replaceFile(rejectedDuplicate, new byte[1]);
         disk.syncAll();
         storage.restartAfterPowerLoss();
-        String volumeId = receiveSnapshot();
+        String volumeId = receiveFullReport();
         simulation.runFor(Duration.ofSeconds(6));
         assertThat(disk.exists(acceptedDuplicate)).isTrue();
 
-        sendVerdict(SnapshotVerdict.newBuilder()
+        sendVerdict(FullReportVerdict.newBuilder()
                 .setVolumeId(volumeId)
                 .addRejectedBlockIds(2)
                 .addRejectedStamps(11));
@@ -217,13 +217,15 @@ class ReportTest {
     }
 
     /** Returns the volume's id. */
-    private String receiveSnapshot() {
+    private String receiveFullReport() {
         sendWelcome(ReportWelcome.newBuilder().setChunkWindow(2));
-        SnapshotBegin begin = receiveMessage(MessageCase.SNAPSHOT_BEGIN).getSnapshotBegin();
+        FullReportBegin begin = receiveMessage(MessageCase.FULL_REPORT_BEGIN).getFullReportBegin();
         assertThat(begin.getVerdictRequested()).isTrue();
-        assertThat(receiveMessage(MessageCase.SNAPSHOT_CHUNK).getSnapshotChunk().getReplicaCount())
+        assertThat(receiveMessage(MessageCase.FULL_REPORT_CHUNK)
+                        .getFullReportChunk()
+                        .getReplicaCount())
                 .isEqualTo(2);
-        receiveMessage(MessageCase.SNAPSHOT_END);
+        receiveMessage(MessageCase.FULL_REPORT_END);
         return begin.getVolumeId();
     }
 
@@ -234,9 +236,9 @@ class ReportTest {
         receiveMessage(MessageCase.STREAM_START);
     }
 
-    private void sendVerdict(SnapshotVerdict.Builder verdict) {
+    private void sendVerdict(FullReportVerdict.Builder verdict) {
         reportConnection.send(ServerReportMessage.newBuilder()
-                .setSnapshotVerdict(verdict.setLast(true))
+                .setFullReportVerdict(verdict.setLast(true))
                 .build());
         simulation.runFor(Duration.ofMillis(100));
     }

@@ -11,10 +11,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.report.proto.FullReportChunk;
 import org.keelfs.core.report.proto.ReplicaStatus;
-import org.keelfs.core.report.proto.SnapshotChunk;
 
-class SnapshotChunkCodecTest {
+class FullReportChunkCodecTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 63, 1000, ReplicaBatch.CAPACITY})
     void decodesWhatItEncoded(int replicaCount) {
@@ -22,7 +22,7 @@ class SnapshotChunkCodecTest {
             ReplicaBatch batch = createRandomBatch(replicaCount, shift);
             ReplicaBatch decoded = new ReplicaBatch();
 
-            SnapshotChunkCodec.decode(SnapshotChunkCodec.encode("volume", batch), decoded);
+            FullReportChunkCodec.decode(FullReportChunkCodec.encode("volume", batch), decoded);
 
             assertThat(listEntries(decoded)).isEqualTo(listEntries(batch));
         }
@@ -30,7 +30,7 @@ class SnapshotChunkCodecTest {
 
     @Test
     void rejectsChunkWithWrongLengthOrCount() {
-        SnapshotChunk chunk = SnapshotChunkCodec.encode("volume", createRandomBatch(10, 0));
+        FullReportChunk chunk = FullReportChunkCodec.encode("volume", createRandomBatch(10, 0));
         ByteString entries = chunk.getEntries();
 
         assertThat(List.of(
@@ -40,7 +40,7 @@ class SnapshotChunkCodecTest {
                         chunk.toBuilder().setReplicaCount(-1),
                         chunk.toBuilder().setReplicaCount(ReplicaBatch.CAPACITY + 1)))
                 .allSatisfy(malformed -> assertThatThrownBy(
-                                () -> SnapshotChunkCodec.decode(malformed.build(), new ReplicaBatch()))
+                                () -> FullReportChunkCodec.decode(malformed.build(), new ReplicaBatch()))
                         .isInstanceOf(ProtocolViolationException.class));
     }
 

@@ -1,10 +1,10 @@
 package org.keelfs.metadata.block;
 
 /** Observes applied reports, on the apply thread and outside any edit record, so a call may append one. */
-public interface ReceiptListener {
+public interface BlockReportListener {
     /** A node has added, changed or removed its replica of the block. Snapshot entries cause no such call. */
     void onReplicaChanged(long blockId);
 
     /** A volume's snapshot is complete, which can have changed the replicas of any block. */
-    default void onSnapshotApplied(int volumeIndex) {}
+    default void onFullReportApplied(int volumeIndex) {}
 }

@@ -5,11 +5,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.report.proto.FullReportChunk;
 import org.keelfs.core.report.proto.ReplicaStatus;
-import org.keelfs.core.report.proto.SnapshotChunk;
 
 /**
- * Encodes the entries of a snapshot chunk as five bit-packed columns: slot minus previous slot, reuse count, stamp,
+ * Encodes the entries of a full report chunk as five bit-packed columns: slot minus previous slot, reuse count, stamp,
  * length and status. Unlike varints, this needs no unpredictable branch per value (journal/0033). Each column is:
  *
  * <pre>
@@ -18,7 +18,7 @@ import org.keelfs.core.report.proto.SnapshotChunk;
  * n bytes  each value minus the base, in that many bits, rounded up to a whole byte at the end; all little-endian
  * </pre>
  */
-public final class SnapshotChunkCodec {
+public final class FullReportChunkCodec {
     private static final int COLUMN_COUNT = 5;
     private static final int COLUMN_HEADER_BYTES = Long.BYTES + 1;
     private static final int MAX_BYTES = COLUMN_COUNT * (COLUMN_HEADER_BYTES + ReplicaBatch.CAPACITY * Long.BYTES);
@@ -32,9 +32,9 @@ public final class SnapshotChunkCodec {
 
     private static final ThreadLocal<long[]> COLUMN = ThreadLocal.withInitial(() -> new long[ReplicaBatch.CAPACITY]);
 
-    private SnapshotChunkCodec() {}
+    private FullReportChunkCodec() {}
 
-    public static SnapshotChunk encode(String volumeId, ReplicaBatch batch) {
+    public static FullReportChunk encode(String volumeId, ReplicaBatch batch) {
         ByteBuffer buffer = BUFFER.get().clear();
         long[] column = COLUMN.get();
         int count = batch.size;
@@ -56,7 +56,7 @@ public final class SnapshotChunkCodec {
         writeColumn(buffer, batch.stamps, count);
         writeColumn(buffer, batch.lengths, count);
         writeColumn(buffer, batch.statusNumbers, count);
-        return SnapshotChunk.newBuilder()
+        return FullReportChunk.newBuilder()
                 .setVolumeId(volumeId)
                 .setReplicaCount(count)
                 .setFirstSlot(firstSlot)
@@ -69,11 +69,11 @@ public final class SnapshotChunkCodec {
      *
      * @throws ProtocolViolationException if the chunk is malformed
      */
-    public static void decode(SnapshotChunk chunk, ReplicaBatch batch) {
+    public static void decode(FullReportChunk chunk, ReplicaBatch batch) {
         int count = chunk.getReplicaCount();
         int byteCount = chunk.getEntries().size();
         if (count < 0 || count > ReplicaBatch.CAPACITY || byteCount > MAX_BYTES) {
-            throw new ProtocolViolationException("a snapshot chunk has at most " + ReplicaBatch.CAPACITY
+            throw new ProtocolViolationException("a full report chunk has at most " + ReplicaBatch.CAPACITY
                     + " entries in " + MAX_BYTES + " bytes, got " + count + " in " + byteCount);
         }
         batch.clear();
@@ -87,13 +87,13 @@ public final class SnapshotChunkCodec {
         readColumn(buffer, byteCount, batch.lengths, count);
         readColumn(buffer, byteCount, batch.statusNumbers, count);
         if (buffer.position() != byteCount) {
-            throw new ProtocolViolationException("snapshot chunk has bytes after its " + count + " entries");
+            throw new ProtocolViolationException("full report chunk has bytes after its " + count + " entries");
         }
         int slot = chunk.getFirstSlot();
         for (int index = 0; index < count; index++) {
             long statusNumber = batch.statusNumbers[index];
             if (statusNumber < 0 || statusNumber >= ReplicaStatus.REPLICA_STATUS_REMOVED_VALUE) {
-                throw new ProtocolViolationException("snapshot entry " + index + " has the status " + statusNumber);
+                throw new ProtocolViolationException("full report entry " + index + " has the status " + statusNumber);
             }
             slot += (int) batch.blockIds[index];
             batch.blockIds[index] = BlockId.of(slot, (int) reuseCounts[index]);
@@ -124,14 +124,14 @@ public final class SnapshotChunkCodec {
 
     private static void readColumn(ByteBuffer buffer, int byteCount, long[] values, int count) {
         if (buffer.position() + COLUMN_HEADER_BYTES > byteCount) {
-            throw new ProtocolViolationException("snapshot chunk of " + byteCount + " bytes lacks a column");
+            throw new ProtocolViolationException("full report chunk of " + byteCount + " bytes lacks a column");
         }
         long base = buffer.getLong();
         int width = Byte.toUnsignedInt(buffer.get());
         int start = buffer.position();
         int end = start + Math.ceilDiv(count * width, Byte.SIZE);
         if ((width > MAX_PACKED_WIDTH && width != Long.SIZE) || end > byteCount) {
-            throw new ProtocolViolationException("snapshot chunk of " + byteCount + " bytes has a column of width "
+            throw new ProtocolViolationException("full report chunk of " + byteCount + " bytes has a column of width "
                     + width + " that ends at " + end);
         }
         long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
