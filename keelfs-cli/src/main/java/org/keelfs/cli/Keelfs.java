@@ -18,9 +18,11 @@ import org.keelfs.cli.config.ClientConfCommand;
 import org.keelfs.cli.config.SettingsCommand;
 import org.keelfs.cli.demo.DemoCommand;
 import org.keelfs.cli.demo.TrainCommand;
+import org.keelfs.cli.node.ClientRouterCommand;
 import org.keelfs.cli.node.FormatCommand;
 import org.keelfs.cli.node.JournalNodeCommand;
 import org.keelfs.cli.node.MetadataServerCommand;
+import org.keelfs.cli.node.RouterCommand;
 import org.keelfs.cli.node.StorageNodeCommand;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.WaitTimeoutException;
@@ -65,12 +67,14 @@ public final class Keelfs {
             FormatCommand.class,
             TrainCommand.class,
             MetadataServerCommand.class,
+            RouterCommand.class,
             JournalNodeCommand.class,
             StorageNodeCommand.class,
             FsCommand.class,
             AdminCommand.class,
             BackupCommand.class,
             ClientConfCommand.class,
+            ClientRouterCommand.class,
             SettingsCommand.class);
 
     private Keelfs() {}

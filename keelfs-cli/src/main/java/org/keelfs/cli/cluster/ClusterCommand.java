@@ -44,7 +44,7 @@ public final class ClusterCommand {
         @Parameters(
                 paramLabel = "NODE",
                 arity = "1..*",
-                description = "Nodes, such as metadata-0, journal-1 or storage-2.")
+                description = "Nodes, such as metadata-0, router-0, journal-1 or storage-2.")
         String[] names;
     }
 
@@ -160,9 +160,11 @@ public final class ClusterCommand {
 
     @Command(
             name = "restart",
-            description = "Kills nodes that are alive and starts them, without waiting for the cluster.")
+            description =
+                    "Ends nodes that are alive and starts them, without waiting for the cluster. Routers and storage"
+                            + " nodes first hand over their clients; the others are killed.")
     void restartNodes(@Mixin NodeSelection nodes) throws IOException {
-        runAction(nodes, LocalCluster::restart);
+        runAction(nodes, LocalCluster::restartGracefully);
     }
 
     private interface NodeAction {

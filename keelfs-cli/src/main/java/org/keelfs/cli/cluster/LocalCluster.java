@@ -2,6 +2,8 @@ package org.keelfs.cli.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +26,7 @@ import org.keelfs.cli.config.AllSettings;
 import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.config.ClusterOptions;
 import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.config.RackFile;
 import org.keelfs.cli.node.NodeFormatter;
 import org.keelfs.cli.support.Polling;
@@ -31,6 +34,7 @@ import org.keelfs.cli.support.StatusText;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.net.Port;
 import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
@@ -63,6 +67,9 @@ public final class LocalCluster implements AutoCloseable {
                 configuration.get(ClusterSettings.JOURNAL_NODES).size());
         addNodes(
                 NodeKind.METADATA_SERVER,
+                configuration.get(ClusterSettings.METADATA_SERVERS).size());
+        addNodes(
+                NodeKind.ROUTER,
                 configuration.get(ClusterSettings.METADATA_SERVERS).size());
         RackFile.read(RackFile.getFile(configuration)).forEach(entry -> addNode(NodeKind.STORAGE_NODE, entry.name()));
         adminClient = new AdminClient(configuration);
@@ -213,13 +220,41 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Kills those of the nodes that are alive, and starts them all. It does not wait for them to be ready. */
+    /**
+     * Kills those of the nodes that are alive, and starts them all. It does not wait for them to be ready. A metadata
+     * server's router starts with it, unless that router has been killed.
+     */
     public void restart(String... names) throws IOException {
         List<NodeProcess> nodes = getNodes(names);
         killNodes(nodes);
         for (NodeProcess node : nodes) {
             startNode(node);
         }
+        List<String> serverNames = getNodeNames(NodeKind.METADATA_SERVER);
+        for (NodeProcess node : nodes) {
+            if (node.getKind() == NodeKind.METADATA_SERVER) {
+                NodeProcess router = getNode(NodeKind.ROUTER.getNodeName(serverNames.indexOf(node.getName())));
+                if (!router.hasPidFile()) {
+                    startNode(router);
+                }
+            }
+        }
+    }
+
+    /** Like {@link #restart}, but running routers and storage nodes get SIGTERM, on which they hand over their clients. */
+    public void restartGracefully(String... names) throws IOException {
+        List<NodeProcess> stoppingNodes = new ArrayList<>();
+        for (NodeProcess node : getNodes(names)) {
+            boolean handsOver = node.getKind() == NodeKind.ROUTER || node.getKind() == NodeKind.STORAGE_NODE;
+            if (handsOver && node.getState() == NodeProcess.State.RUNNING) {
+                node.sendTerminate();
+                stoppingNodes.add(node);
+            }
+        }
+        for (NodeProcess node : stoppingNodes) {
+            node.waitForState(NodeProcess.State.STOPPED);
+        }
+        restart(names);
     }
 
     /** Kills a node and leaves it as a replacement machine would be set up: without data, and ready to start. */
@@ -241,6 +276,9 @@ public final class LocalCluster implements AutoCloseable {
     /** Kills every node. KeelFS has no clean shutdown: every acknowledged write is already durable. */
     public void stop() throws IOException {
         killNodes(getNodes());
+        for (NodeProcess node : getNodes()) {
+            node.deletePidFile();
+        }
     }
 
     @Override
@@ -276,6 +314,9 @@ public final class LocalCluster implements AutoCloseable {
                 node.getKind(),
                 jvmOptionsByKind.getOrDefault(node.getKind(), List.of()),
                 List.of("--dir", directory.toString(), "--name", node.getName())));
+        if (node.getKind() == NodeKind.METADATA_SERVER) {
+            command.add("--behind-router");
+        }
         settingsByNodeName
                 .getOrDefault(node.getName(), Map.of())
                 .forEach((key, value) -> command.add("--set=" + key + "=" + value));
@@ -324,6 +365,9 @@ public final class LocalCluster implements AutoCloseable {
         List<String> runningNames = new ArrayList<>();
         for (NodeProcess node : getNodes()) {
             if (node.getState() == NodeProcess.State.RUNNING) {
+                if (node.getKind() == NodeKind.ROUTER && !isListening(node)) {
+                    return false;
+                }
                 runningNames.add(node.getName());
             }
         }
@@ -347,6 +391,16 @@ public final class LocalCluster implements AutoCloseable {
             activeFound |= status.getRole() == ServerStatus.Role.ACTIVE;
         }
         return activeFound;
+    }
+
+    private boolean isListening(NodeProcess node) throws IOException {
+        try (Socket socket = new Socket()) {
+            socket.connect(
+                    NodeSettings.getAddress(getConfiguration(), node.getName()).resolve(Port.MAIN));
+            return true;
+        } catch (ConnectException _) {
+            return false;
+        }
     }
 
     private static boolean isReady(ServerStatus status, List<String> storageNames) {

@@ -98,6 +98,20 @@ public final class NodeProcess {
         findPid().ifPresent(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
     }
 
+    /** Sends SIGTERM, if the process exists, and does not wait. */
+    void sendTerminate() throws IOException {
+        findPid().ifPresent(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroy));
+    }
+
+    /** Returns whether the node has been started since {@link #deletePidFile}, even if it has been killed since. */
+    boolean hasPidFile() {
+        return Files.exists(getPidFile());
+    }
+
+    void deletePidFile() throws IOException {
+        Files.deleteIfExists(getPidFile());
+    }
+
     /** Sends the signal with this name, such as STOP. */
     void sendSignal(String signalName) throws IOException {
         long pid = findPid().orElseThrow(() -> new IOException(name + " is not running"));

@@ -3,7 +3,9 @@ package org.keelfs.cli.config;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.cli.support.ExitCode;
+import org.keelfs.hdfs.router.RouterSpec;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,9 +23,19 @@ public final class ClientConfCommand implements Callable<Integer> {
             description = "Where to write the two files.")
     private Path outputDirectory;
 
+    @Option(
+            names = "--router-port",
+            paramLabel = "N",
+            description =
+                    "For a machine that runs 'keelfs client-router' on this port. Its clients try that router first.")
+    private @Nullable Integer routerPort;
+
     @Override
     public Integer call() throws IOException {
-        ClientConfiguration.writeFiles(cluster.loadConfiguration(), outputDirectory);
+        ClientConfiguration.writeFiles(
+                cluster.loadConfiguration(),
+                outputDirectory,
+                routerPort == null ? null : RouterSpec.getLoopbackAddress(routerPort));
         return ExitCode.SUCCESS;
     }
 }

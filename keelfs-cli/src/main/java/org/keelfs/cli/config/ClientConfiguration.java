@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
@@ -20,9 +21,9 @@ import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 public final class ClientConfiguration {
     static final ConfigKey<Duration> RPC_TIMEOUT = ConfigKey.ofPositiveDuration(
             "client.rpc-timeout",
-            "1s",
-            "How long a client waits for a silent metadata server before it tries the next. It bounds the outage when"
-                    + " the active server hangs, and must exceed the slowest call.");
+            "400ms",
+            "How long a Java client waits for a silent router before it tries the next. It bounds the outage when a"
+                    + " metadata machine dies. Without routers, it must exceed the slowest call.");
 
     static final ConfigKey<Duration> DATA_TIMEOUT = ConfigKey.ofPositiveDuration(
             "client.data-timeout",
@@ -46,6 +47,9 @@ public final class ClientConfiguration {
     /** About ten minutes of retries. */
     private static final String MAX_ATTEMPTS = "12000";
 
+    private static final String RPC_TIMEOUT_KEY = "ipc.client.rpc-timeout.ms";
+    private static final String RPC_TIMEOUT_VARIABLE = "keelfs.java.rpc-timeout.ms";
+
     private ClientConfiguration() {}
 
     /** Returns the entries of {@code core-site.xml} and {@code hdfs-site.xml} together. */
@@ -64,8 +68,23 @@ public final class ClientConfiguration {
 
     /** Writes {@code core-site.xml} and {@code hdfs-site.xml} into {@code directory}. */
     public static void writeFiles(Configuration configuration, Path directory) throws IOException {
-        Map<String, String> coreProperties = createCoreProperties(configuration);
+        writeFiles(configuration, directory, null);
+    }
+
+    /** Writes the files of clients that try {@code localRouter} first, if it is not null. */
+    static void writeFiles(Configuration configuration, Path directory, @Nullable NodeAddress localRouter)
+            throws IOException {
+        Map<String, String> coreProperties = new HashMap<>(createCoreProperties(configuration));
+        // Only Java expands a variable. The Rust client, which would fail a held change, thus keeps its default
+        // timeout.
+        coreProperties.put(RPC_TIMEOUT_VARIABLE, formatMillis(configuration.get(RPC_TIMEOUT)));
+        coreProperties.put(RPC_TIMEOUT_KEY, "${" + RPC_TIMEOUT_VARIABLE + "}");
         Map<String, String> hdfsProperties = createHdfsProperties(configuration);
+        if (localRouter != null) {
+            String clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
+            hdfsProperties.put("dfs.namenode.rpc-address." + clusterId + ".local", localRouter.toString());
+            hdfsProperties.compute("dfs.ha.namenodes." + clusterId, (_, names) -> "local," + names);
+        }
         Files.createDirectories(directory);
         writeFile(directory.resolve("core-site.xml"), coreProperties);
         writeFile(directory.resolve("hdfs-site.xml"), hdfsProperties);
@@ -74,9 +93,15 @@ public final class ClientConfiguration {
     private static Map<String, String> createCoreProperties(Configuration configuration) {
         String timeoutMillis = formatMillis(configuration.get(RPC_TIMEOUT));
         return Map.of(
-                "fs.defaultFS", "hdfs://" + configuration.get(ClusterSettings.CLUSTER_ID),
-                "ipc.client.rpc-timeout.ms", timeoutMillis,
-                "ipc.client.connect.timeout", timeoutMillis);
+                "fs.defaultFS",
+                "hdfs://" + configuration.get(ClusterSettings.CLUSTER_ID),
+                RPC_TIMEOUT_KEY,
+                timeoutMillis,
+                // A router answers the ping, so that only its own silence causes a timeout.
+                "ipc.ping.interval",
+                formatMillis(configuration.get(RPC_TIMEOUT).plusMillis(1).dividedBy(2)),
+                "ipc.client.connect.timeout",
+                timeoutMillis);
     }
 
     private static Map<String, String> createHdfsProperties(Configuration configuration) {

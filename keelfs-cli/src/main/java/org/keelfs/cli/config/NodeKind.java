@@ -7,10 +7,11 @@ import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
 
-/** The three kinds of node process. */
+/** The kinds of node process. */
 public enum NodeKind {
     JOURNAL_NODE("journal", "journal-node"),
     METADATA_SERVER("metadata", "metadata-server"),
+    ROUTER("router", "router"),
     STORAGE_NODE("storage", "storage-node");
 
     private final String namePrefix;
@@ -33,13 +34,13 @@ public enum NodeKind {
 
     /** Returns the kind of the node called {@code name}. Storage nodes may have any name that is not reserved. */
     public static NodeKind ofName(String name) {
-        return Stream.of(JOURNAL_NODE, METADATA_SERVER)
+        return Stream.of(JOURNAL_NODE, METADATA_SERVER, ROUTER)
                 .filter(kind -> kind.matchName(name).matches())
                 .findFirst()
                 .orElse(STORAGE_NODE);
     }
 
-    /** Returns the index in the name of one of the configured journal nodes or metadata servers. */
+    /** Returns the index in the name of one of the configured journal nodes, metadata servers or their routers. */
     public int parseIndex(String name, Configuration configuration) {
         return parseIndex(
                 name,

@@ -61,7 +61,7 @@ public final class NodeSettings {
         return switch (kind) {
             case JOURNAL_NODE ->
                 configuration.get(ClusterSettings.JOURNAL_NODES).get(kind.parseIndex(nodeName, configuration));
-            case METADATA_SERVER ->
+            case METADATA_SERVER, ROUTER ->
                 configuration.get(ClusterSettings.METADATA_SERVERS).get(kind.parseIndex(nodeName, configuration));
             case STORAGE_NODE -> RackFile.getEntry(configuration, nodeName).address();
         };

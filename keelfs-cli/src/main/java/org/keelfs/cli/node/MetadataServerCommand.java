@@ -3,6 +3,7 @@ package org.keelfs.cli.node;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import org.keelfs.core.net.Port;
 import org.keelfs.core.netty.NettyTransport;
 import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.core.token.BlockTokens;
+import org.keelfs.hdfs.link.RouterListener;
 import org.keelfs.hdfs.namenode.NameNodeProtocols;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
@@ -29,12 +31,14 @@ import org.keelfs.metadata.block.ReportWarmUp;
 import org.keelfs.metadata.namespace.access.UserDirectory;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.ServerContext;
+import org.keelfs.metadata.server.ServiceStateWatcher;
 import org.keelfs.metadata.server.StartTimeline;
 import org.keelfs.metadata.server.StartTimeline.Milestone;
 import org.keelfs.metadata.table.NativeTableMemory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code keelfs metadata-server}. */
 @Command(name = "metadata-server", description = "Runs a metadata server in the foreground.")
@@ -43,6 +47,12 @@ public final class MetadataServerCommand extends NodeCommand {
 
     private static final Duration ACTIVE_SEARCH_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration ACTION_TIMEOUT = Duration.ofMinutes(10);
+
+    @Option(
+            names = "--behind-router",
+            description =
+                    "Leaves the Hadoop RPC port to 'keelfs router', which hides this server's restarts from clients.")
+    private boolean behindRouter;
 
     @Override
     NodeKind getKind() {
@@ -62,7 +72,7 @@ public final class MetadataServerCommand extends NodeCommand {
                 NodeKind.METADATA_SERVER.parseIndex(name, configuration),
                 NodeSettings.getDirectory(configuration, name),
                 new BlockTokens(ClusterSecret.load(configuration), runtime.getClock(), configuration));
-        MetadataServer server = startServer(context, () -> frontEnd.thenAccept(RpcServer::closeConnections));
+        MetadataServer server = startServer(context, () -> frontEnd.thenAccept(RpcServer::failPendingCalls));
         UserDirectory users = new UserDirectory(configuration);
         List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
                 configuration,
@@ -76,8 +86,13 @@ public final class MetadataServerCommand extends NodeCommand {
                 user -> users.getUser(user).superuser());
         EventLoopGroup rpcEventLoops = NettyTransport.createGroup(
                 "rpc", RpcSettings.getThreadCount(configuration, runtime.getProcessorCount()));
-        RpcServer rpcServer =
-                new RpcServer(rpcEventLoops, context.getAddress().resolve(Port.MAIN), configuration, protocols);
+        InetSocketAddress rpcAddress = context.getAddress().resolve(Port.MAIN);
+        RpcServer rpcServer = behindRouter
+                ? new RpcServer(rpcAddress, configuration, protocols, rpcEventLoops)
+                : new RpcServer(rpcEventLoops, rpcAddress, configuration, protocols);
+        RouterListener routers =
+                new RouterListener(rpcEventLoops, context.getAddress().resolve(Port.ROUTER), configuration, rpcServer);
+        ServiceStateWatcher.start(server, routers::publishState);
         frontEnd.complete(rpcServer);
         rpcServer.closeListenerFirstOnExit();
         runtime.getWorkerPool("class-initializer", 1).execute(AotCache::initializeClasses);

@@ -24,6 +24,10 @@ public final class NodeFormatter {
                 JournalNode.format(runtime, configuration, index, directory);
                 yield "formatted " + directory;
             }
+            case ROUTER -> {
+                NodeKind.ROUTER.parseIndex(name, configuration);
+                yield "nothing to format: a router has no state";
+            }
             case METADATA_SERVER -> {
                 NodeKind.METADATA_SERVER.parseIndex(name, configuration);
                 yield "nothing to format: a metadata server loads its state from the journal";

@@ -3,12 +3,12 @@ package org.keelfs.hdfs.namenode;
 import org.keelfs.metadata.api.ErrorKind;
 
 /** The exception class that an HDFS client expects for each kind of error. */
-final class ExceptionClassNames {
+public final class ExceptionClassNames {
     private static final String HADOOP = "org.apache.hadoop.";
 
     private ExceptionClassNames() {}
 
-    static String getClassName(ErrorKind kind) {
+    public static String getClassName(ErrorKind kind) {
         return switch (kind) {
             case IO -> "java.io.IOException";
             case FILE_NOT_FOUND -> "java.io.FileNotFoundException";

@@ -4,12 +4,12 @@ import java.io.IOException;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto;
 
 /** A protocol violation, which is reported to the client before its connection is closed. */
-final class FatalRpcException extends IOException {
+public final class FatalRpcException extends IOException {
     private static final long serialVersionUID = 1;
 
     private final RpcErrorCodeProto errorCode;
 
-    FatalRpcException(RpcErrorCodeProto errorCode, String message) {
+    public FatalRpcException(RpcErrorCodeProto errorCode, String message) {
         super(message);
         this.errorCode = errorCode;
     }

@@ -9,14 +9,14 @@ import java.util.Map;
 import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
 
 /** Parses the header that names a call's protocol and method. All calls of a method repeat its bytes. Not thread-safe. */
-final class MethodHeaderCache {
+public final class MethodHeaderCache {
     private static final int MAX_HEADER_COUNT = 256;
     private static final int MAX_HEADER_BYTES = 256;
 
     private final Map<ByteBuf, RequestHeaderProto> headersByEncoding = new HashMap<>();
 
     /** Parses the readable bytes of {@code encoding}, which it neither consumes nor retains. */
-    RequestHeaderProto parseHeader(ByteBuf encoding) throws IOException {
+    public RequestHeaderProto parseHeader(ByteBuf encoding) throws IOException {
         RequestHeaderProto header = headersByEncoding.get(encoding);
         if (header == null) {
             byte[] bytes = ByteBufUtil.getBytes(encoding);

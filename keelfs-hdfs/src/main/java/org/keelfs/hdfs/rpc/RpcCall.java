@@ -8,10 +8,14 @@ import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 
 /** One call in flight. Thread-safe. Complete it exactly once, with {@code respond} or {@code fail}. */
 public final class RpcCall {
+    /** Starts the message of a retryable error that is not a refusal. Any other means that the call has changed nothing. */
+    public static final String UNKNOWN_OUTCOME = "The call may still take effect. ";
+
     private final RpcConnection connection;
     private final RpcRequestHeaderProto header;
     private final int requestBytes;
     private final long startNanos = System.nanoTime();
+    private volatile boolean failedAsUnknown;
     private String methodName = "unsupported";
 
     RpcCall(RpcConnection connection, RpcRequestHeaderProto header, int requestBytes) {
@@ -45,7 +49,7 @@ public final class RpcCall {
 
     /** Like {@link #respond}, with an encoder that writes the response's fields itself. */
     public void respondWithFields(Consumer<MessageWriter> encoder) {
-        connection.execute(() -> connection.getResponses().writeResponse(this, encoder));
+        executeUnlessFailed(() -> connection.getResponses().writeResponse(this, encoder));
     }
 
     /**
@@ -55,12 +59,12 @@ public final class RpcCall {
      */
     public Runnable prepareResponse(Consumer<MessageWriter> encoder) {
         connection.getResponses().prepareResponse(this, encoder);
-        return () -> connection.execute(() -> connection.getResponses().writePreparedResponse(this));
+        return () -> executeUnlessFailed(() -> connection.getResponses().writePreparedResponse(this));
     }
 
     /** Runs {@code task} on the network thread once there is memory for a response, unless the client leaves first. */
     public void resume(Runnable task) {
-        connection.execute(() -> {
+        executeUnlessFailed(() -> {
             connection.getResponses().discardPreparedResponse(this);
             connection.resumeCall(task);
         });
@@ -77,7 +81,7 @@ public final class RpcCall {
     }
 
     void fail(RpcErrorCodeProto errorCode, String exceptionClassName, String message) {
-        connection.execute(() -> connection.getResponses().writeError(this, errorCode, exceptionClassName, message));
+        executeUnlessFailed(() -> connection.getResponses().writeError(this, errorCode, exceptionClassName, message));
     }
 
     String getMethodName() {
@@ -96,8 +100,38 @@ public final class RpcCall {
         return startNanos;
     }
 
-    /** Returns whether the connection has closed, so that the client has given up on this attempt. */
+    /** Returns whether the client no longer awaits this attempt. */
     public boolean isAbandoned() {
-        return !connection.isOpen();
+        return failedAsUnknown || !connection.isOpen();
+    }
+
+    /** Returns whether a client may safely repeat a call of this method under a new call id. */
+    public static boolean isQuery(String methodName) {
+        return switch (methodName) {
+            case "renewLease", "isFileClosed", "checkAccess" -> true;
+            default -> methodName.startsWith("get") || methodName.startsWith("list");
+        };
+    }
+
+    /** After a StandbyException the Rust client would repeat a change under a new identity, and so apply it twice. */
+    void failAsUnknown() {
+        failedAsUnknown = true;
+        connection
+                .getResponses()
+                .writeError(
+                        this,
+                        RpcErrorCodeProto.ERROR_APPLICATION,
+                        isQuery(methodName)
+                                ? "org.apache.hadoop.ipc.StandbyException"
+                                : "org.apache.hadoop.ipc.RetriableException",
+                        UNKNOWN_OUTCOME + "This server is no longer active");
+    }
+
+    private void executeUnlessFailed(Runnable task) {
+        connection.execute(() -> {
+            if (!failedAsUnknown) {
+                task.run();
+            }
+        });
     }
 }

@@ -6,9 +6,7 @@ import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderPr
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.ERROR_NO_SUCH_PROTOCOL;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_DESERIALIZING_REQUEST;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_INVALID_RPC_HEADER;
-import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_UNAUTHORIZED;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_UNSUPPORTED_SERIALIZATION;
-import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_VERSION_MISMATCH;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -18,19 +16,18 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.RejectedExecutionException;
-import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.IpcConnectionContextProto;
 import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcKindProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
-import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto;
-import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto;
-import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcSaslProto;
 import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
 import org.apache.hadoop.thirdparty.protobuf.ExtensionRegistryLite;
 import org.slf4j.Logger;
@@ -47,8 +44,6 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(RpcConnection.class);
     private static final ExtensionRegistryLite NO_EXTENSIONS = ExtensionRegistryLite.getEmptyRegistry();
     private static final int CLIENT_ID_BYTES = 16;
-    private static final int MAX_USER_BYTES = 255;
-    private static final int INVALID_CALL_ID = -1;
 
     /** The input that is read ahead. A larger frame is read only once its user has memory for all of it. */
     static final int READ_AHEAD_BYTES = 16 << 10;
@@ -90,10 +85,11 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
     /** Calls in flight that wait to be computed again. They go before new calls. */
     private final Queue<Runnable> resumedCalls = new ArrayDeque<>(0);
 
+    private final Set<RpcCall> pendingCalls = Collections.newSetFromMap(new IdentityHashMap<>(2));
+
     private State state = State.AWAITING_PREAMBLE;
     private String user = "";
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
-    private int pendingCallCount;
     private CallScheduler.UserAccount account;
     private long requestBytes;
     private long responseBytes;
@@ -227,8 +223,8 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
         } else if (reservedFrameBytes > 0) {
             return input.isReadable(reservedFrameBytes);
         } else if (!input.isReadable(Integer.BYTES)
-                || pendingCallCount >= limits.maxCallsPerConnection()
-                || requestBytes - (long) pendingCallCount * CALL_OVERHEAD_BYTES >= limits.maxFrameBytes()) {
+                || pendingCalls.size() >= limits.maxCallsPerConnection()
+                || requestBytes - (long) pendingCalls.size() * CALL_OVERHEAD_BYTES >= limits.maxFrameBytes()) {
             return false;
         }
         long frameBytes = Integer.BYTES + input.getUnsignedInt(input.readerIndex());
@@ -272,7 +268,8 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
 
     private void decodeHandshake() throws IOException {
         if (state == State.AWAITING_PREAMBLE && input.isReadable(RpcFrames.PREAMBLE_BYTES)) {
-            decodePreamble();
+            RpcHandshake.decodePreamble(input);
+            state = State.AWAITING_CONTEXT;
         }
         while (state == State.AWAITING_CONTEXT && hasCompleteFrame()) {
             decodeFrame();
@@ -310,36 +307,9 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
         input = Unpooled.EMPTY_BUFFER;
     }
 
-    private void decodePreamble() throws FatalRpcException {
-        int magic = input.readInt();
-        int version = input.readByte();
-        int authentication = input.skipBytes(1).readByte();
-        if (magic != RpcFrames.MAGIC || version != RpcFrames.VERSION) {
-            throw new FatalRpcException(
-                    FATAL_VERSION_MISMATCH,
-                    "expected Hadoop RPC version %d, got magic 0x%08x and version %d"
-                            .formatted(RpcFrames.VERSION, magic, version));
-        }
-        if (authentication != RpcFrames.SIMPLE_AUTHENTICATION && authentication != RpcFrames.SASL) {
-            throw new FatalRpcException(
-                    FATAL_UNAUTHORIZED,
-                    "authentication protocol %d is not supported; set hadoop.security.authentication=simple"
-                            .formatted(authentication));
-        }
-        state = State.AWAITING_CONTEXT;
-    }
-
     private boolean hasCompleteFrame() throws FatalRpcException {
-        if (!input.isReadable(Integer.BYTES)) {
-            return false;
-        }
-        int length = input.getInt(input.readerIndex());
-        if (length <= 0 || length > limits.maxFrameBytes()) {
-            throw new FatalRpcException(
-                    FATAL_INVALID_RPC_HEADER,
-                    "frame length must be 1 to " + limits.maxFrameBytes() + " bytes, got " + length);
-        }
-        return input.isReadable(Integer.BYTES + length);
+        return input.isReadable(Integer.BYTES)
+                && input.isReadable(Integer.BYTES + RpcFrames.peekFrameLength(input, limits.maxFrameBytes()));
     }
 
     private void decodeFrame() throws IOException {
@@ -350,37 +320,18 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
         int callId = header.getCallId();
         if (state == State.OPEN && callId >= 0) {
             dispatchCall(header, frame, length);
-        } else if (state == State.AWAITING_CONTEXT && callId == RpcFrames.CONNECTION_CONTEXT_CALL_ID) {
-            acceptContext(frame.readMessage(IpcConnectionContextProto.parser(), NO_EXTENSIONS));
-        } else if (state == State.AWAITING_CONTEXT && callId == RpcFrames.SASL) {
-            declineSasl();
+        } else if (state == State.AWAITING_CONTEXT) {
+            String statedUser = RpcHandshake.decodeFrame(channel, callId, frame);
+            if (statedUser != null) {
+                acceptUser(statedUser);
+            }
         } else if (callId != RpcFrames.PING_CALL_ID) {
             throw new FatalRpcException(
                     FATAL_INVALID_RPC_HEADER, "unexpected call id " + callId + " in state " + state);
         }
     }
 
-    /** A client that holds any token offers SASL. Immediate success tells it to use simple authentication. */
-    private void declineSasl() {
-        RpcResponseHeaderProto header = RpcResponseHeaderProto.newBuilder()
-                .setCallId(RpcFrames.SASL)
-                .setStatus(RpcStatusProto.SUCCESS)
-                .build();
-        RpcSaslProto success = RpcSaslProto.newBuilder()
-                .setState(RpcSaslProto.SaslState.SUCCESS)
-                .build();
-        channel.writeAndFlush(RpcFrames.encodeFrame(channel.alloc(), header, success));
-    }
-
-    private void acceptContext(IpcConnectionContextProto context) throws FatalRpcException {
-        String statedUser = context.getUserInfo().getEffectiveUser();
-        if (statedUser.isEmpty()
-                || statedUser.getBytes(StandardCharsets.UTF_8).length > MAX_USER_BYTES
-                || statedUser.chars().anyMatch(Character::isISOControl)) {
-            throw new FatalRpcException(
-                    FATAL_UNAUTHORIZED,
-                    "the user name must be 1 to " + MAX_USER_BYTES + " bytes without control characters");
-        }
+    private void acceptUser(String statedUser) {
         scheduler.removeConnection(this);
         user = statedUser;
         account = scheduler.addConnection(user, this);
@@ -391,7 +342,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
         validateHeader(header);
         RequestHeaderProto target = readMethodHeader(frame, length);
         RpcCall call = new RpcCall(this, header, length);
-        pendingCallCount++;
+        pendingCalls.add(call);
         addRequestBytes(length + CALL_OVERHEAD_BYTES);
         RpcProtocol protocol = protocols.get(target.getDeclaringClassProtocolName());
         if (protocol == null) {
@@ -441,10 +392,15 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    void failPendingCalls() {
+        resumedCalls.clear();
+        List.copyOf(pendingCalls).forEach(RpcCall::failAsUnknown);
+    }
+
     /** Accounts for a call whose response has been handed to the channel. */
     void onCallAnswered(RpcCall call, boolean failed) {
         counters.recordCall(call.getMethodName(), user, System.nanoTime() - call.getStartNanos(), failed);
-        pendingCallCount--;
+        pendingCalls.remove(call);
         addRequestBytes(-call.getRequestBytes() - CALL_OVERHEAD_BYTES);
         requestTurn();
     }
@@ -498,15 +454,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
 
     private void abort(FatalRpcException violation) {
         LOG.warn("Closing the RPC connection from {}: {}", clientHost, violation.getMessage());
-        RpcResponseHeaderProto header = RpcResponseHeaderProto.newBuilder()
-                .setCallId(INVALID_CALL_ID)
-                .setStatus(RpcStatusProto.FATAL)
-                .setServerIpcVersionNum(RpcFrames.VERSION)
-                .setErrorDetail(violation.getErrorCode())
-                .setExceptionClassName(violation.getExceptionClassName())
-                .setErrorMsg(violation.getMessage())
-                .build();
-        channel.writeAndFlush(RpcFrames.encodeFrame(channel.alloc(), header));
+        RpcHandshake.sendFatalError(channel, violation);
         closeChannel();
     }
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcKindProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.CodedOutputStream;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
@@ -43,6 +44,17 @@ public final class RpcFrames {
                 .setClientId(clientId)
                 .setRetryCount(retryCount)
                 .build();
+    }
+
+    /** Returns the length prefix at the start of {@code input}, without consuming it. */
+    public static int peekFrameLength(ByteBuf input, int maxFrameBytes) throws FatalRpcException {
+        int length = input.getInt(input.readerIndex());
+        if (length <= 0 || length > maxFrameBytes) {
+            throw new FatalRpcException(
+                    RpcErrorCodeProto.FATAL_INVALID_RPC_HEADER,
+                    "frame length must be 1 to " + maxFrameBytes + " bytes, got " + length);
+        }
+        return length;
     }
 
     /** Returns one frame that holds {@code messages}. The caller owns the buffer. */

@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param bufferBytes the memory for all unanswered requests and unsent responses
  * @param stallTimeout a connection that stalls for this long is closed if its user is out of memory
  */
-record RpcLimits(
+public record RpcLimits(
         int maxFrameBytes,
         int maxCallsPerConnection,
         int maxConnections,

@@ -2,46 +2,25 @@ package org.keelfs.hdfs.rpc;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
-import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.netty.DescriptorTable;
-import org.keelfs.core.netty.NettyTransport;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Accepts Hadoop RPC connections on one address. Thread-safe. It has no threads of its own. */
 public final class RpcServer implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
-
-    /** The listener shares its thread with connections. With Netty's 16, new clients would queue behind their backlog. */
-    private static final int MAX_ACCEPTS_PER_POLL = 512;
-
-    /** Holds an ordinary call. A read that fills its buffer costs a second system call. */
-    private static final int MIN_READ_BYTES = 1024;
-
-    private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
     private final RpcStatistics.Counters counters = new RpcStatistics.Counters();
     private final Map<String, RpcProtocol> protocolsByName;
-    private final TrustedNetworks trustedNetworks;
+    private final ConnectionGate gate;
     private final RpcLimits limits;
     private final Map<EventExecutor, CallScheduler> schedulersByThread = new HashMap<>();
     private @Nullable Channel listener;
@@ -53,7 +32,7 @@ public final class RpcServer implements AutoCloseable {
             List<RpcProtocol> protocols,
             EventLoopGroup eventLoops) {
         protocolsByName = protocols.stream().collect(Collectors.toMap(RpcProtocol::getName, protocol -> protocol));
-        trustedNetworks = TrustedNetworks.forListener(address, configuration);
+        gate = new ConnectionGate(address, configuration);
         limits = RpcSettings.getLimits(configuration);
         long threadCount = StreamSupport.stream(eventLoops.spliterator(), false).count();
         for (EventExecutor thread : eventLoops) {
@@ -78,32 +57,7 @@ public final class RpcServer implements AutoCloseable {
             List<RpcProtocol> protocols)
             throws IOException {
         this(address, configuration, protocols, eventLoops);
-        ChannelFuture binding = new ServerBootstrap()
-                .group(eventLoops)
-                .channel(NettyTransport.SERVER_CHANNEL)
-                .option(ChannelOption.SO_BACKLOG, NettyTransport.ACCEPT_BACKLOG)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .option(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childOption(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new AdaptiveRecvByteBufAllocator(
-                                MIN_READ_BYTES, MIN_READ_BYTES, RpcConnection.READ_AHEAD_BYTES))
-                .childHandler(new ChannelInitializer<SocketChannel>() {
-                    @Override
-                    protected void initChannel(SocketChannel channel) {
-                        acceptConnection(channel);
-                    }
-                })
-                .bind(address)
-                .awaitUninterruptibly();
-        if (!binding.isSuccess()) {
-            throw new IOException(
-                    "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
-        }
-        listener = binding.channel();
+        listener = Sockets.listen(eventLoops, address, this::acceptConnection);
     }
 
     public InetSocketAddress getAddress() {
@@ -121,12 +75,20 @@ public final class RpcServer implements AutoCloseable {
     }
 
     public RpcStatistics getStatistics() {
-        return counters.createSnapshot(connections.size());
+        return counters.createSnapshot(gate.getConnections().size());
     }
 
-    /** Closes every client connection without blocking, which makes HA clients try the next server. */
-    public void closeConnections() {
-        connections.forEach(Channel::close);
+    /**
+     * Gives every unanswered call a retryable error, without blocking, and discards its later completion. Closing the
+     * connections instead would hang the Rust client.
+     */
+    public void failPendingCalls() {
+        for (Channel channel : gate.getConnections()) {
+            RpcConnection connection = channel.pipeline().get(RpcConnection.class);
+            if (connection != null) {
+                connection.execute(connection::failPendingCalls);
+            }
+        }
     }
 
     @Override
@@ -134,25 +96,13 @@ public final class RpcServer implements AutoCloseable {
         if (listener != null) {
             listener.close().awaitUninterruptibly();
         }
-        closeConnections();
+        gate.getConnections().forEach(Channel::close);
     }
 
     /** Serves {@code channel}, which is not active yet, or closes it if its peer may not connect. */
     public void acceptConnection(Channel channel) {
         InetSocketAddress peer = (InetSocketAddress) channel.remoteAddress();
-        if (!trustedNetworks.contains(peer)) {
-            LOG.warn("Refused an RPC connection from {}: not in {}", peer, RpcSettings.TRUSTED_NETWORKS.name());
-            channel.close();
-        } else if (connections.size() >= limits.maxConnections()) {
-            LOG.warn(
-                    "Refused an RPC connection from {}: {} is {}",
-                    peer,
-                    RpcSettings.MAX_CONNECTIONS.name(),
-                    limits.maxConnections());
-            channel.close();
-        } else {
-            connections.add(channel);
-            channel.closeFuture().addListener(future -> connections.remove(channel));
+        if (gate.admitConnection(channel)) {
             channel.pipeline()
                     .addLast(new RpcConnection(
                             channel,

@@ -62,7 +62,7 @@ public final class RpcSettings {
 
     private RpcSettings() {}
 
-    static RpcLimits getLimits(Configuration configuration) {
+    public static RpcLimits getLimits(Configuration configuration) {
         return new RpcLimits(
                 (int) Math.min(configuration.get(MAX_REQUEST_SIZE), 1 << 30),
                 configuration.get(MAX_CALLS_PER_CONNECTION),

@@ -30,7 +30,11 @@ public final class RawRpcClient implements AutoCloseable {
     private final DataInputStream input;
 
     public RawRpcClient(InetSocketAddress address) throws IOException {
-        socket = new Socket(address.getAddress(), address.getPort());
+        this(new Socket(address.getAddress(), address.getPort()));
+    }
+
+    public RawRpcClient(Socket socket) throws IOException {
+        this.socket = socket;
         socket.setSoTimeout(60_000);
         socket.setTcpNoDelay(true);
         input = new DataInputStream(socket.getInputStream());
@@ -92,7 +96,7 @@ public final class RawRpcClient implements AutoCloseable {
     }
 
     /** Blocks until the server sends a byte or closes the connection. */
-    boolean isClosedByServer() throws IOException {
+    public boolean isClosedByServer() throws IOException {
         try {
             return input.read() < 0;
         } catch (SocketException e) {

@@ -205,17 +205,20 @@ class RpcServerTest {
     }
 
     @Test
-    void closesConnectionsAndAbandonsTheirCallsButKeepsListening() throws Exception {
+    void answersPendingCallsOnceAndKeepsTheirConnections() throws Exception {
         RawRpcClient client = connect().sendHandshake("ana");
         client.sendBytes(encodeCall(1, "hold", ""));
         RpcCall call = heldCalls.take();
         assertThat(call.isAbandoned()).isFalse();
 
-        server.closeConnections();
+        server.failPendingCalls();
 
-        assertThat(client.isClosedByServer()).isTrue();
+        RpcResponseHeaderProto header = client.readResponse().header();
+        assertThat(header.getExceptionClassName()).isEqualTo("org.apache.hadoop.ipc.RetriableException");
+        assertThat(header.getErrorMsg()).startsWith(RpcCall.UNKNOWN_OUTCOME);
         assertThat(call.isAbandoned()).isTrue();
-        assertServes(connect().sendHandshake("ana"));
+        call.fail("java.io.IOException", "a late completion");
+        assertServes(client);
     }
 
     @Test

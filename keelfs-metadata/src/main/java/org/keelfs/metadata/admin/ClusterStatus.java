@@ -73,6 +73,11 @@ public final class ClusterStatus {
         estimateRemainingMillis(state).ifPresent(status::setEstimatedSafeModeMillis);
     }
 
+    /** Returns whether a node that heartbeats has a volume that is still to be reported. */
+    public boolean hasReportingNode() {
+        return accounting.getUnaccountedNodes().stream().anyMatch(node -> liveness.isResponsive(node.index()));
+    }
+
     private static List<ExitCondition> describeConditions(SafeModeStatus state) {
         SafeModeStatus.StartupPhase phase = state.startupPhase();
         boolean loaded = phase != SafeModeStatus.StartupPhase.LOADING;
@@ -135,7 +140,7 @@ public final class ClusterStatus {
         if (missingCount <= 0) {
             return OptionalLong.of(graceMillis);
         }
-        if (accounting.getUnaccountedNodes().stream().noneMatch(node -> liveness.isResponsive(node.index()))) {
+        if (!hasReportingNode()) {
             return OptionalLong.empty();
         }
         long gainedCount = sample.coveredBlockCount() - olderSample.coveredBlockCount();

@@ -45,7 +45,9 @@ public final class FixtureWriter {
             nodes.stop();
             copyTree(directory.resolve(BACKUP_NAME), archive.getPath(BACKUP_NAME));
             for (NodeProcess node : nodes.getNodes()) {
-                copyTree(node.getDataDirectory(), archive.getPath(node.getName()));
+                if (node.getKind() != NodeKind.ROUTER) {
+                    copyTree(node.getDataDirectory(), archive.getPath(node.getName()));
+                }
             }
         }
         PathUtils.deleteDirectory(directory);

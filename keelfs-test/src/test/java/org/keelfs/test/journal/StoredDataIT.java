@@ -54,7 +54,7 @@ class StoredDataIT {
     @ParameterizedTest
     @MethodSource("listFixtures")
     void opensJournalAndVolumes(Path fixture) throws IOException {
-        try (LocalCluster cluster = createCluster(fixture, EnumSet.allOf(NodeKind.class))) {
+        try (LocalCluster cluster = createCluster(fixture, EnumSet.complementOf(EnumSet.of(NodeKind.ROUTER)))) {
             cluster.startAll();
 
             verifyContents(cluster, fixture);

@@ -69,6 +69,7 @@ final class RecordingClient implements Closeable {
         pinned.setBoolean("dfs.client.retry.policy.enabled", false);
         pinned.setInt("ipc.client.connect.max.retries", 0);
         pinned.setInt("ipc.client.connect.max.retries.on.timeouts", 0);
+        pinned.setBoolean("ipc.client.ping", false);
         pinned.setInt("ipc.client.rpc-timeout.ms", timeoutMillis);
         return new RecordingClient(name, false, server, pinned, history);
     }
@@ -115,7 +116,9 @@ final class RecordingClient implements Closeable {
         Outcome outcome = Outcome.UNKNOWN;
         if (REJECTIONS.contains(className)) {
             outcome = Outcome.REJECTED;
-        } else if (!retries && REFUSALS.contains(className)) {
+        } else if (!retries
+                && REFUSALS.contains(className)
+                && !String.valueOf(error.getMessage()).contains("The call may still take effect")) {
             outcome = Outcome.REFUSED;
         }
         String firstLine =

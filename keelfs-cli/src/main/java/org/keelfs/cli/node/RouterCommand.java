@@ -1,0 +1,59 @@
+package org.keelfs.cli.node;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.support.ExitCode;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.hdfs.router.Router;
+import org.keelfs.hdfs.router.RouterSpec;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code keelfs router}. */
+@Command(
+        name = "router",
+        description =
+                "Runs a metadata server's router in the foreground. It serves clients on that server's Hadoop RPC port, and"
+                        + " hides restarts and failovers from them. Its name is router-N, or that of its server, metadata-N.")
+public final class RouterCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(RouterCommand.class);
+
+    @Mixin
+    private NodeOptions node;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Configuration configuration = node.loadConfiguration();
+        NodeKind kind = NodeKind.ofName(node.getName()) == NodeKind.METADATA_SERVER
+                ? NodeKind.METADATA_SERVER
+                : NodeKind.ROUTER;
+        return runRouter(RouterSpec.forServer(configuration, kind.parseIndex(node.getName(), configuration)));
+    }
+
+    /** Runs until a signal ends the process. SIGTERM and SIGINT first send the clients to another router. */
+    static int runRouter(RouterSpec spec) throws IOException, InterruptedException {
+        LOG.info(
+                "Starting a router of cluster {} at {}, pid {}",
+                spec.configuration().get(ClusterSettings.CLUSTER_ID),
+                spec.address(),
+                ProcessHandle.current().pid());
+        try (Router router = new Router(spec)) {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> drainClients(router), "router-drain"));
+            new CountDownLatch(1).await();
+        }
+        return ExitCode.SUCCESS;
+    }
+
+    private static void drainClients(Router router) {
+        try {
+            router.drainClients();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

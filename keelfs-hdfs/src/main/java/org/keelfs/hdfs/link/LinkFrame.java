@@ -1,0 +1,29 @@
+package org.keelfs.hdfs.link;
+
+/**
+ * The frames of a link. A session is one client connection of the router. A receiver skips types that it does not know.
+ *
+ * <pre>
+ * payload length (4 bytes) | type: the ordinal (1 byte) | session id (8 bytes) | payload
+ * </pre>
+ */
+public enum LinkFrame {
+    /** From the server, first: a {@code LinkChallenge}. */
+    CHALLENGE,
+    /** From the router, in reply: a {@code LinkHello}. It then sends nothing before the first {@link #STATE}. */
+    HELLO,
+    /** From the server, before it closes the link: the reason, in UTF-8. */
+    REFUSAL,
+    /** From the server, at each change and as a heartbeat: a {@code ServiceState}. */
+    STATE,
+    /** From the router: an {@code OpenSession}. */
+    OPEN,
+    /** From either end: the session has ended. The router may open its id again. */
+    CLOSE,
+    /** From either end: one whole frame of Hadoop RPC. */
+    DATA,
+    /** From the server: like {@link #DATA}, and the session sends no further response before an {@link #ACK}. */
+    DATA_AWAITING_ACK,
+    /** From the router: it has written the session's responses to the client's socket. */
+    ACK
+}

@@ -1,0 +1,152 @@
+package org.keelfs.hdfs.link;
+
+import com.google.protobuf.ByteString;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.net.Port;
+import org.keelfs.core.netty.DescriptorTable;
+import org.keelfs.hdfs.rpc.RpcLimits;
+import org.keelfs.hdfs.rpc.RpcServer;
+import org.keelfs.hdfs.rpc.RpcSettings;
+import org.keelfs.hdfs.rpc.Sockets;
+import org.keelfs.hdfs.rpc.TrustedNetworks;
+import org.keelfs.metadata.api.proto.LinkChallenge;
+import org.keelfs.metadata.api.proto.LinkHello;
+import org.keelfs.metadata.api.proto.ServiceState;
+
+/** Accepts the links of routers on a metadata server, and passes their sessions to its {@link RpcServer}. Thread-safe. */
+public final class RouterListener implements AutoCloseable {
+    private static final int NONCE_BYTES = 16;
+    /** The length prefix of a request, and the attempt number that a router adds. */
+    private static final int REQUEST_OVERHEAD_BYTES = 16;
+
+    private final String clusterId;
+    private final ClusterSecret secret;
+    private final List<NodeAddress> servers;
+    private final TrustedNetworks trustedNetworks;
+    private final RpcLimits limits;
+    private final ChannelHandler sessionInitializer;
+    private final List<EventLoop> eventLoops = new ArrayList<>();
+    private final Map<RouterLink, Channel> links = new ConcurrentHashMap<>();
+    private final SecureRandom random = new SecureRandom();
+    private final Channel listener;
+    private volatile ServiceState state = ServiceState.getDefaultInstance();
+
+    /** Binds {@code address}. {@code configuration} names the secret and the other servers. */
+    public RouterListener(
+            EventLoopGroup group, InetSocketAddress address, Configuration configuration, RpcServer rpcServer)
+            throws IOException {
+        clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
+        secret = ClusterSecret.load(configuration);
+        servers = configuration.get(ClusterSettings.METADATA_SERVERS);
+        trustedNetworks = TrustedNetworks.forListener(address, configuration);
+        limits = RpcSettings.getLimits(configuration);
+        sessionInitializer = Sockets.createInitializer(rpcServer::acceptConnection);
+        group.forEach(executor -> eventLoops.add((EventLoop) executor));
+        AtomicInteger connectionCount = new AtomicInteger();
+        listener = Sockets.listen(group, address, channel -> {
+            channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+            if (connectionCount.incrementAndGet() > limits.maxConnections() + eventLoops.size() * servers.size()) {
+                channel.close();
+            } else {
+                channel.pipeline()
+                        .addLast(new RouterLink(
+                                channel, this, createChallenge(), limits.maxFrameBytes() + REQUEST_OVERHEAD_BYTES));
+            }
+        });
+        DescriptorTable.closeFirstOnExit(listener);
+    }
+
+    /** Tells every router at once. */
+    public void publishState(ServiceState newState) {
+        state = newState;
+        links.keySet().forEach(RouterLink::sendState);
+    }
+
+    public int getLinkCount() {
+        return links.size();
+    }
+
+    @Override
+    public void close() {
+        listener.close().awaitUninterruptibly();
+        links.values().forEach(Channel::close);
+    }
+
+    ServiceState getState() {
+        return state;
+    }
+
+    Duration getHandshakeTimeout() {
+        return limits.handshakeTimeout();
+    }
+
+    ChannelHandler getSessionInitializer() {
+        return sessionInitializer;
+    }
+
+    /** Most clients use one router, so its links must not share a thread while another is idle. */
+    EventLoop chooseEventLoop(LinkHello hello) {
+        return eventLoops.get(Math.floorMod(hello.getThreadIndex(), eventLoops.size()));
+    }
+
+    void addLink(RouterLink link, Channel channel) {
+        links.put(link, channel);
+        channel.closeFuture().addListener(_ -> links.remove(link));
+    }
+
+    @Nullable
+    String findRefusalReason(LinkChallenge challenge, LinkHello hello, @Nullable InetAddress originAddress) {
+        if (originAddress != null && !trustedNetworks.contains(new InetSocketAddress(originAddress, 0))) {
+            return originAddress.getHostAddress() + " is not in " + RpcSettings.TRUSTED_NETWORKS.name();
+        }
+        if (!hello.getProof().isEmpty()
+                && !MessageDigest.isEqual(
+                        hello.getProof().toByteArray(),
+                        LinkEndpoint.computeProof(secret, challenge).toByteArray())) {
+            return "the cluster secrets differ";
+        }
+        if (hello.getRelayToServer() < 0 || hello.getRelayToServer() >= servers.size()) {
+            return ClusterSettings.METADATA_SERVERS.name() + " has no index " + hello.getRelayToServer();
+        }
+        return hello.getClusterId().equals(clusterId) ? null : "the router is not in cluster '" + clusterId + "'";
+    }
+
+    void relayLink(Channel routerChannel, LinkHello hello, @Nullable InetAddress originAddress) {
+        LinkHello relayedHello = hello.toBuilder()
+                .clearRelayToServer()
+                .setOriginAddress(
+                        originAddress == null ? ByteString.EMPTY : ByteString.copyFrom(originAddress.getAddress()))
+                .build();
+        Sockets.connect(
+                routerChannel.eventLoop(),
+                servers.get(hello.getRelayToServer()),
+                Port.ROUTER,
+                channel -> channel.pipeline().addLast(new LinkRelay(channel, routerChannel, relayedHello, secret)),
+                _ -> routerChannel.close());
+    }
+
+    private LinkChallenge createChallenge() {
+        byte[] nonce = new byte[NONCE_BYTES];
+        random.nextBytes(nonce);
+        return LinkChallenge.newBuilder().setNonce(ByteString.copyFrom(nonce)).build();
+    }
+}

@@ -1,0 +1,276 @@
+package org.keelfs.hdfs.router;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_DESERIALIZING_REQUEST;
+import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_INVALID_RPC_HEADER;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto;
+import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
+import org.apache.hadoop.thirdparty.protobuf.ExtensionRegistryLite;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.hdfs.namenode.ExceptionClassNames;
+import org.keelfs.hdfs.rpc.FatalRpcException;
+import org.keelfs.hdfs.rpc.RpcFrames;
+import org.keelfs.hdfs.rpc.RpcHandshake;
+import org.keelfs.hdfs.rpc.RpcLimits;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.proto.OpenSession;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The socket of one client of a router. It decodes only the headers of requests and responses. */
+final class ClientConnection extends ChannelInboundHandlerAdapter implements Session.Client {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
+    private static final ExtensionRegistryLite NO_EXTENSIONS = ExtensionRegistryLite.getEmptyRegistry();
+    private static final String STANDBY_EXCEPTION = ExceptionClassNames.getClassName(ErrorKind.STANDBY);
+    private static final String RETRIABLE_EXCEPTION = ExceptionClassNames.getClassName(ErrorKind.RETRIABLE);
+    /** No account pays for these frames. */
+    private static final int MAX_HANDSHAKE_FRAME_BYTES = 16 << 10;
+    /** Shorter than the time after which a server closes a session that reads nothing. */
+    private static final Duration READ_STALL_THRESHOLD = Duration.ofSeconds(1);
+
+    private final Channel channel;
+    private final RouterThread thread;
+    private final RpcLimits limits;
+    private ByteBuf input = Unpooled.EMPTY_BUFFER;
+    private boolean preambleDecoded;
+    /** Null during the handshake. */
+    private @Nullable Session session;
+    /** Whether the session's account has paid for the frame at the start of {@code input}. */
+    private boolean frameReserved;
+
+    private boolean flushPending;
+    private int awaitedWriteCount;
+    private long awaitedWriteStartNanos;
+
+    ClientConnection(Channel channel, RouterThread thread, RpcLimits limits) {
+        this.channel = channel;
+        this.thread = thread;
+        this.limits = limits;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        Future<?> timeout = channel.eventLoop()
+                .schedule(this::checkHandshake, limits.handshakeTimeout().toNanos(), NANOSECONDS);
+        channel.closeFuture().addListener(_ -> timeout.cancel(false));
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), input, (ByteBuf) bytes);
+        decodeInput();
+        thread.flushClients();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        releaseInput();
+        if (session != null) {
+            thread.getForwarder().removeSession(session);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOG.error("Closing the RPC connection from {}", channel.remoteAddress(), cause);
+        }
+        channel.close();
+    }
+
+    @Override
+    public void sendError(RoutedCall call, ErrorKind kind, String message) {
+        RpcResponseHeaderProto header = RpcResponseHeaderProto.newBuilder()
+                .setCallId(call.callId)
+                .setRetryCount(call.retryCount)
+                .setStatus(RpcStatusProto.ERROR)
+                .setServerIpcVersionNum(RpcFrames.VERSION)
+                .setErrorDetail(RpcErrorCodeProto.ERROR_APPLICATION)
+                .setExceptionClassName(ExceptionClassNames.getClassName(kind))
+                .setErrorMsg(message)
+                .build();
+        writeFrame(RpcFrames.encodeFrame(channel.alloc(), header), channel.voidPromise());
+    }
+
+    @Override
+    public void sendStoredResponse(byte[] frame) {
+        writeFrame(Unpooled.wrappedBuffer(frame), channel.voidPromise());
+    }
+
+    /** Takes a server's response {@code frame}, which is valid only during the call. */
+    void handleResponse(int serverIndex, Session session, ByteBuf frame) throws IOException {
+        RpcResponseHeaderProto header = CodedInputStream.newInstance(
+                        frame.nioBuffer(Integer.BYTES, frame.readableBytes() - Integer.BYTES))
+                .readMessage(RpcResponseHeaderProto.parser(), NO_EXTENSIONS);
+        if (header.getStatus() == RpcStatusProto.FATAL) {
+            channel.writeAndFlush(frame.copy());
+            channel.close();
+            return;
+        }
+        CallForwarder forwarder = thread.getForwarder();
+        RoutedCall call = forwarder.findAnsweredCall(serverIndex, session, header.getCallId(), header.getRetryCount());
+        if (call == null) {
+            return;
+        }
+        if (header.getExceptionClassName().equals(STANDBY_EXCEPTION)) {
+            forwarder.handleRefusal(call, ErrorKind.STANDBY, header.getErrorMsg());
+        } else if (header.getExceptionClassName().equals(RETRIABLE_EXCEPTION)) {
+            forwarder.handleRefusal(call, ErrorKind.RETRIABLE, header.getErrorMsg());
+        } else if (forwarder.acceptResponse(call, frame.readableBytes(), () -> ByteBufUtil.getBytes(frame))) {
+            writeFrame(frame.copy(), channel.voidPromise());
+        }
+    }
+
+    /** Runs {@code action} once the socket has taken every response so far. */
+    void runWhenWritten(Runnable action) {
+        if (awaitedWriteCount++ == 0) {
+            awaitedWriteStartNanos = System.nanoTime();
+        }
+        writeFrame(Unpooled.EMPTY_BUFFER, channel.newPromise().addListener(_ -> {
+            awaitedWriteCount--;
+            action.run();
+        }));
+    }
+
+    /** Called when a server has closed the session, and so no longer accounts for the responses that are queued here. */
+    void closeIfNotReading() {
+        if (awaitedWriteCount > 0 && System.nanoTime() - awaitedWriteStartNanos >= READ_STALL_THRESHOLD.toNanos()) {
+            LOG.warn("Closing the RPC connection from {}: it does not read its responses", channel.remoteAddress());
+            channel.close();
+        }
+    }
+
+    void flushResponses() {
+        flushPending = false;
+        channel.flush();
+        if (!channel.config().isAutoRead()) {
+            decodeInput();
+        }
+    }
+
+    /** Takes the frames for which there is memory, and stops reading the socket if one remains. */
+    void decodeInput() {
+        boolean blocked = false;
+        try {
+            if (!preambleDecoded && input.isReadable(RpcFrames.PREAMBLE_BYTES)) {
+                RpcHandshake.decodePreamble(input);
+                preambleDecoded = true;
+            }
+            blocked = preambleDecoded && !decodeFrames();
+        } catch (FatalRpcException e) {
+            abort(e);
+        } catch (IOException e) {
+            abort(new FatalRpcException(FATAL_DESERIALIZING_REQUEST, "malformed frame: " + e.getMessage()));
+        }
+        if (input.isReadable() && channel.isActive()) {
+            input.discardSomeReadBytes();
+        } else {
+            releaseInput();
+        }
+        if (blocked) {
+            thread.addBlockedClient(this);
+        }
+        if (channel.config().isAutoRead() == blocked) {
+            channel.config().setAutoRead(!blocked);
+        }
+    }
+
+    /** Returns false if it stopped for lack of memory. */
+    private boolean decodeFrames() throws IOException {
+        while (channel.isActive() && input.isReadable(Integer.BYTES)) {
+            int frameBytes = RpcFrames.peekFrameLength(
+                    input,
+                    session == null
+                            ? Math.min(MAX_HANDSHAKE_FRAME_BYTES, limits.maxFrameBytes())
+                            : limits.maxFrameBytes());
+            if (!frameReserved
+                    && (!channel.isWritable() || (session != null && !session.account.tryReserve(frameBytes)))) {
+                return false;
+            }
+            frameReserved = !input.isReadable(Integer.BYTES + frameBytes);
+            if (frameReserved) {
+                break;
+            }
+            byte[] frame = new byte[frameBytes];
+            input.skipBytes(Integer.BYTES).readBytes(frame);
+            decodeFrame(frame);
+        }
+        return true;
+    }
+
+    private void decodeFrame(byte[] frame) throws IOException {
+        CodedInputStream messages = CodedInputStream.newInstance(frame);
+        RpcRequestHeaderProto header = messages.readMessage(RpcRequestHeaderProto.parser(), NO_EXTENSIONS);
+        int callId = header.getCallId();
+        if (session == null) {
+            String user = RpcHandshake.decodeFrame(channel, callId, messages);
+            if (user != null) {
+                byte[] address = ((InetSocketAddress) channel.remoteAddress())
+                        .getAddress()
+                        .getAddress();
+                session = thread.addSession(
+                        this,
+                        OpenSession.newBuilder()
+                                .setUser(user)
+                                .setClientAddress(ByteString.copyFrom(address))
+                                .build());
+            }
+        } else if (callId >= 0) {
+            int methodBytes = messages.readRawVarint32();
+            int methodStart = messages.getTotalBytesRead();
+            messages.skipRawBytes(methodBytes);
+            String method = thread.getMethodHeaders()
+                    .parseHeader(Unpooled.wrappedBuffer(frame, methodStart, methodBytes))
+                    .getMethodName();
+            thread.addCall(
+                    new RoutedCall(session, callId, header.getRetryCount(), RoutedCall.Kind.ofMethod(method), frame));
+        } else if (callId == RpcFrames.PING_CALL_ID) {
+            session.account.release(frame.length);
+            thread.getForwarder().handlePing(session);
+        } else {
+            throw new FatalRpcException(FATAL_INVALID_RPC_HEADER, "unexpected call id " + callId);
+        }
+    }
+
+    private void writeFrame(ByteBuf frame, ChannelPromise promise) {
+        channel.write(frame, promise);
+        if (!flushPending) {
+            flushPending = true;
+            thread.addUnflushedClient(this);
+        }
+    }
+
+    private void checkHandshake() {
+        if (session == null) {
+            abort(new FatalRpcException(FATAL_INVALID_RPC_HEADER, "no handshake within " + limits.handshakeTimeout()));
+        }
+    }
+
+    private void abort(FatalRpcException violation) {
+        LOG.warn("Closing the RPC connection from {}: {}", channel.remoteAddress(), violation.getMessage());
+        RpcHandshake.sendFatalError(channel, violation);
+        channel.close();
+    }
+
+    private void releaseInput() {
+        input.release();
+        input = Unpooled.EMPTY_BUFFER;
+    }
+}

@@ -1,0 +1,75 @@
+package org.keelfs.hdfs.router;
+
+import org.jspecify.annotations.Nullable;
+import org.keelfs.hdfs.rpc.RpcCall;
+
+/** A call that the router has read and not yet answered. Only {@link CallForwarder} changes it. */
+final class RoutedCall {
+    /** What the router must know about a method. */
+    enum Kind {
+        /** It may be repeated under any identity. */
+        QUERY,
+        CHANGE,
+        /** It asks about the server at the address that the client used, as {@code haadmin} does. */
+        SERVER_STATUS;
+
+        static Kind ofMethod(String name) {
+            return switch (name) {
+                case "getServiceStatus", "getHAServiceState", "monitorHealth" -> SERVER_STATUS;
+                default -> RpcCall.isQuery(name) ? QUERY : CHANGE;
+            };
+        }
+    }
+
+    final Session session;
+    final int callId;
+    final Kind kind;
+    /** The client's frame, without its length prefix. */
+    final byte[] request;
+
+    /** The client's own count, which is negative if it sends none. */
+    int retryCount;
+
+    long arrivalNanos;
+    int sendCount;
+    /** The number of the last attempt. Only its response counts. */
+    int attemptNumber;
+    /** The server that has the last attempt, or {@link ServerSelector#NONE} while the call is held. */
+    int serverIndex = ServerSelector.NONE;
+    /** Whether an attempt got no answer, so that it may have taken effect. */
+    boolean outcomeUnknown;
+
+    long holdStartNanos;
+    /** The message of the last RetriableException. */
+    @Nullable
+    String refusalMessage;
+    /** Since when the active server has refused it in its current state, if {@link #refusalMessage} is set. */
+    long firstRefusalNanos;
+
+    /** Whether the client has been told to retry, and its retry has not arrived yet. */
+    boolean detached;
+
+    long detachNanos;
+    /** The response that arrived while the call was detached. */
+    byte @Nullable [] response;
+
+    RoutedCall(Session session, int callId, int retryCount, Kind kind, byte[] request) {
+        this.session = session;
+        this.callId = callId;
+        this.retryCount = retryCount;
+        this.kind = kind;
+        this.request = request;
+    }
+
+    boolean isInFlight() {
+        return serverIndex != ServerSelector.NONE;
+    }
+
+    /**
+     * Returns whether the client may be sent to another address. The Rust client would repeat the call there under a new
+     * identity, and the Go client without a higher attempt number.
+     */
+    boolean canRedirect() {
+        return kind != Kind.CHANGE || !(outcomeUnknown || isInFlight());
+    }
+}

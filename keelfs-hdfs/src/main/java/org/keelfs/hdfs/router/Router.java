@@ -1,0 +1,101 @@
+package org.keelfs.hdfs.router;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import org.keelfs.core.netty.DescriptorTable;
+import org.keelfs.core.netty.NettyTransport;
+import org.keelfs.hdfs.rpc.ConnectionGate;
+import org.keelfs.hdfs.rpc.RpcLimits;
+import org.keelfs.hdfs.rpc.RpcSettings;
+import org.keelfs.hdfs.rpc.Sockets;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A router's listener and threads. Thread-safe. */
+public final class Router implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+    /** Lets busy clients move before their connections close. */
+    private static final Duration MIN_DRAIN_TIME = Duration.ofSeconds(1);
+    /**
+     * The Go client calls every second, and then avoids an address that has refused it for 5 s. It would have no address
+     * left if the other router began to stop within that time.
+     */
+    private static final Duration GO_CLIENT_DRAIN_TIME = Duration.ofMillis(6500);
+
+    private final EventLoopGroup eventLoops;
+    private final Map<EventLoop, RouterThread> threadsByEventLoop = new HashMap<>();
+    private final ConnectionGate gate;
+    private final RpcLimits limits;
+    private final Channel listener;
+
+    /**
+     * Binds the address of {@code spec}, and starts connecting to the metadata servers.
+     *
+     * @throws IOException if the port cannot be bound
+     */
+    public Router(RouterSpec spec) throws IOException {
+        gate = new ConnectionGate(spec.address(), spec.configuration());
+        limits = RpcSettings.getLimits(spec.configuration());
+        eventLoops = NettyTransport.createGroup("router", spec.threadCount());
+        int serverThreadOffset = ThreadLocalRandom.current().nextInt(1 << 20);
+        for (var executor : eventLoops) {
+            int index = threadsByEventLoop.size();
+            EventLoop eventLoop = (EventLoop) executor;
+            threadsByEventLoop.put(eventLoop, new RouterThread(eventLoop, spec, index, serverThreadOffset + index));
+        }
+        listener = Sockets.listen(eventLoops, spec.address(), this::acceptConnection);
+        DescriptorTable.closeFirstOnExit(listener);
+        threadsByEventLoop.values().forEach(RouterThread::start);
+    }
+
+    public InetSocketAddress getAddress() {
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    /** Sends the clients to another router, and returns when closing their connections will fail no call. */
+    public void drainClients() throws InterruptedException {
+        listener.close().awaitUninterruptibly();
+        if (gate.getConnections().isEmpty()) {
+            return;
+        }
+        LOG.info("Sending {} clients to another router", gate.getConnections().size());
+        threadsByEventLoop.forEach((eventLoop, thread) -> eventLoop.execute(thread.getForwarder()::startDraining));
+        long deadlineNanos = System.nanoTime() + CallForwarder.MAX_HOLD.toNanos();
+        Thread.sleep(
+                matchesAnyThread(RouterThread::hadClientWithoutRetryCount) ? GO_CLIENT_DRAIN_TIME : MIN_DRAIN_TIME);
+        while (matchesAnyThread(thread -> thread.getForwarder().getCallCount() > 0)
+                && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(CallForwarder.CHECK_INTERVAL);
+        }
+    }
+
+    @Override
+    public void close() {
+        eventLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    }
+
+    private boolean matchesAnyThread(Predicate<RouterThread> condition) {
+        return threadsByEventLoop.values().stream()
+                .anyMatch(thread -> CompletableFuture.supplyAsync(() -> condition.test(thread), thread.getEventLoop())
+                        .join());
+    }
+
+    private void acceptConnection(Channel channel) {
+        if (gate.admitConnection(channel)) {
+            RouterThread thread = Objects.requireNonNull(threadsByEventLoop.get(channel.eventLoop()));
+            channel.pipeline().addLast(new ClientConnection(channel, thread, limits));
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package org.keelfs.hdfs.router;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.net.Port;
+import org.keelfs.hdfs.rpc.RpcSettings;
+
+/**
+ * Where a router runs.
+ *
+ * @param ownServerIndex the server at whose address it listens, or {@link ServerSelector#NONE} on a client's machine
+ * @param secret lets it state its clients' addresses; without it, the servers take the router's address for theirs
+ */
+public record RouterSpec(
+        Configuration configuration,
+        InetSocketAddress address,
+        int ownServerIndex,
+        @Nullable ClusterSecret secret,
+        int threadCount) {
+    /** Returns the router that takes the Hadoop RPC port of the metadata server with {@code serverIndex}. */
+    public static RouterSpec forServer(Configuration configuration, int serverIndex) {
+        return new RouterSpec(
+                configuration,
+                configuration
+                        .get(ClusterSettings.METADATA_SERVERS)
+                        .get(serverIndex)
+                        .resolve(Port.MAIN),
+                serverIndex,
+                ClusterSecret.load(configuration),
+                RpcSettings.getThreadCount(configuration, Runtime.getRuntime().availableProcessors()));
+    }
+
+    /** Returns the router of a client's machine. It listens only on loopback, because its callers get its address. */
+    public static RouterSpec forClientMachine(Configuration configuration, int port) {
+        return new RouterSpec(configuration, getLoopbackAddress(port).resolve(Port.MAIN), ServerSelector.NONE, null, 1);
+    }
+
+    /** Returns the address of a client machine's router. */
+    public static NodeAddress getLoopbackAddress(int port) {
+        try {
+            return new NodeAddress("127.0.0.1", port);
+        } catch (IllegalArgumentException e) {
+            throw new ConfigurationException("invalid router port: " + e.getMessage(), e);
+        }
+    }
+
+    List<NodeAddress> getServers() {
+        return configuration.get(ClusterSettings.METADATA_SERVERS);
+    }
+}

@@ -1,0 +1,170 @@
+package org.keelfs.hdfs.router;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.stream.IntStream;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
+import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
+import org.apache.hadoop.thirdparty.protobuf.CodedOutputStream;
+import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.hdfs.link.LinkFrame;
+import org.keelfs.hdfs.rpc.MethodHeaderCache;
+import org.keelfs.metadata.api.proto.OpenSession;
+import org.slf4j.LoggerFactory;
+
+/** One event loop of a router, with its clients and its own link to each server. Threads share nothing. */
+final class RouterThread implements CallForwarder.Servers {
+    private static final long MAX_ROUTER_REQUEST_BYTES = 256 << 20;
+
+    private final EventLoop eventLoop;
+    private final int index;
+    private final int serverThreadIndex;
+    private final ServerSelector selector;
+    private final CallForwarder forwarder;
+    private final RequestBudget budget;
+    private final List<ServerLink> links;
+    private final MethodHeaderCache methodHeaders = new MethodHeaderCache();
+    private final Queue<ClientConnection> unflushedClients = new ArrayDeque<>();
+    /** The connections that are not read until memory is free. */
+    private final SequencedSet<ClientConnection> blockedClients = new LinkedHashSet<>();
+
+    private long nextSessionId;
+    private boolean hadClientWithoutRetryCount;
+
+    RouterThread(EventLoop eventLoop, RouterSpec spec, int index, int serverThreadIndex) {
+        this.eventLoop = eventLoop;
+        this.index = index;
+        this.serverThreadIndex = serverThreadIndex;
+        int serverCount = spec.getServers().size();
+        selector = new ServerSelector(serverCount);
+        forwarder = new CallForwarder(System::nanoTime, this, selector, spec.ownServerIndex());
+        budget = new RequestBudget(MAX_ROUTER_REQUEST_BYTES / spec.threadCount());
+        links = IntStream.range(0, serverCount)
+                .mapToObj(serverIndex -> new ServerLink(this, spec, serverIndex))
+                .toList();
+    }
+
+    void start() {
+        eventLoop
+                .scheduleWithFixedDelay(this::runChecks, 0, CallForwarder.CHECK_INTERVAL.toNanos(), NANOSECONDS)
+                .addListener(timer -> {
+                    if (!timer.isCancelled() && !eventLoop.isShuttingDown()) {
+                        LoggerFactory.getLogger(RouterThread.class)
+                                .error("Halting: a periodic check failed", timer.cause());
+                        Runtime.getRuntime().halt(ProcessRuntime.HALT_EXIT_CODE);
+                    }
+                });
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    boolean isFirst() {
+        return index == 0;
+    }
+
+    int getServerThreadIndex() {
+        return serverThreadIndex;
+    }
+
+    ServerSelector getSelector() {
+        return selector;
+    }
+
+    CallForwarder getForwarder() {
+        return forwarder;
+    }
+
+    MethodHeaderCache getMethodHeaders() {
+        return methodHeaders;
+    }
+
+    boolean hadClientWithoutRetryCount() {
+        return hadClientWithoutRetryCount;
+    }
+
+    Session addSession(ClientConnection client, OpenSession identity) {
+        Session session = new Session(nextSessionId++, identity, client, budget.openAccount(identity.getUser()));
+        forwarder.addSession(session);
+        return session;
+    }
+
+    void addCall(RoutedCall call) {
+        hadClientWithoutRetryCount |= call.retryCount < 0;
+        forwarder.addCall(call);
+    }
+
+    /** The client is flushed after the current read of a link or a client, or after the current check. */
+    void addUnflushedClient(ClientConnection client) {
+        unflushedClients.add(client);
+    }
+
+    void addBlockedClient(ClientConnection client) {
+        blockedClients.add(client);
+    }
+
+    void flushClients() {
+        while (!unflushedClients.isEmpty()) {
+            unflushedClients.remove().flushResponses();
+        }
+    }
+
+    @Override
+    public void openSession(int serverIndex, Session session) {
+        links.get(serverIndex).getEndpoint().sendMessage(LinkFrame.OPEN, session.id, session.identity);
+    }
+
+    @Override
+    public void closeSession(int serverIndex, Session session) {
+        links.get(serverIndex).getEndpoint().sendEmptyFrame(LinkFrame.CLOSE, session.id);
+    }
+
+    @Override
+    public void sendCall(int serverIndex, RoutedCall call) {
+        byte[] request = call.attemptNumber == 0 ? call.request : setRetryCount(call.request, call.attemptNumber);
+        links.get(serverIndex)
+                .getEndpoint()
+                .beginFrame(LinkFrame.DATA, call.session.id, Integer.BYTES + request.length)
+                .writeInt(request.length)
+                .writeBytes(request);
+    }
+
+    /** Returns a copy of {@code request} with the field appended to its header, where it overrides an earlier value. */
+    private static byte[] setRetryCount(byte[] request, int retryCount) {
+        try {
+            CodedInputStream input = CodedInputStream.newInstance(request);
+            int headerBytes = input.readRawVarint32();
+            int headerStart = input.getTotalBytesRead();
+            int restBytes = request.length - headerStart - headerBytes;
+            int newHeaderBytes = headerBytes
+                    + CodedOutputStream.computeSInt32Size(RpcRequestHeaderProto.RETRYCOUNT_FIELD_NUMBER, retryCount);
+            byte[] copy =
+                    new byte[CodedOutputStream.computeUInt32SizeNoTag(newHeaderBytes) + newHeaderBytes + restBytes];
+            CodedOutputStream output = CodedOutputStream.newInstance(copy);
+            output.writeUInt32NoTag(newHeaderBytes);
+            output.writeRawBytes(request, headerStart, headerBytes);
+            output.writeSInt32(RpcRequestHeaderProto.RETRYCOUNT_FIELD_NUMBER, retryCount);
+            output.writeRawBytes(request, request.length - restBytes, restBytes);
+            return copy;
+        } catch (IOException e) {
+            throw new IllegalStateException("a request header that was parsed before is malformed", e);
+        }
+    }
+
+    private void runChecks() {
+        links.forEach(link -> link.checkLink(CallForwarder.CHECK_INTERVAL));
+        forwarder.checkCalls();
+        for (int remainingCount = blockedClients.size(); remainingCount > 0; remainingCount--) {
+            blockedClients.removeFirst().decodeInput();
+        }
+        flushClients();
+    }
+}

@@ -1,0 +1,81 @@
+package org.keelfs.hdfs.router;
+
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.proto.ServiceState;
+import org.keelfs.metadata.api.proto.ServiceState.Role;
+
+/** Decides from the servers' announcements where calls go. A wrong choice costs only time. It does no I/O. */
+final class ServerSelector {
+    static final int NONE = -1;
+
+    /** Null while there is no link. */
+    private final @Nullable ServiceState[] states;
+    /** The servers that neither answer nor refuse connections: hung, dead or cut off. */
+    private final BitSet silentServers = new BitSet();
+
+    ServerSelector(int serverCount) {
+        states = new ServiceState[serverCount];
+    }
+
+    void setState(int serverIndex, @Nullable ServiceState state) {
+        states[serverIndex] = state;
+    }
+
+    void setSilent(int serverIndex, boolean silent) {
+        silentServers.set(serverIndex, silent);
+    }
+
+    @Nullable
+    ServiceState findState(int serverIndex) {
+        return serverIndex == NONE ? null : states[serverIndex];
+    }
+
+    IntStream streamLinkedServers() {
+        return IntStream.range(0, states.length).filter(index -> states[index] != null);
+    }
+
+    /** Returns the server that announces the highest epoch, or {@link #NONE}. A hung server never withdraws its own. */
+    int findActiveServer() {
+        int activeIndex = NONE;
+        long highestEpoch = -1;
+        for (int index = 0; index < states.length; index++) {
+            ServiceState state = states[index];
+            if (state != null && state.getRole() == Role.ACTIVE && state.getEpoch() > highestEpoch) {
+                activeIndex = index;
+                highestEpoch = state.getEpoch();
+            }
+        }
+        return activeIndex;
+    }
+
+    /** Returns a standby that knows of an active server which this router does not hear, or {@link #NONE}. */
+    int findRelay() {
+        return findResponsiveServer(Role.ACTIVE) == NONE && findResponsiveServer(Role.CANDIDATE) == NONE
+                ? findResponsiveServer(Role.STANDBY)
+                : NONE;
+    }
+
+    /** Returns whether the evidence says that a server is active out of this router's reach. */
+    boolean isCutOff() {
+        return findRelay() != NONE || (mayBeCutOff() && findResponsiveServer(Role.ISOLATED) != NONE);
+    }
+
+    /** Returns whether only a silent server could be active, or become so. */
+    private boolean mayBeCutOff() {
+        return !silentServers.isEmpty()
+                && findResponsiveServer(Role.ACTIVE) == NONE
+                && findResponsiveServer(Role.CANDIDATE) == NONE;
+    }
+
+    private int findResponsiveServer(Role role) {
+        for (int index = 0; index < states.length; index++) {
+            ServiceState state = states[index];
+            if (state != null && state.getRole() == role && !silentServers.get(index)) {
+                return index;
+            }
+        }
+        return NONE;
+    }
+}

@@ -1,0 +1,243 @@
+package org.keelfs.hdfs.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.hdfs.router.RoutedCall.Kind;
+import org.keelfs.hdfs.rpc.RpcCall;
+import org.keelfs.metadata.api.AttemptNumbers;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.proto.OpenSession;
+import org.keelfs.metadata.api.proto.ServiceState;
+import org.keelfs.metadata.api.proto.ServiceState.Role;
+import org.keelfs.metadata.api.proto.ServiceState.SafeModePhase;
+
+class CallForwarderTest {
+    private record SentCall(int serverIndex, int callId, int attemptNumber) {}
+
+    private record Refusal(int callId, ErrorKind kind, String message) {}
+
+    private final List<SentCall> sentCalls = new ArrayList<>();
+    private final List<Refusal> refusals = new ArrayList<>();
+    private final List<byte[]> storedResponses = new ArrayList<>();
+    private final List<String> sessionEvents = new ArrayList<>();
+    private final RequestBudget budget = new RequestBudget(64 << 20);
+    private final ServerSelector selector = new ServerSelector(2);
+    private final Recorder recorder = new Recorder();
+    private long nowNanos;
+    private final CallForwarder forwarder = new CallForwarder(() -> nowNanos, recorder, selector, 0);
+    private final Session session =
+            new Session(1, OpenSession.getDefaultInstance(), recorder, budget.openAccount("ana"));
+
+    @BeforeEach
+    void connect() {
+        announceActive(0, 1, SafeModePhase.OFF);
+        announceRole(1, Role.STANDBY);
+        forwarder.addSession(session);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, 3})
+    void repeatsAtNewEpochAndIgnoresLateAnswerOfHungServer(int retryCount) {
+        RoutedCall call = addCall(7, retryCount, Kind.CHANGE);
+
+        announceActive(1, 2, SafeModePhase.OFF);
+
+        assertThat(sentCalls).extracting(SentCall::serverIndex).containsExactly(0, 1);
+        int first = sentCalls.get(0).attemptNumber();
+        int second = sentCalls.get(1).attemptNumber();
+        assertThat(AttemptNumbers.isLater(second, first)).isTrue();
+        assertThat(AttemptNumbers.mayHaveDuplicate(second)).isTrue();
+        assertThat(second < 0).isEqualTo(retryCount < 0);
+        assertThat(forwarder.findAnsweredCall(0, session, 7, first)).isNull();
+        assertThat(forwarder.findAnsweredCall(1, session, 7, second)).isSameAs(call);
+    }
+
+    @Test
+    void ranksEveryRepeatBelowTheClientsNextRetry() {
+        int lastRepeat = AttemptNumbers.createRoutedNumber(0, AttemptNumbers.MAX_REPEAT_COUNT);
+
+        assertThat(AttemptNumbers.isLater(1, lastRepeat)).isTrue();
+        assertThat(AttemptNumbers.isLater(AttemptNumbers.createRoutedNumber(1, 0), lastRepeat))
+                .isTrue();
+        assertThat(AttemptNumbers.isLater(2, AttemptNumbers.createRoutedNumber(1, 9)))
+                .isTrue();
+    }
+
+    @Test
+    void holdsThroughColdRestartWithoutBlockingReads() {
+        RoutedCall change = addCall(1, -1, Kind.CHANGE);
+        forwarder.updateServer(0, null);
+        forwarder.updateServer(1, null);
+        advanceTime(Duration.ofSeconds(10));
+        announceActive(0, 2, SafeModePhase.REPORTING);
+        forwarder.handleRefusal(change, ErrorKind.RETRIABLE, "safe mode");
+        addCall(2, -1, Kind.QUERY);
+        announceActive(0, 2, SafeModePhase.OFF);
+
+        assertThat(sentCalls).extracting(SentCall::callId).containsExactly(1, 1, 2, 1);
+        assertThat(refusals).isEmpty();
+    }
+
+    @Test
+    void passesRefusalOnWhenSafeModeIsNotAboutToEnd() {
+        announceActive(0, 1, SafeModePhase.INDEFINITE);
+
+        forwarder.handleRefusal(addCall(1, 0, Kind.CHANGE), ErrorKind.RETRIABLE, "safe mode");
+
+        assertThat(refusals).containsExactly(new Refusal(1, ErrorKind.RETRIABLE, "safe mode"));
+        assertThat(budget.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void refusesWithinMaxHoldAndNeverRedirectsChangeOfUnknownOutcome() {
+        addCall(1, 0, Kind.CHANGE);
+        forwarder.updateServer(0, null);
+        forwarder.updateServer(1, null);
+        addCall(2, 0, Kind.CHANGE);
+
+        advanceTime(CallForwarder.MAX_HOLD.minusSeconds(1));
+        assertThat(refusals).isEmpty();
+        advanceTime(Duration.ofSeconds(1));
+
+        assertThat(refusals).extracting(Refusal::kind).containsExactly(ErrorKind.RETRIABLE, ErrorKind.STANDBY);
+        assertThat(refusals.getFirst().message()).startsWith(RpcCall.UNKNOWN_OUTCOME);
+    }
+
+    @Test
+    void redirectsWhileActiveServerIsOutOfReach() {
+        forwarder.updateServer(0, null);
+        addCall(1, 0, Kind.CHANGE);
+
+        advanceTime(CallForwarder.REDIRECT_DELAY);
+
+        assertThat(refusals).extracting(Refusal::kind).containsExactly(ErrorKind.STANDBY);
+    }
+
+    @Test
+    void dropsCallsOfClientThatLeft() {
+        addCall(1, 0, Kind.CHANGE);
+        announceRole(0, Role.CANDIDATE);
+        addCall(2, 0, Kind.CHANGE);
+
+        forwarder.removeSession(session);
+        announceActive(1, 2, SafeModePhase.OFF);
+
+        assertThat(sentCalls).hasSize(1);
+        assertThat(sessionEvents).containsExactly("open 0", "open 1", "close 0", "close 1");
+        assertThat(budget.getUsedBytes()).isZero();
+        assertThat(forwarder.getCallCount()).isZero();
+    }
+
+    @Test
+    void answersPingWithoutRepeatingSlowCall() {
+        RoutedCall call = addCall(1, 0, Kind.QUERY);
+        forwarder.handlePing(session);
+        addCall(1, 1, Kind.QUERY);
+        forwarder.handlePing(session);
+        byte[] response = {4, 2};
+
+        assertThat(forwarder.acceptResponse(call, response.length, () -> response))
+                .isFalse();
+        addCall(1, 2, Kind.QUERY);
+
+        assertThat(refusals).extracting(Refusal::kind).containsExactly(ErrorKind.RETRIABLE, ErrorKind.RETRIABLE);
+        assertThat(sentCalls).hasSize(1);
+        assertThat(storedResponses).containsExactly(response);
+        assertThat(budget.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void sendsNewAttemptIfClientHasRetriedElsewhereSincePing() {
+        addCall(1, 0, Kind.CHANGE);
+        forwarder.handlePing(session);
+
+        addCall(1, 2, Kind.CHANGE);
+
+        assertThat(sentCalls).hasSize(2);
+        assertThat(AttemptNumbers.isLater(sentCalls.getLast().attemptNumber(), 1))
+                .isTrue();
+    }
+
+    @Test
+    void sendsStatusCallToOwnServer() {
+        announceRole(0, Role.STANDBY);
+        announceActive(1, 2, SafeModePhase.OFF);
+
+        addCall(1, 0, Kind.ofMethod("getServiceStatus"));
+
+        assertThat(sentCalls).extracting(SentCall::serverIndex).containsExactly(0);
+    }
+
+    @Test
+    void leavesMemoryForOtherUsersAndForSmallCalls() {
+        while (budget.openAccount("greedy").tryReserve(1 << 20)) {
+            assertThat(budget.getUsedBytes()).isLessThan(34 << 20);
+        }
+
+        assertThat(budget.openAccount("greedy").tryReserve(200)).isTrue();
+        assertThat(session.account.tryReserve(1 << 20)).isTrue();
+    }
+
+    private RoutedCall addCall(int callId, int retryCount, Kind kind) {
+        RoutedCall call = new RoutedCall(session, callId, retryCount, kind, new byte[100]);
+        assertThat(session.account.tryReserve(call.request.length)).isTrue();
+        forwarder.addCall(call);
+        return call;
+    }
+
+    private void announceActive(int serverIndex, long epoch, SafeModePhase phase) {
+        forwarder.updateServer(
+                serverIndex,
+                ServiceState.newBuilder()
+                        .setRole(Role.ACTIVE)
+                        .setEpoch(epoch)
+                        .setSafeMode(phase)
+                        .build());
+    }
+
+    private void announceRole(int serverIndex, Role role) {
+        forwarder.updateServer(
+                serverIndex, ServiceState.newBuilder().setRole(role).build());
+    }
+
+    private void advanceTime(Duration duration) {
+        for (long count = duration.dividedBy(CallForwarder.CHECK_INTERVAL); count > 0; count--) {
+            nowNanos += CallForwarder.CHECK_INTERVAL.toNanos();
+            forwarder.checkCalls();
+        }
+    }
+
+    private final class Recorder implements CallForwarder.Servers, Session.Client {
+        @Override
+        public void openSession(int serverIndex, Session opened) {
+            sessionEvents.add("open " + serverIndex);
+        }
+
+        @Override
+        public void closeSession(int serverIndex, Session closed) {
+            sessionEvents.add("close " + serverIndex);
+        }
+
+        @Override
+        public void sendCall(int serverIndex, RoutedCall call) {
+            sentCalls.add(new SentCall(serverIndex, call.callId, call.attemptNumber));
+        }
+
+        @Override
+        public void sendError(RoutedCall call, ErrorKind kind, String message) {
+            refusals.add(new Refusal(call.callId, kind, message));
+        }
+
+        @Override
+        public void sendStoredResponse(byte[] frame) {
+            storedResponses.add(frame);
+        }
+    }
+}
