@@ -110,7 +110,8 @@ public final class RepairCommand extends MeasurementCommand {
         long missingBytes = lostReplicaCount * blockSize;
         Duration statedTime = configuration
                 .get(MembershipSettings.ABSENCE_TIMEOUT)
-                .plus(RepairManager.computeRepairTime(missingBytes, bytesPerSecond));
+                .plus(RepairManager.computeRepairTime(
+                        lostReplicaCount * RepairManager.getChargedBytes(blockSize), bytesPerSecond));
         Duration timeout = statedTime.plus(OVERRUN_TIMEOUT);
 
         Progress.print("killing " + LOST_NODE);

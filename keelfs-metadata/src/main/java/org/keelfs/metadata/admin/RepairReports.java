@@ -70,7 +70,7 @@ public final class RepairReports {
                     timesUntilLoss.stream().flatMap(Optional::stream).max(Comparator.naturalOrder());
             heldFor.ifPresent(time -> progress.setHeldForMillis(time.toMillis()));
             if (scan.getUnderReplicatedBlockCount() + scan.getHeldBlockCount() > 0) {
-                progress.setDeadlineMillis(repair.computeRepairTime(scan.getMissingBytes() + scan.getHeldBytes())
+                progress.setDeadlineMillis(repair.computeRepairTime(scan.getChargedBytes())
                         .plus(heldFor.orElse(Duration.ZERO))
                         .toMillis());
             }

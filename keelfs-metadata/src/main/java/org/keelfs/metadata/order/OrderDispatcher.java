@@ -29,7 +29,8 @@ import org.keelfs.metadata.membership.RosterNode;
 
 /**
  * The {@link OrderSender} of one epoch. It dials a node when it first has an order for it, and never resends: when a
- * connection ends, its outstanding orders end with an unknown outcome. Called on the apply thread. The connections
+ * connection ends, its outstanding orders end with an unknown outcome, or as refused if it was never
+ * established. Called on the apply thread. The connections
  * run on a loop of their own, so that their handshakes and system calls delay no client call.
  */
 public final class OrderDispatcher implements OrderSender, AutoCloseable {
@@ -86,6 +87,7 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
 
     @Override
     public void sendOrder(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback) {
+        applyLoop.assertInEventLoop();
         order.setEpoch(editLog.getEpoch())
                 .setIncarnation(stampCounter.getIncarnation())
                 .setNamespaceId(roster.getNamespaceId())
@@ -158,6 +160,8 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
         private final Connection<Order> connection;
         private final Long2ObjectMap<OutstandingOrder> ordersBySequenceNumber = new Long2ObjectLinkedOpenHashMap<>();
 
+        private boolean connected;
+
         Channel(int nodeIndex) {
             this.nodeIndex = nodeIndex;
             connection = runtime.getNetwork()
@@ -181,6 +185,11 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
         }
 
         @Override
+        public void onConnected() {
+            connected = true;
+        }
+
+        @Override
         public void onMessage(OrderResult result) {
             OutstandingOrder order = ordersBySequenceNumber.remove(result.getSequenceNumber());
             if (order == null) {
@@ -194,7 +203,8 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
         public void onClosed(String reason) {
             connection.close();
             channelsByNode.remove(nodeIndex, this);
-            OrderResult result = OrderProtocol.createResult(Outcome.OUTCOME_UNKNOWN, reason);
+            OrderResult result =
+                    OrderProtocol.createResult(connected ? Outcome.OUTCOME_UNKNOWN : Outcome.OUTCOME_REFUSED, reason);
             ordersBySequenceNumber.values().forEach(order -> deliverResult(order, result));
         }
     }

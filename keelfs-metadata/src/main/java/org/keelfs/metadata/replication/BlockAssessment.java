@@ -132,7 +132,8 @@ final class BlockAssessment {
     boolean needsAnotherRack(NodeCounts counts) {
         return getShortfall() == 0
                 && rackIndexes.size() < Math.min(target, counts.writableRackCount())
-                && counts.unaccountedNodeCount() == 0;
+                && counts.unaccountedNodeCount() == 0
+                && !counts.rackReturning();
     }
 
     /** Returns the stale and corrupt replicas on nodes that have no current one. */

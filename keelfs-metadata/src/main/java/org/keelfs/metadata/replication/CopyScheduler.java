@@ -39,6 +39,11 @@ final class CopyScheduler {
 
     private static final int PAIRED_TARGET_COUNT = 4;
 
+    /** The copies in flight reach every node's full window in this many steps, or in steps of 16 windows if that is faster. */
+    private static final int SLOW_START_STEP_COUNT = 60;
+
+    private static final int MIN_WINDOWS_PER_STEP = 16;
+
     private static final class Copy {
         final ReplicaVersion version;
         final int sourceNode;
@@ -64,6 +69,7 @@ final class CopyScheduler {
     private final CopyWindows outgoing;
     private final CopyWindows incoming;
     private int copyCount;
+    private long totalWindowSlots;
 
     /** {@code completionListener} gets the block of each copy that has ended. */
     CopyScheduler(
@@ -77,8 +83,8 @@ final class CopyScheduler {
         this.evidence = evidence;
         this.placement = placement;
         this.orders = orders;
-        outgoing = new CopyWindows(configuration);
-        incoming = new CopyWindows(configuration);
+        outgoing = new CopyWindows(configuration, cluster.runtime().getClock());
+        incoming = new CopyWindows(configuration, cluster.runtime().getClock());
         this.completionListener = completionListener;
         random = cluster.runtime().createRandom();
         assessment = new BlockAssessment(cluster, evidence);
@@ -86,6 +92,12 @@ final class CopyScheduler {
 
     int getCopyCount() {
         return copyCount;
+    }
+
+    /** Takes one step of the slow start, which keeps a repair from opening a connection to every node at once. */
+    void growTotalWindow() {
+        long windowCount = Math.max(MIN_WINDOWS_PER_STEP, cluster.roster().getNodeCount() / SLOW_START_STEP_COUNT);
+        totalWindowSlots = incoming.getTotalUsedSlots() + windowCount * CopyWindows.SLOT_COUNT;
     }
 
     /** Returns the nodes that are receiving a copy of the block. */
@@ -106,7 +118,7 @@ final class CopyScheduler {
         if (sourceNode == BlockPlacement.NO_NODE) {
             return Attempt.IMPOSSIBLE;
         }
-        if (outgoing.isFull(sourceNode)) {
+        if (outgoing.isFull(sourceNode) || incoming.getTotalUsedSlots() >= totalWindowSlots) {
             return Attempt.BUSY;
         }
         ReplicaVersion version = cluster.getVersion(block.getBlockId());
@@ -216,8 +228,14 @@ final class CopyScheduler {
 
     private void handleResult(Copy copy, OrderResult result) {
         Outcome outcome = result.getOutcome();
-        if (outcome == Outcome.OUTCOME_DONE && cluster.isCurrent(copy.version)) {
+        // A copy whose result is lost may have succeeded, so its target is asked before it is ordered again (I8).
+        if ((outcome == Outcome.OUTCOME_DONE || outcome == Outcome.OUTCOME_UNKNOWN)
+                && cluster.isCurrent(copy.version)) {
             evidence.addAwaitedNode(copy.version.getBlockId(), copy.targetNode);
+        }
+        if (outcome == Outcome.OUTCOME_DONE) {
+            outgoing.recordSuccess(copy.sourceNode);
+            incoming.recordSuccess(copy.targetNode);
         }
         if (outcome == Outcome.OUTCOME_DONE || outcome == Outcome.OUTCOME_CANCELLED) {
             finishCopy(copy);

@@ -1,30 +1,56 @@
 package org.keelfs.metadata.replication;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.time.Duration;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.order.OrderSettings;
+import org.keelfs.core.runtime.Clock;
 
 /**
  * Limits the copies in flight on each node, in one direction. A node has {@link #SLOT_COUNT} slots, which stand for a
  * quarter of a second at its bandwidth, and a copy takes slots in proportion to its length. So small copies overlap their
  * round trips and syncs, while a few large ones run at a time.
+ *
+ * <p>A node that has not just finished a copy gets only as many as it would of large blocks. It may have lost power, which
+ * its heartbeats show only later.
  */
 final class CopyWindows {
     static final int SLOT_COUNT = 256;
 
     private static final int WINDOWS_PER_SECOND = 4;
+    private static final long MAX_SUCCESS_AGE_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Int2IntOpenHashMap usedSlotsByNode = new Int2IntOpenHashMap();
+    private final Int2IntOpenHashMap copyCountsByNode = new Int2IntOpenHashMap();
+    private final Int2LongMap successNanosByNode = new Int2LongOpenHashMap();
+    private final Clock clock;
+    private final int initialCopyCount;
     private final long bytesPerSlot;
     private final int maxSlotsPerCopy;
+    private long totalUsedSlots;
 
-    CopyWindows(Configuration configuration) {
+    CopyWindows(Configuration configuration, Clock clock) {
+        this.clock = clock;
+        initialCopyCount = configuration.get(RepairSettings.COPIES_PER_NODE);
         bytesPerSlot = configuration.get(OrderSettings.REPAIR_BANDWIDTH) / WINDOWS_PER_SECOND / SLOT_COUNT;
-        maxSlotsPerCopy = Math.ceilDiv(SLOT_COUNT, configuration.get(RepairSettings.COPIES_PER_NODE));
+        maxSlotsPerCopy = Math.ceilDiv(SLOT_COUNT, initialCopyCount);
     }
 
+    /** Returns the node's used slots, or {@link #SLOT_COUNT} if it has to finish a copy before it gets another. */
     int getUsedSlots(int nodeIndex) {
-        return usedSlotsByNode.get(nodeIndex);
+        return copyCountsByNode.get(nodeIndex) >= initialCopyCount && !hasRecentSuccess(nodeIndex)
+                ? SLOT_COUNT
+                : usedSlotsByNode.get(nodeIndex);
+    }
+
+    long getTotalUsedSlots() {
+        return totalUsedSlots;
+    }
+
+    void recordSuccess(int nodeIndex) {
+        successNanosByNode.put(nodeIndex, clock.nowNanos());
     }
 
     boolean isFull(int nodeIndex) {
@@ -38,10 +64,19 @@ final class CopyWindows {
 
     void addCopy(int nodeIndex, long length) {
         usedSlotsByNode.addTo(nodeIndex, countSlots(length));
+        copyCountsByNode.addTo(nodeIndex, 1);
+        totalUsedSlots += countSlots(length);
     }
 
     void removeCopy(int nodeIndex, long length) {
         usedSlotsByNode.addTo(nodeIndex, -countSlots(length));
+        copyCountsByNode.addTo(nodeIndex, -1);
+        totalUsedSlots -= countSlots(length);
+    }
+
+    private boolean hasRecentSuccess(int nodeIndex) {
+        return successNanosByNode.containsKey(nodeIndex)
+                && clock.nowNanos() - successNanosByNode.get(nodeIndex) < MAX_SUCCESS_AGE_NANOS;
     }
 
     private int countSlots(long length) {

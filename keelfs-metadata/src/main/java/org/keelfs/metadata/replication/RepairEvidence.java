@@ -50,6 +50,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     private final BlockTable blocks;
     private final MemorySegment witnessedCounts;
     private final AtomicBoolean lossWitnessed = new AtomicBoolean();
+    private final QueuedSlots queuedSlots;
     private final BlockNodeQueue awaitedNodes;
 
     /** The members of the closes that were replayed during startup, until they are awaited. */
@@ -62,6 +63,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         this.cluster = cluster;
         blocks = cluster.blocks();
         witnessedCounts = memory.reserve(Integer.MAX_VALUE);
+        queuedSlots = new QueuedSlots(memory);
         awaitedNodes = new BlockNodeQueue(memory, "awaited-nodes");
         replayedMembers = new BlockNodeQueue(memory, "replayed-members");
         blocks.addListener(this);
@@ -141,6 +143,10 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         stopSweep();
         blocks.removeListener(this);
         cluster.locations().removeBlockReportListener(this);
+    }
+
+    QueuedSlots getQueuedSlots() {
+        return queuedSlots;
     }
 
     int getWitnessedCount(long blockId) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.runtime.Cancellable;
@@ -42,6 +43,9 @@ public final class RepairManager implements AutoCloseable {
 
     private static final long MAX_FIRST_SCAN_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** A copy creates a file and syncs it, which takes as long as this many bytes would. */
+    private static final long MIN_CHARGED_BYTES = 256 << 10;
+
     private static final double DEADLINE_TRANSFER_FACTOR = 1.25;
     private static final Duration DEADLINE_SLACK = Duration.ofSeconds(10);
 
@@ -49,6 +53,7 @@ public final class RepairManager implements AutoCloseable {
     private final RepairEvidence evidence;
     private final BlockPlacement placement;
     private final long bytesPerSecondPerNode;
+    private final NodeCounter nodeCounter;
     private final RepairQueue queue;
     private final ReplicationScanner scanner;
     private final PendingReplicaAuditor pendingReplicaAuditor;
@@ -56,7 +61,7 @@ public final class RepairManager implements AutoCloseable {
     private final DrainMonitor drainMonitor;
     private final Events events = new Events();
     private final Cancellable tickTimer;
-    private ReplicationScan lastScan = new ReplicationScan(0, 0);
+    private ReplicationScan lastScan = new ReplicationScan(0);
     private long earliestScanNanos;
     private long scanEndNanos;
     private long scanDurationNanos;
@@ -77,7 +82,8 @@ public final class RepairManager implements AutoCloseable {
         this.evidence = evidence;
         this.placement = placement;
         bytesPerSecondPerNode = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
-        queue = new RepairQueue(cluster, evidence, placement, orders, barrier, configuration);
+        nodeCounter = new NodeCounter(cluster, placement, configuration);
+        queue = new RepairQueue(cluster, evidence, placement, nodeCounter, orders, barrier, configuration);
         scanner = new ReplicationScanner(cluster, evidence);
         pendingReplicaAuditor = new PendingReplicaAuditor(cluster, evidence, orders, queue::enqueueBlock);
         obsoleteReplicaDeleter = new ObsoleteReplicaDeleter(cluster, orders);
@@ -109,29 +115,50 @@ public final class RepairManager implements AutoCloseable {
         return queue.getCopies().getCopyCount();
     }
 
-    /** Returns the stated time (P5) for copying {@code missingBytes}, once the gate allows it. */
-    public Duration computeRepairTime(long missingBytes) {
-        return computeRepairTime(missingBytes, bytesPerSecondPerNode * Math.max(1, placement.getRepairNodeCount()));
+    /** Returns the bytes for which a missing replica of {@code blockLength} bytes counts in the stated time (P5). */
+    public static long getChargedBytes(long blockLength) {
+        return Math.max(blockLength, MIN_CHARGED_BYTES);
     }
 
-    /** Returns the stated time for {@code missingBytes} at the repair bandwidth of a whole cluster. */
-    public static Duration computeRepairTime(long missingBytes, long bytesPerSecond) {
+    /** Returns the stated time for copies whose {@link #getChargedBytes} add up to {@code chargedBytes}. */
+    public Duration computeRepairTime(long chargedBytes) {
+        return computeRepairTime(chargedBytes, bytesPerSecondPerNode * Math.max(1, placement.getRepairNodeCount()));
+    }
+
+    /** Returns the stated time for {@code chargedBytes} at the repair bandwidth of a whole cluster. */
+    public static Duration computeRepairTime(long chargedBytes, long bytesPerSecond) {
         return DEADLINE_SLACK.plusMillis(
-                (long) (DEADLINE_TRANSFER_FACTOR * 1000 * (double) missingBytes / (double) bytesPerSecond));
+                (long) (DEADLINE_TRANSFER_FACTOR * 1000 * (double) chargedBytes / (double) bytesPerSecond));
     }
 
-    /** Runs a new scan, also in safe mode, in which {@code presumedAbsentVolumes} count as absent. {@code callback} runs on the apply thread unless the epoch ends first. */
-    public void scanBlocks(BitSet presumedAbsentVolumes, int maxUnreadableCount, Consumer<ReplicationScan> callback) {
-        scanner.scanBlocks(NodeCounts.take(cluster, placement), presumedAbsentVolumes, maxUnreadableCount, scan -> {
+    /**
+     * Scans every block, also in safe mode, with {@code presumedAbsentVolumes} counted as absent. {@code callback} runs on
+     * the apply thread unless the epoch ends first.
+     */
+    public void scanBlocks(BitSet presumedAbsentVolumes, int maxListedCount, Consumer<ReplicationScan> callback) {
+        scanBlocks(presumedAbsentVolumes, maxListedCount, null, callback);
+    }
+
+    private void scanBlocks(
+            BitSet presumedAbsentVolumes,
+            int maxListedCount,
+            @Nullable QueuedSlots queuedSlots,
+            Consumer<ReplicationScan> callback) {
+        scanner.scanBlocks(nodeCounter.countNodes(), presumedAbsentVolumes, maxListedCount, queuedSlots, scan -> {
             if (!closed) {
                 callback.accept(scan);
             }
         });
     }
 
+    /** Returns a counter that assesses selected blocks as {@link #scanBlocks} does. */
+    public BlockCounter createBlockCounter(BitSet presumedAbsentVolumes, int maxListedCount) {
+        return new BlockCounter(cluster, evidence, nodeCounter.countNodes(), presumedAbsentVolumes, maxListedCount);
+    }
+
     /** Returns why the block is or is not being copied or deleted, in sentences for an operator. Accepts any id. */
     public List<String> explainBlock(long blockId) {
-        return new BlockExplainer(cluster, evidence, queue, NodeCounts.take(cluster, placement)).explainBlock(blockId);
+        return new BlockExplainer(cluster, evidence, queue, nodeCounter.countNodes()).explainBlock(blockId);
     }
 
     @Override
@@ -152,9 +179,9 @@ public final class RepairManager implements AutoCloseable {
             return;
         }
         scanNeeded |= evidence.pollLossWitnessed();
-        scanNeeded |= queue.pollOverflowed();
+        queue.getCopies().growTotalWindow();
         pendingReplicaAuditor.auditOverdueReplicas();
-        queue.getCopies().cancelNeedlessCopies(NodeCounts.take(cluster, placement));
+        queue.getCopies().cancelNeedlessCopies(nodeCounter.countNodes());
         queue.resumeWork();
         drainMonitor.drainReusedNodes();
         if (!scanRunning
@@ -171,7 +198,7 @@ public final class RepairManager implements AutoCloseable {
     }
 
     private long computeScanPauseNanos(boolean isDraining) {
-        if (scanNeeded || queue.needsCandidates(lastScan)) {
+        if (scanNeeded) {
             return CHANGE_PAUSE_FACTOR * scanDurationNanos;
         }
         return isDraining || lastScan.hasFindings()
@@ -185,13 +212,13 @@ public final class RepairManager implements AutoCloseable {
         scanNeeded = false;
         scanRunning = true;
         long startNanos = cluster.nowNanos();
-        scanBlocks(new BitSet(0), 0, scan -> {
+        scanBlocks(new BitSet(0), 0, evidence.getQueuedSlots(), scan -> {
             scanRunning = false;
             neededScanRunning = false;
             scanEndNanos = cluster.nowNanos();
             scanDurationNanos = Math.min(scanEndNanos - startNanos, MAX_CHARGED_SCAN_NANOS);
             lastScan = scan;
-            queue.replaceCandidates(scan);
+            queue.resumeWork();
             drainMonitor.finishScan(scan);
         });
     }
@@ -229,6 +256,7 @@ public final class RepairManager implements AutoCloseable {
         /** The roster or a volume's report state has changed. */
         @Override
         public void run() {
+            nodeCounter.invalidate();
             scanNeeded = true;
         }
     }

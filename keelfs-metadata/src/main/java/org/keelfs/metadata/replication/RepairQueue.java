@@ -1,12 +1,9 @@
 package org.keelfs.metadata.replication;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.Map;
+import org.keelfs.core.BlockId;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
@@ -16,10 +13,6 @@ import org.keelfs.metadata.placement.BlockPlacement;
  * responsive. A finished copy or verification triggers the next slice. Called on the apply thread.
  */
 final class RepairQueue implements AutoCloseable {
-    private static final int MAX_BLOCKS_PER_PRIORITY = 2 * ReplicationScan.MAX_CANDIDATE_COUNT;
-
-    /** A scan's candidates are queued a few at a time, to keep each slice short. */
-    private static final int MAX_REFILL_BLOCKS_PER_SLICE = 512;
 
     /** A less urgent block gets its turn after this many more urgent ones in a row were busy. */
     private static final int MAX_BUSY_BLOCK_COUNT = 16;
@@ -27,33 +20,33 @@ final class RepairQueue implements AutoCloseable {
     private static final Duration SLICE_DELAY = Duration.ofMillis(1);
 
     /** Follows a slice that found no node busy. It lets the loop poll its sockets and run the calls that are waiting. */
-    private static final Duration BACKLOG_SLICE_DELAY = Duration.ofNanos(100_000);
+    private static final Duration BACKLOG_SLICE_DELAY = Duration.ofNanos(400_000);
 
     private static final Duration BUSY_SLICE_DELAY = Duration.ofMillis(5);
 
     private final ClusterView cluster;
     private final RepairEvidence evidence;
-    private final BlockPlacement placement;
+    private final NodeCounter nodeCounter;
     private final ReportBarrier barrier;
     private final CopyScheduler copies;
     private final ReplicaTrimmer trimmer;
     private final BlockAssessment assessment;
-    private final Map<RepairPriority, LongLinkedOpenHashSet> blockIdsByPriority = new EnumMap<>(RepairPriority.class);
-    private final Map<RepairPriority, LongList> candidatesByPriority = new EnumMap<>(RepairPriority.class);
+    private final QueuedSlots queuedSlots;
     private boolean sliceScheduled;
-    private boolean overflowed;
     private boolean closed;
 
     RepairQueue(
             ClusterView cluster,
             RepairEvidence evidence,
             BlockPlacement placement,
+            NodeCounter nodeCounter,
             OrderSender orders,
             ReportBarrier barrier,
             Configuration configuration) {
         this.cluster = cluster;
         this.evidence = evidence;
-        this.placement = placement;
+        this.nodeCounter = nodeCounter;
+        queuedSlots = evidence.getQueuedSlots();
         this.barrier = barrier;
         assessment = new BlockAssessment(cluster, evidence);
         copies = new CopyScheduler(cluster, evidence, placement, orders, configuration, this::handleCompletion);
@@ -72,25 +65,12 @@ final class RepairQueue implements AutoCloseable {
         return trimmer;
     }
 
-    /** Returns the number of queued blocks that are below their target, without the scan's remaining candidates. */
-    int getUnderReplicatedCount() {
-        return countQueuedBlocks() - getBlockIds(RepairPriority.CLEANUP).size();
-    }
-
-    /** Returns whether the scan omitted blocks of some priority, and half of those that it listed are done. */
-    boolean needsCandidates(ReplicationScan scan) {
+    /** Returns the number of queued blocks that are below their target. */
+    long getUnderReplicatedCount() {
         return Arrays.stream(RepairPriority.values())
-                .anyMatch(priority -> scan.hasOmittedCandidates(priority)
-                        && getCandidates(priority).size()
-                                        + getBlockIds(priority).size()
-                                < ReplicationScan.MAX_CANDIDATE_COUNT / 2);
-    }
-
-    /** Returns whether a nomination was dropped since the last call, which only a scan can make up for. */
-    boolean pollOverflowed() {
-        boolean result = overflowed;
-        overflowed = false;
-        return result;
+                .filter(priority -> priority != RepairPriority.CLEANUP)
+                .mapToLong(priority -> queuedSlots.getSlots(priority).size())
+                .sum();
     }
 
     /** Queues the block if it needs work. Accepts any block id, also while a record is being applied. */
@@ -98,18 +78,10 @@ final class RepairQueue implements AutoCloseable {
         if (closed || !assessment.assessBlock(blockId)) {
             return;
         }
-        RepairPriority priority = assessment.findPriority(NodeCounts.take(cluster, placement));
+        RepairPriority priority = assessment.findPriority(nodeCounter.countNodes());
         if (priority != null) {
             addBlock(priority, blockId);
         }
-    }
-
-    /** Takes over the scan's candidate lists, which supersede those of the previous one. */
-    void replaceCandidates(ReplicationScan scan) {
-        for (RepairPriority priority : RepairPriority.values()) {
-            candidatesByPriority.put(priority, scan.getCandidates(priority));
-        }
-        resumeWork();
     }
 
     /** Resumes the work on queued blocks, which stops in safe mode, at the barrier, and while every suitable node is busy. */
@@ -123,13 +95,8 @@ final class RepairQueue implements AutoCloseable {
     }
 
     private void addBlock(RepairPriority priority, long blockId) {
-        LongLinkedOpenHashSet blockIds = getBlockIds(priority);
-        if (blockIds.size() < MAX_BLOCKS_PER_PRIORITY) {
-            blockIds.add(blockId);
-            resumeWork();
-        } else {
-            overflowed = true;
-        }
+        queuedSlots.getSlots(priority).add(BlockId.getSlot(blockId));
+        resumeWork();
     }
 
     private void handleCompletion(long blockId) {
@@ -138,30 +105,31 @@ final class RepairQueue implements AutoCloseable {
     }
 
     private void scheduleSlice(Duration delay) {
-        if (!sliceScheduled && !closed && (countQueuedBlocks() > 0 || hasCandidates())) {
+        if (!sliceScheduled && !closed && queuedSlots.size() > 0) {
             sliceScheduled = true;
             cluster.applyLoop().schedule(delay, this::runSlice);
         }
     }
 
     private void runSlice() {
+        cluster.applyLoop().assertInEventLoop();
         if (closed || cluster.safeMode().isOn() || !barrier.tryPass()) {
             sliceScheduled = false;
             return;
         }
-        NodeCounts counts = NodeCounts.take(cluster, placement);
+        NodeCounts counts = nodeCounter.countNodes();
         SliceBudget budget = new SliceBudget(cluster);
         boolean madeProgress = false;
         boolean foundBusyNode = false;
         boolean hasUnvisitedBlocks = false;
         for (RepairPriority priority : RepairPriority.values()) {
-            LongLinkedOpenHashSet blockIds = refillBlockIds(priority);
-            int unvisitedCount = blockIds.size();
+            SlotSet slots = queuedSlots.getSlots(priority);
+            long unvisitedCount = slots.size();
             int busyCount = 0;
             for (; unvisitedCount > 0 && busyCount < MAX_BUSY_BLOCK_COUNT && budget.tryTakeBlock(); unvisitedCount--) {
-                long blockId = blockIds.removeFirstLong();
-                if (startWork(blockId, counts) == Attempt.BUSY) {
-                    blockIds.add(blockId);
+                int slot = slots.poll(cluster.blocks().getSlotCount());
+                if (slot >= 0 && startWork(cluster.blocks().getBlockIdAt(slot), counts) == Attempt.BUSY) {
+                    slots.add(slot);
                     busyCount++;
                     foundBusyNode = true;
                 } else {
@@ -175,16 +143,6 @@ final class RepairQueue implements AutoCloseable {
         if (madeProgress || hasUnvisitedBlocks) {
             scheduleSlice(!foundBusyNode ? BACKLOG_SLICE_DELAY : madeProgress ? SLICE_DELAY : BUSY_SLICE_DELAY);
         }
-    }
-
-    private LongLinkedOpenHashSet refillBlockIds(RepairPriority priority) {
-        LongLinkedOpenHashSet blockIds = getBlockIds(priority);
-        LongList candidates = getCandidates(priority);
-        int freeCount = Math.min(MAX_REFILL_BLOCKS_PER_SLICE, ReplicationScan.MAX_CANDIDATE_COUNT - blockIds.size());
-        for (int count = Math.min(candidates.size(), freeCount); count > 0; count--) {
-            blockIds.add(candidates.removeLong(candidates.size() - 1));
-        }
-        return blockIds;
     }
 
     private Attempt startWork(long blockId, NodeCounts counts) {
@@ -211,25 +169,5 @@ final class RepairQueue implements AutoCloseable {
         return attempt == Attempt.IMPOSSIBLE && assessment.needsAnotherRack(counts)
                 ? copies.startCopy(assessment, expectedNodes, true)
                 : attempt;
-    }
-
-    private LongLinkedOpenHashSet getBlockIds(RepairPriority priority) {
-        return blockIdsByPriority.computeIfAbsent(priority, _ -> new LongLinkedOpenHashSet());
-    }
-
-    private LongList getCandidates(RepairPriority priority) {
-        return candidatesByPriority.getOrDefault(priority, LongList.of());
-    }
-
-    private int countQueuedBlocks() {
-        int count = 0;
-        for (LongLinkedOpenHashSet blockIds : blockIdsByPriority.values()) {
-            count += blockIds.size();
-        }
-        return count;
-    }
-
-    private boolean hasCandidates() {
-        return candidatesByPriority.values().stream().anyMatch(candidates -> !candidates.isEmpty());
     }
 }

@@ -1,28 +1,19 @@
 package org.keelfs.metadata.replication;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.block.BlockTable;
 
-/** The totals of one pass over the block table. One thread fills each instance; afterwards only the candidate lists change. */
+/** The totals of one pass over the block table. One thread fills each instance. */
 public final class ReplicationScan {
-    /** The most blocks of one priority that a pass enqueues. */
-    static final int MAX_CANDIDATE_COUNT = 32_768;
 
     /** A block with no replica on a present volume. It is {@code lost} if no absent or unreported volume can have one. */
     public record UnreadableBlock(long blockId, boolean open, boolean lost) {}
 
-    private final int maxCandidateCount;
-    private final int maxUnreadableCount;
-    private final Map<RepairPriority, LongList> candidatesByPriority = new EnumMap<>(RepairPriority.class);
-    private final Set<RepairPriority> truncatedPriorities = EnumSet.noneOf(RepairPriority.class);
+    private final int maxListedCount;
+
     private final List<UnreadableBlock> unreadableBlocks = new ArrayList<>();
     private final List<Long> degradedOpenBlockIds = new ArrayList<>();
     private final BitSet indispensableNodes = new BitSet();
@@ -32,6 +23,8 @@ public final class ReplicationScan {
     private long missingBytes;
     private long heldBlockCount;
     private long heldBytes;
+    private long chargedBytes;
+    private long waitingSingleReplicaCount;
     private long cleanupBlockCount;
     private long unreadableBlockCount;
     private long lostBlockCount;
@@ -39,9 +32,8 @@ public final class ReplicationScan {
     private long openBlockCount;
     private long degradedOpenBlockCount;
 
-    ReplicationScan(int maxCandidateCount, int maxUnreadableCount) {
-        this.maxCandidateCount = maxCandidateCount;
-        this.maxUnreadableCount = maxUnreadableCount;
+    ReplicationScan(int maxListedCount) {
+        this.maxListedCount = maxListedCount;
     }
 
     public long getClosedBlockCount() {
@@ -92,6 +84,11 @@ public final class ReplicationScan {
         return expectedUnreadableBlockCount;
     }
 
+    /** Returns the number of blocks at replication 1 that are unreadable and not lost. */
+    public long getWaitingSingleReplicaCount() {
+        return waitingSingleReplicaCount;
+    }
+
     public long getOpenBlockCount() {
         return openBlockCount;
     }
@@ -106,12 +103,9 @@ public final class ReplicationScan {
         return degradedOpenBlockIds;
     }
 
-    LongList getCandidates(RepairPriority priority) {
-        return candidatesByPriority.computeIfAbsent(priority, _ -> new LongArrayList());
-    }
-
-    boolean hasOmittedCandidates(RepairPriority priority) {
-        return truncatedPriorities.contains(priority);
+    /** Returns the bytes that the stated time (P5) allows for the missing and the held replicas. */
+    public long getChargedBytes() {
+        return chargedBytes;
     }
 
     /** Returns whether a block on this draining node is open, or lacks its target elsewhere. */
@@ -133,7 +127,7 @@ public final class ReplicationScan {
                 > 0;
     }
 
-    void addOpenBlock(PipelineAssessment pipeline) {
+    void addOpenBlock(PipelineAssessment pipeline, int target) {
         openBlockCount++;
         pipeline.members().forEach(indispensableNodes::set);
         if (!pipeline.isDegraded()) {
@@ -142,7 +136,7 @@ public final class ReplicationScan {
         degradedOpenBlockCount++;
         addSample(degradedOpenBlockIds, pipeline.blockId());
         if (pipeline.availableCount() == 0) {
-            addUnreadableBlock(pipeline.blockId(), true, pipeline.absentCount() == 0);
+            addUnreadableBlock(pipeline.blockId(), target, true, pipeline.absentCount() == 0);
             expectedUnreadableBlockCount++;
         }
     }
@@ -151,11 +145,14 @@ public final class ReplicationScan {
         closedBlockCount += blockCount;
     }
 
-    void addClosedBlock(BlockAssessment block, NodeCounts counts, BlockTable blocks) {
+    void addClosedBlock(
+            BlockAssessment block, @Nullable RepairPriority priority, NodeCounts counts, BlockTable blocks) {
         closedBlockCount++;
-        RepairPriority priority = block.findPriority(counts);
-        if (priority != null) {
-            addCandidate(block, counts, priority);
+
+        if (priority == RepairPriority.CLEANUP) {
+            cleanupBlockCount++;
+        } else if (priority != null) {
+            underReplicatedBlockCount++;
         }
         int shortfallIfAbsentAreLost = block.getShortfall() + block.getAbsentCount();
         if (shortfallIfAbsentAreLost <= 0) {
@@ -169,29 +166,31 @@ public final class ReplicationScan {
         if (!lost) {
             heldBlockCount += shortfallIfAbsentAreLost > deficit ? 1 : 0;
             heldBytes += (shortfallIfAbsentAreLost - deficit) * length;
+            chargedBytes += shortfallIfAbsentAreLost * RepairManager.getChargedBytes(length);
         }
         if (block.getCountedNodes().size() == block.getAbsentCount()) {
             block.getLeavingNodes().forEach(indispensableNodes::set);
         }
         if (!block.hasPresentReplica()) {
-            addUnreadableBlock(block.getBlockId(), false, lost);
+            addUnreadableBlock(block.getBlockId(), block.getTarget(), false, lost);
             expectedUnreadableBlockCount += blocks.isExpected(block.getBlockId()) ? 1 : 0;
         }
     }
 
     void addAll(ReplicationScan part) {
-        part.candidatesByPriority.forEach(
-                (priority, blockIds) -> getCandidates(priority).addAll(blockIds));
+
         part.unreadableBlocks.forEach(block -> addSample(unreadableBlocks, block));
         part.degradedOpenBlockIds.forEach(blockId -> addSample(degradedOpenBlockIds, blockId));
         indispensableNodes.or(part.indispensableNodes);
-        truncatedPriorities.addAll(part.truncatedPriorities);
+
         neededLeavingNodes.or(part.neededLeavingNodes);
         closedBlockCount += part.closedBlockCount;
         underReplicatedBlockCount += part.underReplicatedBlockCount;
         missingBytes += part.missingBytes;
         heldBlockCount += part.heldBlockCount;
         heldBytes += part.heldBytes;
+        chargedBytes += part.chargedBytes;
+        waitingSingleReplicaCount += part.waitingSingleReplicaCount;
         cleanupBlockCount += part.cleanupBlockCount;
         unreadableBlockCount += part.unreadableBlockCount;
         lostBlockCount += part.lostBlockCount;
@@ -200,29 +199,16 @@ public final class ReplicationScan {
         degradedOpenBlockCount += part.degradedOpenBlockCount;
     }
 
-    private void addUnreadableBlock(long blockId, boolean open, boolean lost) {
+    private void addUnreadableBlock(long blockId, int target, boolean open, boolean lost) {
+        waitingSingleReplicaCount += target == 1 && !lost ? 1 : 0;
         unreadableBlockCount++;
         lostBlockCount += lost ? 1 : 0;
         addSample(unreadableBlocks, new UnreadableBlock(blockId, open, lost));
     }
 
     private <T> void addSample(List<T> samples, T sample) {
-        if (samples.size() < maxUnreadableCount) {
+        if (samples.size() < maxListedCount) {
             samples.add(sample);
-        }
-    }
-
-    private void addCandidate(BlockAssessment block, NodeCounts counts, RepairPriority priority) {
-        if (priority == RepairPriority.CLEANUP) {
-            cleanupBlockCount++;
-        } else {
-            underReplicatedBlockCount++;
-        }
-        LongList candidates = getCandidates(priority);
-        if (candidates.size() >= maxCandidateCount) {
-            truncatedPriorities.add(priority);
-        } else if (counts.writableNodeCount() > 0) {
-            candidates.add(block.getBlockId());
         }
     }
 }

@@ -1,13 +1,11 @@
 package org.keelfs.metadata.replication;
 
-import java.time.Duration;
-
 /** Bounds one task of repair work on the apply thread, behind which client calls wait. */
 final class SliceBudget {
-    private static final long MAX_NANOS = Duration.ofMillis(1).toNanos() / 3;
+    private static final long MAX_NANOS = 150_000;
 
     /** A slice makes this much progress even if its thread was preempted. */
-    private static final int MIN_BLOCK_COUNT = 8;
+    private static final int MIN_BLOCK_COUNT = 2;
 
     private static final int MAX_BLOCK_COUNT = 128;
 

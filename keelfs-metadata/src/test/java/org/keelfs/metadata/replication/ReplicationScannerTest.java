@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.metadata.report.BlockCluster;
@@ -17,6 +18,7 @@ import org.keelfs.metadata.table.HeapTableMemory;
 class ReplicationScannerTest {
     private final BlockCluster cluster = new BlockCluster(4, 4);
     private final BlockServer server = cluster.active;
+    private final QueuedSlots queue = new QueuedSlots(new HeapTableMemory(1 << 16));
 
     /** The counts surround the 64 slots that the filter takes at a time. */
     @ParameterizedTest
@@ -43,21 +45,28 @@ class ReplicationScannerTest {
         }
         cluster.simulation.runFor(ofSeconds(5));
 
+        IntStream.rangeClosed(1, blockCount).forEach(queue.getSlots(RepairPriority.CLEANUP)::add);
         ReplicationScan scan = scanBlocks();
 
         assertThat(scan.getClosedBlockCount())
                 .isEqualTo(healthyCount + underReplicatedIds.size() + idsWithStaleReplica.size());
-        assertThat(List.copyOf(scan.getCandidates(RepairPriority.ofReplicaCount(1))))
+        assertThat(pollBlocks(RepairPriority.ofReplicaCount(1)))
                 .containsExactlyInAnyOrderElementsOf(underReplicatedIds);
-        assertThat(List.copyOf(scan.getCandidates(RepairPriority.CLEANUP)))
-                .containsExactlyInAnyOrderElementsOf(idsWithStaleReplica);
+        assertThat(pollBlocks(RepairPriority.CLEANUP)).containsExactlyInAnyOrderElementsOf(idsWithStaleReplica);
+    }
+
+    private List<Long> pollBlocks(RepairPriority priority) {
+        return IntStream.generate(() -> queue.getSlots(priority).poll(server.blocks.getSlotCount()))
+                .takeWhile(slot -> slot >= 0)
+                .mapToObj(server.blocks::getBlockIdAt)
+                .toList();
     }
 
     private ReplicationScan scanBlocks() {
         ClusterView view = RepairEvidenceTest.createView(server);
         CompletableFuture<ReplicationScan> scan = new CompletableFuture<>();
         new ReplicationScanner(view, new RepairEvidence(view, new HeapTableMemory(1 << 16)))
-                .scanBlocks(new NodeCounts(0, 4, 4), new BitSet(), 0, scan::complete);
+                .scanBlocks(new NodeCounts(0, 4, 4, false), new BitSet(), 0, queue, scan::complete);
         return cluster.simulation.awaitResult(scan);
     }
 }

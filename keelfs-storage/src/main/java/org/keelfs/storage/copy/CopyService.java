@@ -101,6 +101,10 @@ public final class CopyService {
         }
     }
 
+    public boolean isReceiving(long blockId) {
+        return incomingByBlockId.containsKey(blockId);
+    }
+
     /** Returns the number of incoming copies. Thread-safe. */
     public int getTransferCount() {
         return incomingCount.get();

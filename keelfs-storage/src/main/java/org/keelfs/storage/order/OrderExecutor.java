@@ -94,6 +94,8 @@ public final class OrderExecutor {
     private void startConfirmation(ConfirmOrder order, Consumer<OrderResult> callback) {
         if (deletionCounts.containsKey(order.getReplica().getBlockId())) {
             callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "the replica is being deleted"));
+        } else if (copies.isReceiving(order.getReplica().getBlockId())) {
+            callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "the replica is being copied"));
         } else if (order.getVerifyChecksums()) {
             verifier.verifyReplica(
                     order.getReplica(),

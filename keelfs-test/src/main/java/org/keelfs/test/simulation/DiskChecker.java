@@ -43,6 +43,9 @@ final class DiskChecker {
         long deletedStamp;
 
         boolean copyOrdered;
+
+        /** Whether a truncation was journaled without this node, whose result the server therefore never had. */
+        boolean leftOutOfTruncation;
     }
 
     private final SimulatedCluster cluster;
@@ -166,13 +169,10 @@ final class DiskChecker {
         if (truncation.getReservedBlockId() != 0) {
             // A copy whose result never reached the server does not count: the server saw the block written short.
             BlockFacts facts = reference.getFacts(truncation.getReservedBlockId());
-            facts.neededRepair |= isShortOfTarget(
-                    facts,
-                    truncation.getMembersList().stream()
-                            .map(index -> cluster.simulation.getNode(
-                                    reference.state.roster().getNode(index).name()))
-                            .filter(member -> isCounted(member, facts))
-                            .toList());
+            for (RosterNode node : reference.state.roster().getNodes()) {
+                getHolding(new Key(cluster.simulation.getNode(node.name()), facts.blockId)).leftOutOfTruncation =
+                        !truncation.getMembersList().contains(node.index());
+            }
         }
         if (record.getNamespace().hasClose()) {
             checkMinimumReplicas(record.getNamespace().getClose().getInode());
@@ -307,6 +307,7 @@ final class DiskChecker {
         return node != null
                 && !roster.isLost(node.index())
                 && (node.serviceState() == ServiceState.IN_SERVICE || node.serviceState() == ServiceState.MAINTENANCE)
+                && (!holding.leftOutOfTruncation || holding.copyOrdered)
                 && holding.deletedStamp != reference.state.blocks().getStamp(facts.blockId)
                 && holding.replicas.stream()
                         .map(replica -> roster.findVolume(node, cluster.getVolumeId(holder, replica.file())))

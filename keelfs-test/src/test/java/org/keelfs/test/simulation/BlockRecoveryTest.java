@@ -271,7 +271,7 @@ class BlockRecoveryTest {
                         .lastBlock()
                         .nodes())
                 .hasSize(2);
-        for (SimulatedNode member : file.members().subList(0, 2)) {
+        for (SimulatedNode member : List.of(cluster.getStorageNode(0), cluster.getStorageNode(1))) {
             cluster.getStore(member).deleteReplica(blockId, file.block().generation());
         }
         cluster.nodes.startStoppedNodes();

@@ -87,6 +87,8 @@ class DeleteProtocolTest {
         assertThat(cluster.findHolders(blockId)).doesNotContain(oldSurvivor);
 
         cluster.simulation.getNetwork().heal();
+        // The old server closes its connections when it resumes, which can discard the delayed orders.
+        cluster.simulation.runFor(Duration.ofMillis(100));
         oldActive.resume();
         cluster.runSeconds(10);
 

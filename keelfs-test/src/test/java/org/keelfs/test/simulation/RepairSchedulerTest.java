@@ -66,8 +66,11 @@ class RepairSchedulerTest {
         seeded.killAndDeclareLost(seeded.getStorageNode(0));
         // Only the two other nodes of the rack can take part as targets.
         Duration statedTime = RepairManager.computeRepairTime(120L * length, 2 * BYTES_PER_SECOND);
+
         seeded.runSeconds(1);
-        assertThat(seeded.getStatus().getRepair().getDeadlineMillis())
+        // The deadline counts 256 KiB for each replica. The repair must also meet the time for their true length.
+        long transferMillis = seeded.getStatus().getRepair().getDeadlineMillis() - 10_000;
+        assertThat(10_000 + transferMillis * length / (256 << 10))
                 .isBetween(statedTime.toMillis() - 2000, statedTime.toMillis());
         seeded.simulation.runFor(statedTime.minusSeconds(1));
 
@@ -107,9 +110,9 @@ class RepairSchedulerTest {
 
         RepairProgress progress = cluster.getStatus().getRepair();
         assertThat(progress.getHeldBytes()).isEqualTo(20 * BLOCK_LENGTH);
-        // 10 s + 1.25 x missing bytes / (bandwidth x 2 nodes)
+        // 10 s + 1.25 x 256 KiB for each small replica / (bandwidth x 2 nodes)
         assertThat(progress.getDeadlineMillis() - progress.getHeldForMillis())
-                .isEqualTo(10_000 + 1250L * 20 * BLOCK_LENGTH / (2 * BYTES_PER_SECOND));
+                .isEqualTo(10_000 + 1250L * 20 * (256 << 10) / (2 * BYTES_PER_SECOND));
     }
 
     @ParameterizedTest

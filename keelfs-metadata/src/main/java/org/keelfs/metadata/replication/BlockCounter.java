@@ -1,0 +1,50 @@
+package org.keelfs.metadata.replication;
+
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Assesses blocks one at a time, and adds each to a {@link ReplicationScan}. Used by one thread. */
+public final class BlockCounter {
+    private final ClusterView cluster;
+    private final RepairEvidence evidence;
+    private final NodeCounts counts;
+    private final BitSet presumedAbsentVolumes;
+    private final BlockAssessment assessment;
+    private final ReplicationScan scan;
+
+    BlockCounter(
+            ClusterView cluster,
+            RepairEvidence evidence,
+            NodeCounts counts,
+            BitSet presumedAbsentVolumes,
+            int maxListedCount) {
+        this.cluster = cluster;
+        this.evidence = evidence;
+        this.counts = counts;
+        this.presumedAbsentVolumes = presumedAbsentVolumes;
+        assessment = new BlockAssessment(cluster, evidence, presumedAbsentVolumes);
+        scan = new ReplicationScan(maxListedCount);
+    }
+
+    public ReplicationScan getTotals() {
+        return scan;
+    }
+
+    public void addBlock(long blockId) {
+        RepairPriority _ = addAndClassifyBlock(blockId);
+    }
+
+    /** Returns the priority of the work that the block needs, or null. */
+    @Nullable
+    RepairPriority addAndClassifyBlock(long blockId) {
+        if (!assessment.assessBlock(blockId)) {
+            scan.addOpenBlock(
+                    PipelineAssessment.assessBlock(cluster, evidence, presumedAbsentVolumes, blockId),
+                    cluster.blocks().getReplication(blockId));
+            return null;
+        }
+        RepairPriority priority = assessment.findPriority(counts);
+        scan.addClosedBlock(assessment, priority, counts, cluster.blocks());
+        return priority;
+    }
+}

@@ -1,0 +1,97 @@
+package org.keelfs.metadata.replication;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.BitSet;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.metadata.membership.MembershipSettings;
+import org.keelfs.metadata.membership.NodeHeartbeat;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.RosterVolume;
+import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.placement.BlockPlacement;
+
+/** Computes the {@link NodeCounts} of the moment. Called on the apply thread. */
+final class NodeCounter {
+    private final ClusterView cluster;
+    private final BlockPlacement placement;
+    private final long returnTimeoutNanos;
+
+    /** For each rack that was lost and is partly back, the time until which its next node is expected. */
+    private final Int2LongMap returnDeadlinesByRack = new Int2LongOpenHashMap();
+
+    private BitSet lostNodes = new BitSet();
+    private BitSet racksWithRemainingNode = new BitSet();
+    private boolean outdated = true;
+
+    NodeCounter(ClusterView cluster, BlockPlacement placement, Configuration configuration) {
+        this.cluster = cluster;
+        this.placement = placement;
+        returnTimeoutNanos =
+                configuration.get(MembershipSettings.ABSENCE_TIMEOUT).toNanos();
+    }
+
+    /** Records that the roster or a volume's report state has changed. */
+    void invalidate() {
+        outdated = true;
+    }
+
+    NodeCounts countNodes() {
+        if (outdated) {
+            outdated = false;
+            updateReturningRacks();
+        }
+        if (!returnDeadlinesByRack.isEmpty()) {
+            returnDeadlinesByRack.values().removeIf((long deadlineNanos) -> cluster.nowNanos() - deadlineNanos >= 0);
+        }
+        return new NodeCounts(
+                cluster.accounting().getUnaccountedNodeCount(),
+                placement.getWritableNodeCount(),
+                placement.getWritableRackCount(),
+                !returnDeadlinesByRack.isEmpty());
+    }
+
+    private void updateReturningRacks() {
+        BitSet newLostNodes = new BitSet();
+        BitSet newRacksWithRemainingNode = new BitSet();
+        BitSet racksWithLostNode = new BitSet();
+        for (RosterNode node : cluster.roster().getNodes()) {
+            if (BlockAssessment.isLeaving(node)) {
+                continue;
+            }
+            if (isLost(node)) {
+                newLostNodes.set(node.index());
+                racksWithLostNode.set(node.rackIndex());
+                continue;
+            }
+            newRacksWithRemainingNode.set(node.rackIndex());
+            if (cluster.roster().hasVolume(node, this::isReturning)) {
+                racksWithLostNode.set(node.rackIndex());
+            }
+            if (lostNodes.get(node.index())
+                    && (!racksWithRemainingNode.get(node.rackIndex())
+                            || returnDeadlinesByRack.containsKey(node.rackIndex()))) {
+                returnDeadlinesByRack.put(node.rackIndex(), cluster.nowNanos() + returnTimeoutNanos);
+            }
+        }
+        returnDeadlinesByRack.keySet().removeIf((int rackIndex) -> !racksWithLostNode.get(rackIndex));
+        lostNodes = newLostNodes;
+        racksWithRemainingNode = newRacksWithRemainingNode;
+    }
+
+    /** A node accepts copies as soon as one volume has reported, which is before its return is journaled. */
+    private boolean isLost(RosterNode node) {
+        return !cluster.roster().hasVolume(node, volume -> !isLost(volume));
+    }
+
+    private boolean isLost(RosterVolume volume) {
+        return volume.isLost()
+                && cluster.accounting().getReportState(volume.index()) != VolumeAccounting.ReportState.STREAMING;
+    }
+
+    /** Returns whether a lost volume is back in its node's heartbeats, and has yet to report. */
+    private boolean isReturning(RosterVolume volume) {
+        NodeHeartbeat heartbeat = isLost(volume) ? cluster.liveness().findHeartbeat(volume.nodeIndex()) : null;
+        return heartbeat != null && heartbeat.hasWorkingVolume(volume.id());
+    }
+}

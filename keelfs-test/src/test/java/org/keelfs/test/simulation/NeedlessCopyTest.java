@@ -1,0 +1,98 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.test.simulation.ScriptedCluster.ReceivedOrder;
+
+/** Copies that the server can know to be useless are not ordered (P3). */
+class NeedlessCopyTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 9, Map.of());
+    private final SimulatedNode[] firstRack = {
+        cluster.getStorageNode(0), cluster.getStorageNode(3), cluster.getStorageNode(6)
+    };
+
+    @Test
+    void doesNotRepeatACopyWhoseResultIsLost() throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        SimulatedNode target = awaitCopyTarget();
+
+        cluster.nodes.serverMachines.forEach(
+                server -> cluster.simulation.getNetwork().block(target, server));
+        cluster.runSeconds(30);
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(30);
+
+        cluster.assertOrderCounts(1, 0);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsAnInterruptedCopyOnceItsTargetIsBackOrLost(boolean targetReturns) throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        SimulatedNode target = awaitCopyTarget();
+
+        target.crash();
+        if (targetReturns) {
+            cluster.nodes.startNode(target);
+        } else {
+            cluster.killAndDeclareLost(target);
+        }
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(2, 0);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    @Test
+    void ordersNoCopyWhileALostRackReturnsNodeByNode() throws IOException {
+        List<Long> blockIds = loseAndRepairFirstRack();
+
+        for (SimulatedNode node : firstRack) {
+            cluster.nodes.startNode(node);
+            cluster.runSeconds(20);
+        }
+
+        cluster.assertOrderCounts(blockIds.size(), blockIds.size());
+        assertThat(blockIds).allMatch(blockId -> cluster.countRacks(blockId) == 3);
+    }
+
+    @Test
+    void restoresThreeRacksIfTheRestOfALostRackStaysAway() throws IOException {
+        List<Long> blockIds = loseAndRepairFirstRack();
+
+        cluster.nodes.startNode(firstRack[0]);
+        cluster.runSeconds(12 * 60);
+
+        assertThat(blockIds).allMatch(blockId -> cluster.countRacks(blockId) == 3);
+    }
+
+    private List<Long> loseAndRepairFirstRack() throws IOException {
+        List<Long> blockIds = new ArrayList<>();
+        for (int index = 0; index < 30; index++) {
+            blockIds.add(cluster.writeFile("/file-" + index, 3));
+        }
+        cluster.killAndDeclareLost(firstRack);
+        cluster.runSeconds(10);
+        cluster.assertOrderCounts(blockIds.size(), 0);
+        return blockIds;
+    }
+
+    /** Declares the first node lost, and returns the node that gets the first copy order, as that order arrives. */
+    private SimulatedNode awaitCopyTarget() {
+        cluster.killAndDeclareLost(firstRack[0]);
+        cluster.simulation.runUntil(() -> !cluster.orders.isEmpty());
+        ReceivedOrder received = cluster.orders.getFirst();
+        assertThat(received.order().hasCopy()).isTrue();
+        return received.node();
+    }
+}
