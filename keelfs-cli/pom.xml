@@ -25,6 +25,11 @@
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.eclipse.jetty</groupId>
+      <artifactId>jetty-server</artifactId>
+      <version>12.1.15</version>
+    </dependency>
     <!-- The Hadoop client, for the fs and demo commands, without what only its servers and Kerberos need. -->
     <dependency>
       <groupId>org.apache.hadoop</groupId>

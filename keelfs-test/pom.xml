@@ -46,6 +46,13 @@
       <version>0.30.0</version>
       <scope>test</scope>
     </dependency>
+    <!-- Hadoop's WebHDFS client needs it. -->
+    <dependency>
+      <groupId>org.glassfish.jersey.core</groupId>
+      <artifactId>jersey-common</artifactId>
+      <version>2.46</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

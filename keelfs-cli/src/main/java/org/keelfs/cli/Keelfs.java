@@ -18,6 +18,7 @@ import org.keelfs.cli.config.ClientConfCommand;
 import org.keelfs.cli.config.SettingsCommand;
 import org.keelfs.cli.demo.DemoCommand;
 import org.keelfs.cli.demo.TrainCommand;
+import org.keelfs.cli.gateway.GatewayCommand;
 import org.keelfs.cli.node.ClientRouterCommand;
 import org.keelfs.cli.node.FormatCommand;
 import org.keelfs.cli.node.JournalNodeCommand;
@@ -70,6 +71,7 @@ public final class Keelfs {
             RouterCommand.class,
             JournalNodeCommand.class,
             StorageNodeCommand.class,
+            GatewayCommand.class,
             FsCommand.class,
             AdminCommand.class,
             BackupCommand.class,

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.commons.text.similarity.LevenshteinDistance;
+import org.keelfs.cli.audit.AuditSettings;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
@@ -36,6 +37,7 @@ public final class AllSettings {
             Map.entry("Cluster", ClusterSettings.KEYS),
             Map.entry("Nodes", NodeSettings.KEYS),
             Map.entry("Client access", concatenate(RpcSettings.KEYS, BlockTokens.KEYS)),
+            Map.entry("File audit log", AuditSettings.KEYS),
             Map.entry("Namespace", NamespaceSettings.KEYS),
             Map.entry("Journal", JournalSettings.KEYS),
             Map.entry("Checkpoints", CheckpointSettings.KEYS),

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import org.keelfs.cli.audit.AuditedClientService;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.http.MetadataMonitor;
@@ -76,7 +77,8 @@ public final class MetadataServerCommand extends NodeCommand {
         UserDirectory users = new UserDirectory(configuration);
         List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
                 configuration,
-                server.getClientService(),
+                AuditedClientService.addAuditLog(
+                        server.getClientService(), configuration, NodeSettings.getDirectory(configuration, name)),
                 server.getAdminService(),
                 new ClusterAdminService(
                         runtime,

@@ -50,6 +50,7 @@ public final class LoggingConfigurator extends ContextAwareBase implements Confi
         ch.qos.logback.classic.Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
         root.addAppender(appender);
         root.setLevel(Level.toLevel(System.getProperty("keelfs.log.level"), Level.INFO));
+        loggerContext.getLogger("org.eclipse.jetty").setLevel(Level.WARN);
         // Hadoop's client logs every retry that a failover causes with a stack trace, and throws if the last one fails.
         loggerContext
                 .getLogger("org.apache.hadoop")

@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.IpcConnectionContextProto;
 import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.UserInformationProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The start and the abnormal end of a Hadoop RPC connection. */
 public final class RpcHandshake {
-    private static final int MAX_USER_BYTES = 255;
     private static final int INVALID_CALL_ID = -1;
 
     private RpcHandshake() {}
@@ -109,12 +107,8 @@ public final class RpcHandshake {
 
     private static String parseUser(IpcConnectionContextProto context) throws FatalRpcException {
         String user = context.getUserInfo().getEffectiveUser();
-        if (user.isEmpty()
-                || user.getBytes(StandardCharsets.UTF_8).length > MAX_USER_BYTES
-                || user.chars().anyMatch(Character::isISOControl)) {
-            throw new FatalRpcException(
-                    FATAL_UNAUTHORIZED,
-                    "the user name must be 1 to " + MAX_USER_BYTES + " bytes without control characters");
+        if (!UserNames.isValid(user)) {
+            throw new FatalRpcException(FATAL_UNAUTHORIZED, UserNames.RULE);
         }
         return user;
     }

@@ -1,0 +1,71 @@
+package org.keelfs.cli.audit;
+
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import org.apache.commons.text.StringEscapeUtils;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientRequest;
+
+/** One line of the file audit log. */
+record AuditEntry(long timeMillis, boolean allowed, CallContext context, Action action) {
+    private static final DateTimeFormatter TIME_FORMAT =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss,SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+    /** A call under HDFS's name for it. */
+    record Action(String command, String source, @Nullable String destination) {
+        private Action(String command, String source) {
+            this(command, source, null);
+        }
+
+        /** Returns null for a call that HDFS does not audit either, such as a step of a write. */
+        static @Nullable Action ofRequest(ClientRequest<?> request) {
+            return switch (request) {
+                case ClientRequest.GetBlockLocations call -> new Action("open", call.path());
+                case ClientRequest.GetFileInfo call ->
+                    new Action(call.needTokens() ? "open" : "getfileinfo", call.path());
+                case ClientRequest.GetListing call -> new Action("listStatus", call.path());
+                case ClientRequest.Create call -> new Action("create", call.path());
+                case ClientRequest.Mkdirs call -> new Action("mkdirs", call.path());
+                case ClientRequest.Delete call -> new Action("delete", call.path());
+                case ClientRequest.Rename call -> new Action("rename", call.sourcePath(), call.targetPath());
+                case ClientRequest.Rename2 call -> new Action("rename", call.sourcePath(), call.targetPath());
+                case ClientRequest.Append call -> new Action("append", call.path());
+                case ClientRequest.Truncate call -> new Action("truncate", call.path());
+                case ClientRequest.Concat call ->
+                    new Action("concat", call.sourcePaths().toString(), call.targetPath());
+                case ClientRequest.RecoverLease call -> new Action("recoverLease", call.path());
+                case ClientRequest.SetPermission call -> new Action("setPermission", call.path());
+                case ClientRequest.SetOwner call -> new Action("setOwner", call.path());
+                case ClientRequest.SetTimes call -> new Action("setTimes", call.path());
+                case ClientRequest.SetReplication call -> new Action("setReplication", call.path());
+                case ClientRequest.SetXAttr call -> new Action("setXAttr", call.path());
+                case ClientRequest.RemoveXAttr call -> new Action("removeXAttr", call.path());
+                case ClientRequest.GetXAttrs call -> new Action("getXAttrs", call.path());
+                case ClientRequest.GetContentSummary call -> new Action("contentSummary", call.path());
+                case ClientRequest.CheckAccess call -> new Action("checkAccess", call.path());
+                default -> null;
+            };
+        }
+    }
+
+    void appendLine(StringBuilder line) {
+        TIME_FORMAT.formatTo(Instant.ofEpochMilli(timeMillis), line);
+        line.append(" INFO FSNamesystem.audit: allowed=").append(allowed);
+        appendField(line, "ugi", context.user() + " (auth:SIMPLE)");
+        appendField(line, "ip", "/" + context.clientHost());
+        appendField(line, "cmd", action.command());
+        appendField(line, "src", action.source());
+        appendField(line, "dst", String.valueOf(action.destination()));
+        line.append("\tperm=null\tproto=rpc\n");
+    }
+
+    /** Escapes {@code value} as a Java string, so that it cannot forge a field or a line. */
+    private static void appendField(StringBuilder line, String name, String value) {
+        boolean plain = value.chars()
+                .allMatch(character -> character >= ' ' && character <= '~' && character != '\\' && character != '"');
+        line.append('\t').append(name).append('=').append(plain ? value : StringEscapeUtils.escapeJava(value));
+    }
+}

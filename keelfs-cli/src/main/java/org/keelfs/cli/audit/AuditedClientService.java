@@ -1,0 +1,109 @@
+package org.keelfs.cli.audit;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.Reply;
+
+/** Records the calls that succeed or are denied, as their replies leave. None of it runs on the apply thread. */
+public final class AuditedClientService implements ClientService {
+    private static final Duration WRITE_INTERVAL = Duration.ofMillis(20);
+
+    private final ClientService delegate;
+    private final AuditWriter writer;
+    private final boolean auditsReads;
+
+    AuditedClientService(ClientService delegate, AuditWriter writer, boolean auditsReads) {
+        this.delegate = delegate;
+        this.writer = writer;
+        this.auditsReads = auditsReads;
+    }
+
+    /** Returns {@code service} with a log in {@code nodeDirectory}, unless the configuration turns it off. */
+    public static ClientService addAuditLog(ClientService service, Configuration configuration, Path nodeDirectory) {
+        long maxBytes = configuration.get(AuditSettings.MAX_SIZE);
+        if (maxBytes == 0) {
+            return service;
+        }
+        AuditWriter writer = new AuditWriter(nodeDirectory.resolve("audit", "hdfs-audit.log"), maxBytes);
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().name("audit").daemon().factory())
+                .scheduleWithFixedDelay(writer::writeEntries, 0, WRITE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        return new AuditedClientService(service, writer, configuration.get(AuditSettings.READS));
+    }
+
+    @Override
+    public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+        delegate.submit(context, request, new AuditedReply<>(context, request, reply));
+    }
+
+    private final class AuditedReply<R> implements Reply<R> {
+        private final CallContext context;
+        private final ClientRequest<R> request;
+        private final Reply<R> reply;
+
+        AuditedReply(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+            this.context = context;
+            this.request = request;
+            this.reply = reply;
+        }
+
+        @Override
+        public void succeed(R result) {
+            // A delete or rename that returns false has changed nothing, but a lease recovery has begun.
+            boolean effective = !Boolean.FALSE.equals(result) || request instanceof ClientRequest.RecoverLease;
+            if (effective && (auditsReads || request instanceof ClientRequest.Change)) {
+                addEntry(true);
+            }
+            reply.succeed(result);
+        }
+
+        @Override
+        public Runnable prepare(R result) {
+            Runnable sender = reply.prepare(result);
+            return !auditsReads
+                    ? sender
+                    : () -> {
+                        addEntry(true);
+                        sender.run();
+                    };
+        }
+
+        @Override
+        public void fail(ClientException error) {
+            if (error.getKind() == ErrorKind.ACCESS_DENIED) {
+                addEntry(false);
+            }
+            reply.fail(error);
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return reply.isAbandoned();
+        }
+
+        @Override
+        public boolean isBackpressured() {
+            return reply.isBackpressured();
+        }
+
+        @Override
+        public void runWhenWritable(Runnable task) {
+            reply.runWhenWritable(task);
+        }
+
+        private void addEntry(boolean allowed) {
+            AuditEntry.Action action = AuditEntry.Action.ofRequest(request);
+            if (action != null) {
+                writer.addEntry(new AuditEntry(System.currentTimeMillis(), allowed, context, action));
+            }
+        }
+    }
+}

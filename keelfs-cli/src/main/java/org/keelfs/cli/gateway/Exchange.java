@@ -1,0 +1,10 @@
+package org.keelfs.cli.gateway;
+
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+
+/** One request for {@code path}, with the Hadoop client of its user. */
+record Exchange(
+        Request request, Response response, QueryParameters parameters, DistributedFileSystem fileSystem, Path path) {}

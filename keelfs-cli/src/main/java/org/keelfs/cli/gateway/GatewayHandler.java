@@ -1,0 +1,141 @@
+package org.keelfs.cli.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.hadoop.ipc.RemoteException;
+import org.eclipse.jetty.http.HttpException;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpMethod;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.keelfs.hdfs.rpc.UserNames;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks a request, finds its user and path, runs it, and reports a failure as WebHDFS does. */
+final class GatewayHandler extends Handler.Abstract {
+    private static final Logger LOG = LoggerFactory.getLogger(GatewayHandler.class);
+    private static final Pattern TARGET = Pattern.compile("/(webhdfs/v1|files)(/.*)?", Pattern.DOTALL);
+    private static final String BASIC_AUTHORIZATION = "Basic ";
+
+    /** Hadoop's name for an HTTP client that states none. */
+    private static final String ANONYMOUS_USER = "dr.who";
+
+    private final RequestGuard guard;
+    private final UserFileSystems fileSystems;
+
+    GatewayHandler(RequestGuard guard, UserFileSystems fileSystems) {
+        this.guard = guard;
+        this.fileSystems = fileSystems;
+    }
+
+    @Override
+    public boolean handle(Request request, Response response, Callback callback)
+            throws IOException, InterruptedException {
+        // The idle timeout applies while the client is awaited, not while the cluster is.
+        request.addIdleTimeoutListener(_ -> false);
+        addProtectiveHeaders(response);
+        try {
+            guard.checkRequest(request);
+            routeRequest(request, response);
+        } catch (IOException | RuntimeException e) {
+            if (response.isCommitted()) {
+                LOG.debug("A response to {} was cut short", Request.getRemoteAddr(request), e);
+                callback.failed(e);
+                return true;
+            }
+            sendError(response, e);
+        }
+        callback.succeeded();
+        return true;
+    }
+
+    private void routeRequest(Request request, Response response) throws IOException, InterruptedException {
+        // Jetty's own decoding would drop whatever follows a semicolon.
+        Matcher target =
+                TARGET.matcher(URLDecoder.decode(request.getHttpURI().getPath().replace("+", "%2B"), UTF_8));
+        if (!target.matches()) {
+            throw new FileNotFoundException("a URL's path must start with /webhdfs/v1/ or /files/");
+        }
+        QueryParameters parameters = new QueryParameters(request);
+        Exchange exchange = new Exchange(
+                request,
+                response,
+                parameters,
+                fileSystems.getFileSystem(findUser(request, parameters)),
+                WebHdfsOperations.parsePath(Objects.requireNonNullElse(target.group(2), "/")));
+        if (!target.group(1).equals("files")) {
+            WebHdfsOperations.runOperation(exchange);
+        } else if (HttpMethod.GET.is(request.getMethod()) || HttpMethod.HEAD.is(request.getMethod())) {
+            Downloads.sendFile(exchange);
+        } else {
+            response.setStatus(HttpStatus.METHOD_NOT_ALLOWED_405);
+            response.getHeaders().put(HttpHeader.ALLOW, "GET, HEAD");
+        }
+    }
+
+    private static String findUser(Request request, QueryParameters parameters) {
+        String user = parameters
+                .findText("doas")
+                .or(() -> parameters.findText("user.name"))
+                .or(() -> Optional.ofNullable(request.getHeaders().get(HttpHeader.AUTHORIZATION))
+                        .filter(header -> header.startsWith(BASIC_AUTHORIZATION))
+                        .map(header -> Base64.getDecoder().decode(header.substring(BASIC_AUTHORIZATION.length())))
+                        .map(credentials -> new String(credentials, UTF_8).split(":", 2)[0]))
+                .orElse(ANONYMOUS_USER);
+        if (!UserNames.isValid(user)) {
+            throw new IllegalArgumentException(UserNames.RULE);
+        }
+        return user;
+    }
+
+    /** Keeps a browser that passed the guard from running, showing or embedding a response. */
+    private static void addProtectiveHeaders(Response response) {
+        response.getHeaders()
+                .put("Content-Security-Policy", "sandbox; default-src 'none'; frame-ancestors 'none'")
+                .put("Cross-Origin-Resource-Policy", "same-origin")
+                .put("X-Content-Type-Options", "nosniff")
+                .put(HttpHeader.CACHE_CONTROL, "no-store");
+    }
+
+    private static void sendError(Response response, Exception error) throws IOException {
+        Exception cause = error instanceof RemoteException remote ? remote.unwrapRemoteException() : error;
+        String className = cause instanceof RemoteException remote
+                ? remote.getClassName()
+                : cause.getClass().getName();
+        response.reset();
+        addProtectiveHeaders(response);
+        response.setStatus(
+                switch (cause) {
+                    case HttpException malformed -> malformed.getCode();
+                    case FileNotFoundException _ -> HttpStatus.NOT_FOUND_404;
+                    // The server's unchecked exceptions cannot be unwrapped.
+                    case RemoteException _, IllegalArgumentException _, UnsupportedOperationException _ ->
+                        HttpStatus.BAD_REQUEST_400;
+                    case IOException _ -> HttpStatus.FORBIDDEN_403;
+                    default -> {
+                        LOG.error("An HTTP request failed", cause);
+                        yield HttpStatus.INTERNAL_SERVER_ERROR_500;
+                    }
+                });
+        JsonResponses.sendValue(
+                response,
+                "RemoteException",
+                Map.of(
+                        "exception", className.substring(className.lastIndexOf('.') + 1),
+                        "javaClassName", className,
+                        "message", String.valueOf(cause.getMessage())));
+    }
+}

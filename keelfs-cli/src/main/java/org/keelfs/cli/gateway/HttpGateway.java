@@ -1,0 +1,81 @@
+package org.keelfs.cli.gateway;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.keelfs.cli.config.ClientConfiguration;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.hdfs.rpc.TrustedNetworks;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An HTTP server that passes requests on to a cluster, as the user whom each request names. */
+public final class HttpGateway implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpGateway.class);
+
+    /** Bounds the requests in progress, and so the heap: an upload buffers up to 5 MB. Further requests wait. */
+    private static final int MAX_THREAD_COUNT = 256;
+
+    private static final int MAX_CONNECTION_COUNT = 10_000;
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+    /** Holds two percent-encoded paths of the greatest length. */
+    private static final int MAX_HEADER_BYTES = 64 << 10;
+
+    private final Server server = new Server(new QueuedThreadPool(MAX_THREAD_COUNT));
+    private final ServerConnector connector;
+
+    /** Binds {@code address}. URLs may name its host, one of {@code aliases}, localhost or an IP address. */
+    public HttpGateway(Configuration configuration, InetSocketAddress address, List<String> aliases)
+            throws IOException {
+        RequestGuard guard = new RequestGuard(
+                TrustedNetworks.forListener(address, configuration),
+                Stream.concat(aliases.stream(), Stream.of(address.getHostString(), "localhost"))
+                        .toList());
+        HttpConfiguration http = new HttpConfiguration();
+        http.setSendServerVersion(false);
+        http.setRequestHeaderSize(MAX_HEADER_BYTES);
+        http.setMaxResponseHeaderSize(MAX_HEADER_BYTES);
+        // File names may hold any character. The metadata server validates the path and checks its permissions.
+        http.setUriCompliance(UriCompliance.UNSAFE);
+        connector = new ServerConnector(server, new HttpConnectionFactory(http));
+        connector.setHost(address.getAddress().getHostAddress());
+        connector.setPort(address.getPort());
+        connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+        connector.setAcceptQueueSize(MAX_CONNECTION_COUNT);
+        server.addConnector(connector);
+        server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, server));
+        server.setHandler(new GatewayHandler(
+                guard, new UserFileSystems(ClientConfiguration.createHadoopConfiguration(configuration))));
+        try {
+            server.start();
+        } catch (Exception e) {
+            close();
+            throw new IOException(
+                    "cannot listen on " + address + ": "
+                            + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+                    e);
+        }
+        LOG.info("Serving HTTP at {}:{}", address.getHostString(), getPort());
+    }
+
+    public int getPort() {
+        return connector.getLocalPort();
+    }
+
+    @Override
+    public void close() {
+        LifeCycle.stop(server);
+    }
+}

@@ -1,0 +1,195 @@
+package org.keelfs.cli.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Map.entry;
+
+import com.google.gson.Gson;
+import com.google.gson.stream.JsonWriter;
+import java.io.BufferedWriter;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.ContentSummary;
+import org.apache.hadoop.fs.FileChecksum;
+import org.apache.hadoop.fs.FsServerDefaults;
+import org.apache.hadoop.fs.QuotaUsage;
+import org.apache.hadoop.fs.XAttrCodec;
+import org.apache.hadoop.fs.permission.AclEntry;
+import org.apache.hadoop.fs.permission.AclStatus;
+import org.apache.hadoop.hdfs.protocol.DirectoryListing;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Response;
+import org.jspecify.annotations.Nullable;
+
+/** WebHDFS's JSON schemas. */
+final class JsonResponses {
+    private static final Gson GSON = new Gson();
+
+    private JsonResponses() {}
+
+    /** Sends an object whose only member is {@code name}. */
+    static void sendValue(Response response, String name, Object value) throws IOException {
+        try (JsonWriter output = openWriter(response)) {
+            GSON.getAdapter(Object.class).write(output, Map.of(name, value));
+        }
+    }
+
+    /** Sends a listing page by page. A failure leaves the response unfinished, so that it cannot pass for a whole one. */
+    static void sendListing(Exchange exchange) throws IOException {
+        DirectoryListing page = listPage(exchange, HdfsFileStatus.EMPTY_NAME);
+        JsonWriter output = openWriter(exchange.response());
+        output.beginObject()
+                .name("FileStatuses")
+                .beginObject()
+                .name("FileStatus")
+                .beginArray();
+        while (true) {
+            for (HdfsFileStatus status : page.getPartialListing()) {
+                GSON.getAdapter(Object.class).write(output, convertStatus(status));
+            }
+            if (!page.hasMore()) {
+                break;
+            }
+            page = listPage(exchange, page.getLastName());
+        }
+        output.endArray().endObject().endObject().close();
+    }
+
+    static Object createListingPage(Exchange exchange) throws IOException {
+        DirectoryListing page = listPage(
+                exchange,
+                exchange.parameters().findText("startafter").orElse("").getBytes(UTF_8));
+        List<?> statuses = Arrays.stream(page.getPartialListing())
+                .map(JsonResponses::convertStatus)
+                .toList();
+        return Map.of(
+                "partialListing",
+                Map.of("FileStatuses", Map.of("FileStatus", statuses)),
+                "remainingEntries",
+                page.getRemainingEntries());
+    }
+
+    static Object createStatus(Exchange exchange) throws IOException {
+        return convertStatus(requireFound(
+                exchange,
+                exchange.fileSystem().getClient().getFileInfo(exchange.path().toString())));
+    }
+
+    static Object convertSummary(ContentSummary summary) {
+        return Map.of(
+                "directoryCount", summary.getDirectoryCount(),
+                "fileCount", summary.getFileCount(),
+                "length", summary.getLength(),
+                "quota", summary.getQuota(),
+                "spaceConsumed", summary.getSpaceConsumed(),
+                "spaceQuota", summary.getSpaceQuota());
+    }
+
+    static Object convertQuotaUsage(QuotaUsage usage) {
+        return Map.of(
+                "fileAndDirectoryCount", usage.getFileAndDirectoryCount(),
+                "quota", usage.getQuota(),
+                "spaceConsumed", usage.getSpaceConsumed(),
+                "spaceQuota", usage.getSpaceQuota());
+    }
+
+    static Object convertChecksum(FileChecksum checksum) {
+        return Map.of(
+                "algorithm", checksum.getAlgorithmName(),
+                "bytes", HexFormat.of().formatHex(checksum.getBytes()),
+                "length", checksum.getLength());
+    }
+
+    static Object convertAcl(AclStatus acl) {
+        return Map.of(
+                "entries",
+                        acl.getEntries().stream().map(AclEntry::toStringStable).toList(),
+                "group", acl.getGroup(),
+                "owner", acl.getOwner(),
+                "permission", Integer.toOctalString(acl.getPermission().toShort()),
+                "stickyBit", acl.isStickyBit());
+    }
+
+    static Object convertDefaults(FsServerDefaults defaults) {
+        return Map.of(
+                "blockSize", defaults.getBlockSize(),
+                "bytesPerChecksum", defaults.getBytesPerChecksum(),
+                "checksumType", defaults.getChecksumType().id,
+                "encryptDataTransfer", defaults.getEncryptDataTransfer(),
+                "fileBufferSize", defaults.getFileBufferSize(),
+                "keyProviderUri", "",
+                "replication", defaults.getReplication(),
+                "trashInterval", defaults.getTrashInterval(),
+                "writePacketSize", defaults.getWritePacketSize());
+    }
+
+    static Object convertLocations(BlockLocation[] locations) throws IOException {
+        List<Object> blocks = new ArrayList<>();
+        for (BlockLocation location : locations) {
+            blocks.add(Map.of(
+                    "cachedHosts", location.getCachedHosts(),
+                    "corrupt", location.isCorrupt(),
+                    "hosts", location.getHosts(),
+                    "length", location.getLength(),
+                    "names", location.getNames(),
+                    "offset", location.getOffset(),
+                    "storageTypes", location.getStorageTypes(),
+                    "topologyPaths", location.getTopologyPaths()));
+        }
+        return Map.of("BlockLocation", blocks);
+    }
+
+    static Object convertAttributes(Map<String, byte[]> valuesByName, XAttrCodec encoding) throws IOException {
+        List<Object> attributes = new ArrayList<>();
+        for (Map.Entry<String, byte[]> attribute : valuesByName.entrySet()) {
+            attributes.add(Map.of(
+                    "name", attribute.getKey(), "value", XAttrCodec.encodeValue(attribute.getValue(), encoding)));
+        }
+        return attributes;
+    }
+
+    private static Object convertStatus(HdfsFileStatus status) {
+        return Map.ofEntries(
+                entry("accessTime", status.getAccessTime()),
+                entry("aclBit", ((org.apache.hadoop.fs.FileStatus) status).hasAcl()),
+                entry("blockSize", status.getBlockSize()),
+                entry("childrenNum", status.getChildrenNum()),
+                entry("fileId", status.getFileId()),
+                entry("group", status.getGroup()),
+                entry("length", status.getLen()),
+                entry("modificationTime", status.getModificationTime()),
+                entry("owner", status.getOwner()),
+                entry("pathSuffix", status.getLocalName()),
+                entry("permission", Integer.toOctalString(status.getPermission().toShort())),
+                entry("replication", status.getReplication()),
+                entry("storagePolicy", status.getStoragePolicy()),
+                entry("type", status.isDirectory() ? "DIRECTORY" : "FILE"));
+    }
+
+    private static DirectoryListing listPage(Exchange exchange, byte[] startAfter) throws IOException {
+        return requireFound(
+                exchange,
+                exchange.fileSystem().getClient().listPaths(exchange.path().toString(), startAfter));
+    }
+
+    private static <T> T requireFound(Exchange exchange, @Nullable T result) throws FileNotFoundException {
+        if (result == null) {
+            // Python's hdfs package matches this text.
+            throw new FileNotFoundException("File does not exist: " + exchange.path());
+        }
+        return result;
+    }
+
+    private static JsonWriter openWriter(Response response) {
+        response.getHeaders().put(HttpHeader.CONTENT_TYPE, "application/json");
+        return new JsonWriter(new BufferedWriter(
+                new OutputStreamWriter(Response.asBufferedOutputStream(response.getRequest(), response), UTF_8)));
+    }
+}

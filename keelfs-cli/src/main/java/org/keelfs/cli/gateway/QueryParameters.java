@@ -1,0 +1,61 @@
+package org.keelfs.cli.gateway;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.eclipse.jetty.server.Request;
+
+/** A request's query. As in WebHDFS, names ignore case, and an empty value counts as absent. */
+final class QueryParameters {
+    private final Map<String, List<String>> valuesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+    QueryParameters(Request request) {
+        Request.extractQueryParameters(request).forEach(field -> valuesByName.put(field.getName(), field.getValues()));
+    }
+
+    List<String> getAll(String name) {
+        return valuesByName.getOrDefault(name, List.of());
+    }
+
+    Optional<String> findText(String name) {
+        return getAll(name).stream().filter(value -> !value.isEmpty()).findFirst();
+    }
+
+    String requireText(String name) {
+        return findText(name).orElseThrow(() -> new IllegalArgumentException("the parameter " + name + " is required"));
+    }
+
+    boolean getBoolean(String name) {
+        return findMatch(name, "(?i)true|false", "true or false")
+                .map(Boolean::parseBoolean)
+                .orElse(false);
+    }
+
+    long getLong(String name, long defaultValue) {
+        return findMatch(name, "-?\\d{1,19}", "an integer").map(Long::parseLong).orElse(defaultValue);
+    }
+
+    short getReplication(short defaultValue) {
+        return findMatch("replication", "\\d{1,4}", "a replica count")
+                .map(Short::parseShort)
+                .orElse(defaultValue);
+    }
+
+    FsPermission getPermission(String defaultMode) {
+        return new FsPermission(Short.parseShort(
+                findMatch("permission", "0*1?[0-7]{1,3}", "an octal mode up to 1777")
+                        .orElse(defaultMode),
+                8));
+    }
+
+    Optional<String> findMatch(String name, String pattern, String expected) {
+        Optional<String> text = findText(name);
+        if (text.isPresent() && !text.get().matches(pattern)) {
+            throw new IllegalArgumentException(
+                    "the parameter " + name + " must be " + expected + ", got '" + text.get() + "'");
+        }
+        return text;
+    }
+}

@@ -1,0 +1,41 @@
+package org.keelfs.cli.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientRequest;
+
+class AuditWriterTest {
+    private static final CallContext CONTEXT = new CallContext("ana", 1, 2, 3, 0, "10.1.2.3");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void escapesPathThatImitatesFieldsAndLines() {
+        Path file = directory.resolve("audit", "log");
+        AuditWriter writer = new AuditWriter(file, 1 << 20);
+        writer.addEntry(new AuditEntry(
+                1500, false, CONTEXT, AuditEntry.Action.ofRequest(new ClientRequest.Rename("/a\tcmd=x\nb", "/c"))));
+        writer.writeEntries();
+        assertThat(file)
+                .hasContent(
+                        "1970-01-01 00:00:01,500 INFO FSNamesystem.audit: allowed=false\tugi=ana (auth:SIMPLE)\tip=/10.1.2.3"
+                                + "\tcmd=rename\tsrc=/a\\tcmd=x\\nb\tdst=/c\tperm=null\tproto=rpc\n");
+    }
+
+    @Test
+    void deletesOldestFilesBeyondMaxSize() {
+        AuditWriter writer = new AuditWriter(directory.resolve("log"), 80_000);
+        for (int index = 0; index < 5000; index++) {
+            writer.addEntry(new AuditEntry(0, true, CONTEXT, new AuditEntry.Action("delete", "/" + index, null)));
+            writer.writeEntries();
+        }
+        assertThat(directory.toFile().listFiles()).hasSize(8);
+        assertThat(directory.resolve("log")).content().contains("src=/4999\t");
+        assertThat(directory.resolve("log.7")).content().doesNotContain("src=/0\t");
+    }
+}

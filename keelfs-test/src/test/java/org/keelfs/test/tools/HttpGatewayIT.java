@@ -1,0 +1,267 @@
+package org.keelfs.test.tools;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.security.AccessControlException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.keelfs.cli.cluster.ClusterSpec;
+import org.keelfs.cli.cluster.LocalCluster;
+import org.keelfs.cli.gateway.HttpGateway;
+import org.keelfs.reference.ChildProcess;
+
+/** Uses the HTTP gateway with Hadoop's WebHDFS client, plain requests, Python's clients and samtools. */
+class HttpGatewayIT {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final byte[] CONTENT = new byte[2_500_000];
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static java.nio.file.Path directory;
+
+    @AutoClose
+    static LocalCluster cluster;
+
+    @AutoClose
+    static HttpGateway gateway;
+
+    @AutoClose
+    static HttpClient http = HttpClient.newHttpClient();
+
+    static FileSystem hdfs;
+    static FileSystem webHdfs;
+
+    @BeforeAll
+    static void startClusterAndGateway() throws Exception {
+        cluster = LocalCluster.start(
+                directory.resolve("cluster"),
+                ClusterSpec.DEFAULT
+                        .withStorageNodes(3, 3)
+                        .withSettings(Map.of("client.block-size", "1MiB", "audit.reads", "true")));
+        gateway = new HttpGateway(
+                cluster.getConfiguration(),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                List.of("data.example.org"));
+        hdfs = cluster.createFileSystem();
+        hdfs.mkdirs(new Path("/user"));
+        hdfs.mkdirs(new Path("/user/ana"), new FsPermission("700"));
+        hdfs.setOwner(new Path("/user/ana"), "ana", null);
+        webHdfs = FileSystem.newInstance(
+                URI.create("webhdfs://127.0.0.1:" + gateway.getPort()),
+                new org.apache.hadoop.conf.Configuration(),
+                "ana");
+        hdfs.create(new Path("/user/ana/private")).close();
+        new Random(1).nextBytes(CONTENT);
+        try (OutputStream output = hdfs.create(new Path("/public"))) {
+            output.write(CONTENT);
+        }
+    }
+
+    @Test
+    void servesHadoopsWebHdfsClient() throws IOException {
+        Path source = new Path("/user/ana/web/source");
+        Path file = new Path("/user/ana/web/lane 1 & é=2");
+        try (OutputStream output = webHdfs.create(source)) {
+            output.write(CONTENT, 0, 1000);
+        }
+        try (OutputStream output = webHdfs.append(source)) {
+            output.write(CONTENT, 1000, CONTENT.length - 1000);
+        }
+        assertThat(webHdfs.rename(source, file)).isTrue();
+        webHdfs.setPermission(file, new FsPermission("640"));
+        webHdfs.setTimes(file, 1234, -1);
+        webHdfs.setXAttr(file, "user.lane", "seven".getBytes(UTF_8));
+        assertThat(webHdfs.setReplication(file, (short) 2)).isTrue();
+
+        try (InputStream input = webHdfs.open(file)) {
+            assertThat(input.readAllBytes()).isEqualTo(CONTENT);
+        }
+        assertThat(webHdfs.listStatus(file.getParent()))
+                .singleElement()
+                .extracting(
+                        status -> status.getPath().getName(),
+                        FileStatus::getLen,
+                        FileStatus::getModificationTime,
+                        FileStatus::getPermission,
+                        FileStatus::getReplication)
+                .containsExactly(file.getName(), (long) CONTENT.length, 1234L, new FsPermission("640"), (short) 2);
+        assertThat(webHdfs.listStatusIterator(file.getParent()).next().getOwner())
+                .isEqualTo("ana");
+        assertThat(webHdfs.getFileChecksum(file)).isEqualTo(hdfs.getFileChecksum(file));
+        assertThat(webHdfs.getContentSummary(file).getSpaceConsumed()).isEqualTo(2L * CONTENT.length);
+        assertThat(webHdfs.getFileBlockLocations(file, 0, 1)[0].getLength()).isEqualTo(CONTENT.length);
+        assertThat(webHdfs.getXAttr(file, "user.lane")).asString(UTF_8).isEqualTo("seven");
+        assertThat(webHdfs.listXAttrs(file)).containsExactly("user.lane");
+        assertThat(webHdfs.getServerDefaults(file).getBlockSize()).isEqualTo(1 << 20);
+        assertThatThrownBy(() -> webHdfs.create(file, false).close()).isInstanceOf(FileAlreadyExistsException.class);
+        assertThatThrownBy(() -> webHdfs.getFileStatus(source)).isInstanceOf(FileNotFoundException.class);
+        assertThat(webHdfs.truncate(file, 10)).isTrue();
+        assertThat(webHdfs.delete(file, false)).isTrue();
+    }
+
+    @Test
+    void auditsChangesReadsAndDenials() throws Exception {
+        webHdfs.mkdirs(new Path("/user/ana/audited"));
+        webHdfs.listStatus(new Path("/user/ana/audited"));
+        assertThatThrownBy(() -> webHdfs.delete(new Path("/public"), false)).isInstanceOf(AccessControlException.class);
+
+        java.nio.file.Path log =
+                cluster.getDirectory().resolve(cluster.getActiveServerName(), "data", "audit", "hdfs-audit.log");
+        String caller = "\tugi=ana (auth:SIMPLE)\tip=/127.0.0.1\t";
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(log)
+                        .content()
+                        .contains(
+                                "allowed=true" + caller + "cmd=mkdirs\tsrc=/user/ana/audited\t",
+                                "allowed=true" + caller + "cmd=listStatus\tsrc=/user/ana/audited\t",
+                                "allowed=false" + caller + "cmd=delete\tsrc=/public\t"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "bytes=0-0, 0, 1",
+        "bytes=1048000-1049000, 1048000, 1049001",
+        "bytes=7-, 7, 2500000",
+        "bytes=-28, 2499972, 2500000",
+        "bytes=2499990-9999999, 2499990, 2500000"
+    })
+    void servesByteRange(String range, int start, int end) throws Exception {
+        HttpResponse<byte[]> response = sendGet("/files/public", "Range", range);
+        assertThat(response.statusCode()).isEqualTo(206);
+        assertThat(response.headers().firstValue("Content-Range"))
+                .hasValue("bytes " + start + "-" + (end - 1) + "/2500000");
+        assertThat(response.body()).isEqualTo(Arrays.copyOfRange(CONTENT, start, end));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "/files/public, Range, bytes=2500000-, 416",
+        "/files/absent, Accept, */*, 404",
+        "/files/user/ana/private, Accept, */*, 403",
+        "/files/user/ana/private?user.name=ana, Accept, */*, 200",
+        "/files/public, Origin, http://127.0.0.1, 403",
+        "/files/public, Sec-Fetch-Site, cross-site, 403",
+        "/files/public, User-Agent, Mozilla/5.0, 403",
+        "/files/public?user.name=a%0Ab, Accept, */*, 400",
+        "/webhdfs/v1/public?op=DELETE, Accept, */*, 400",
+        "/webhdfs/v1/public?op=OPEN&offset=x, Accept, */*, 400",
+        "/webhdfs/v1/public?OP=open&length=0, Accept, */*, 200"
+    })
+    void answersWithStatus(String target, String header, String value, int expectedStatus) throws Exception {
+        assertThat(sendGet(target, header, value).statusCode()).isEqualTo(expectedStatus);
+    }
+
+    @Test
+    void servesNameWithReservedCharacters() throws Exception {
+        try (OutputStream output = hdfs.create(new Path("/a;b+c 100%?#"))) {
+            output.write(7);
+        }
+        assertThat(sendGet("/files/a;b+c%20100%25%3F%23", "Accept", "*/*").body())
+                .containsExactly(7);
+    }
+
+    @Test
+    void refusesUnknownHostName() throws IOException {
+        assertThat(sendRawRequest("HEAD /files/public HTTP/1.1\r\nHost: other.example.org\r\n\r\n"))
+                .startsWith("HTTP/1.1 403");
+        assertThat(sendRawRequest("HEAD /files/public HTTP/1.1\r\nHost: DATA.example.org:80\r\n\r\n"))
+                .startsWith("HTTP/1.1 200")
+                .contains("Content-Length: 2500000");
+    }
+
+    @Test
+    void interruptedUploadLeavesOldFile() throws IOException {
+        Path file = new Path("/user/ana/upload/file");
+        try (OutputStream output = webHdfs.create(file)) {
+            output.write(CONTENT);
+        }
+        sendRawRequest("PUT /webhdfs/v1" + file + "?op=CREATE&overwrite=true&data=true&user.name=ana HTTP/1.1\r\n"
+                + "Host: localhost\r\nContent-Length: 100\r\n\r\npartial");
+        assertThat(hdfs.listStatus(file.getParent()))
+                .extracting(FileStatus::getLen)
+                .containsExactly((long) CONTENT.length);
+    }
+
+    @Test
+    void pythonAndSamtoolsWorkThroughFailoverAndColdRestart() throws Exception {
+        assumeTrue(
+                System.getenv("CI") != null
+                        || new ProcessBuilder(
+                                                "sh",
+                                                "-c",
+                                                "command -v samtools && python3 -c 'import aiohttp, fsspec, hdfs'")
+                                        .start()
+                                        .waitFor()
+                                == 0,
+                "samtools or Python's aiohttp, fsspec and hdfs packages are missing");
+        java.nio.file.Path script = java.nio.file.Path.of(
+                HttpGatewayIT.class.getResource("http_clients.py").toURI());
+        java.nio.file.Path stopFile = directory.resolve("stop");
+        try (ChildProcess clients = ChildProcess.start(
+                List.of("python3", script.toString(), Integer.toString(gateway.getPort()), stopFile.toString()),
+                directory.resolve("clients", "log"))) {
+            awaitNextRounds(clients);
+            cluster.kill(cluster.getActiveServerName());
+            awaitNextRounds(clients);
+            cluster.kill(cluster.getActiveServerName());
+            cluster.restart("metadata-0", "metadata-1");
+            awaitNextRounds(clients);
+            Files.createFile(stopFile);
+            clients.awaitSuccess(TIMEOUT);
+        }
+    }
+
+    private static void awaitNextRounds(ChildProcess clients) throws Exception {
+        long finishedCount = clients.readLog()
+                .lines()
+                .filter(line -> line.startsWith("finished round"))
+                .count();
+        clients.awaitOutput("finished round " + (finishedCount + 1), TIMEOUT);
+    }
+
+    private static HttpResponse<byte[]> sendGet(String target, String header, String value) throws Exception {
+        return http.send(
+                HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + gateway.getPort() + target))
+                        .header(header, value)
+                        .build(),
+                HttpResponse.BodyHandlers.ofByteArray());
+    }
+
+    private static String sendRawRequest(String request) throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.getPort())) {
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+            socket.shutdownOutput();
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
+        }
+    }
+}
