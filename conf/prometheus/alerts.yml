@@ -7,6 +7,15 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "No metadata server is active. Check that a majority of journal nodes is up."}
+      - alert: KeelfsActiveImpaired
+        expr: keelfs_impaired == 1 and keelfs_active == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The active server is impaired, and no standby does better. 'keelfs admin status' names the cause."}
+      - alert: KeelfsRepeatedElections
+        expr: delta(keelfs_epoch[15m]) > 3 and keelfs_active == 1
+        labels: {severity: warning}
+        annotations: {summary: "The active role keeps moving. The servers' logs give the reason for each handover."}
       - alert: KeelfsStuckInSafeMode
         expr: keelfs_safe_mode == 1 and keelfs_active == 1
         for: 2m

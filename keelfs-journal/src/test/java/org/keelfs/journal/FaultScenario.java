@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.keelfs.journal.client.Journal;
+import org.keelfs.journal.proto.ServerHealth;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNetwork;
 import org.keelfs.sim.SimulatedNode;
@@ -21,7 +23,7 @@ import org.keelfs.sim.Simulation;
  */
 final class FaultScenario {
     private static final int FAULT_COUNT = 40;
-    private static final int FAULT_KIND_COUNT = 43;
+    private static final int FAULT_KIND_COUNT = 46;
 
     private final SimulatedJournal cluster;
     private final Simulation simulation;
@@ -135,8 +137,21 @@ final class FaultScenario {
             case 32 -> choose(cluster.serverMachines).getDisk().failOperations(Path.of("/"));
             case 33 -> delayAppendsAcrossElection();
             case 34 -> corruptRunningNodeBeforeElection(journalIndex);
+            case 35, 36 -> stallApplyThread(random.nextInt(cluster.serverMachines.size()));
+            case 37 -> node.setSendDelay(Duration.ofMillis(random.nextInt(600)));
             default -> repartition();
         }
+    }
+
+    /** Plays the watchdog, which may notice the stall. */
+    private void stallApplyThread(int serverIndex) {
+        Duration duration = Duration.ofMillis(random.nextInt(3000));
+        cluster.serverMachines.get(serverIndex).stallEventLoop("apply", duration);
+        Journal journal = cluster.getServer(serverIndex).getJournal();
+        journal.setHealth(ServerHealth.newBuilder()
+                .setStuckThread(random.nextInt(4) == 0 ? "" : "apply")
+                .build());
+        simulation.schedule(duration, () -> journal.setHealth(ServerHealth.getDefaultInstance()));
     }
 
     /** Splits all nodes into two sides, and may lose the messages that the previous split has held back. */
@@ -154,6 +169,7 @@ final class FaultScenario {
         network.heal();
         for (SimulatedNode node : simulation.getNodes()) {
             node.resume();
+            node.setSendDelay(Duration.ZERO);
             node.getDisk().clearFaults();
             // Disarms a pending crash.
             node.crashAfterDiskOperations(Integer.MAX_VALUE);

@@ -18,13 +18,16 @@ import org.keelfs.metadata.admin.proto.RepairProgress;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.StartPhase;
 import org.keelfs.metadata.admin.proto.StatusRequest;
+import org.keelfs.metadata.health.HealthMonitor;
 
 /** The endpoints of a metadata server. All of them show what {@code keelfs admin status} shows. */
 public final class MetadataMonitor implements NodeMonitor {
     private final AdminService adminService;
     private final Supplier<RpcStatistics> rpcStatistics;
+    private final HealthMonitor health;
 
-    public MetadataMonitor(AdminService adminService, Supplier<RpcStatistics> rpcStatistics) {
+    public MetadataMonitor(AdminService adminService, Supplier<RpcStatistics> rpcStatistics, HealthMonitor health) {
+        this.health = health;
         this.adminService = adminService;
         this.rpcStatistics = rpcStatistics;
     }
@@ -32,6 +35,11 @@ public final class MetadataMonitor implements NodeMonitor {
     /** A ready server either serves changes, or could at once if it were elected. */
     @Override
     public Optional<String> findUnreadyReason() throws IOException {
+        // First, because the status needs the apply thread.
+        Optional<String> impairment = health.findImpairment();
+        if (impairment.isPresent()) {
+            return impairment;
+        }
         ServerStatus status = getStatus(false);
         if (status.getSafeMode()) {
             return Optional.of(StatusText.formatProgress(status));
@@ -60,6 +68,10 @@ public final class MetadataMonitor implements NodeMonitor {
                         "active",
                         "Whether this server is the active one.",
                         status.getRole() == ServerStatus.Role.ACTIVE)
+                .addGauge(
+                        "impaired",
+                        "Whether this server cannot serve normally.",
+                        !status.getImpairment().isEmpty())
                 .addGauge("epoch", "The journal epoch, which every election raises.", status.getEpoch())
                 .addGauge(
                         "applied_transaction",

@@ -99,7 +99,8 @@ public final class MetadataServerCommand extends NodeCommand {
         rpcServer.closeListenerFirstOnExit();
         runtime.getWorkerPool("class-initializer", 1).execute(AotCache::initializeClasses);
         runtime.getWorkerPool("warm-up", 1).execute(() -> warmUp(server, new ClientPathWarmUp(runtime, rpcEventLoops)));
-        return new MetadataMonitor(server.getAdminService(), rpcServer::getStatistics);
+        rpcEventLoops.forEach(server.getHealthMonitor()::watchNetworkThread);
+        return new MetadataMonitor(server.getAdminService(), rpcServer::getStatistics, server.getHealthMonitor());
     }
 
     /**

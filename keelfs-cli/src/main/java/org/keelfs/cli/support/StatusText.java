@@ -15,6 +15,9 @@ public final class StatusText {
 
     public static String format(ServerStatus status) {
         List<List<String>> rows = new ArrayList<>();
+        if (!status.getImpairment().isEmpty()) {
+            rows.add(List.of("Impaired", status.getServer() + ": " + status.getImpairment()));
+        }
         rows.add(List.of("Safe mode", formatSafeMode(status)));
         if (status.getSafeMode()) {
             status.getExitConditionsList().forEach(condition -> rows.add(List.of("", formatCondition(condition))));

@@ -3,6 +3,7 @@ package org.keelfs.core.netty;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -15,6 +16,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.ClusterSettings;
@@ -150,6 +152,12 @@ public final class ProcessRuntime implements NodeRuntime, Clock, AutoCloseable {
         outcome.join().ifPresent(failure -> {
             throw failure;
         });
+    }
+
+    @Override
+    public LongSupplier getThreadCpuClock() {
+        long threadId = Thread.currentThread().threadId();
+        return () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.keelfs.core.runtime;
 
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.net.Network;
@@ -42,6 +43,11 @@ public interface NodeRuntime {
      */
     default void runUntilStalled(Executor pool, Runnable task) {
         task.run();
+    }
+
+    /** Returns a source, for any thread, of the processor time in nanoseconds that the calling thread has used. */
+    default LongSupplier getThreadCpuClock() {
+        return () -> 0;
     }
 
     /** Returns the number of processors to divide parallel work among. */

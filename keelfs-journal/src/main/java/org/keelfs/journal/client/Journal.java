@@ -1,12 +1,15 @@
 package org.keelfs.journal.client;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 import java.util.OptionalInt;
+import org.keelfs.journal.proto.ServerHealth;
 
 /**
  * A metadata server's view of the replicated log. {@link JournalClient#start} creates one.
  *
- * <p>Every method must be called on the client's event loop. No method calls the {@link JournalListener}, or an action,
+ * <p>A method must be called on the server's event loop, unless it says otherwise.
+ * No method calls the {@link JournalListener}, or an action,
  * before it returns. Transaction ids start at 1 and ascend; the first id of each epoch carries no record.
  */
 public interface Journal extends AutoCloseable {
@@ -76,6 +79,15 @@ public interface Journal extends AutoCloseable {
 
     /** Returns whether a journal node hears from a standby that has caught up with the log. */
     boolean hasStandby();
+
+    /**
+     * Tells the other servers how well this one can serve. While another does clearly better, this one hands the active role over
+     * (invariant I15). Thread-safe.
+     */
+    void setHealth(ServerHealth health);
+
+    /** Describes what keeps this server from serving normally, in any role. Thread-safe. */
+    Optional<String> findImpairment();
 
     JournalStatus getStatus();
 

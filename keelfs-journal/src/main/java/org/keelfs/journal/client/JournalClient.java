@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.proto.ServerHealth;
 
 /**
  * Connects the server's event loop to a {@link RoleMachine} on the journal's own. Heartbeats, elections and sockets therefore
@@ -85,6 +87,16 @@ public final class JournalClient implements Journal {
     @Override
     public void setFeatureVersion(int version) {
         journalLoop.execute(() -> roles.setFeatureVersion(version));
+    }
+
+    @Override
+    public void setHealth(ServerHealth health) {
+        journalLoop.execute(() -> roles.setHealth(health));
+    }
+
+    @Override
+    public Optional<String> findImpairment() {
+        return roles.findImpairment();
     }
 
     @Override

@@ -31,8 +31,6 @@ final class QuorumWriter {
     /** Further records wait for the next round, so batches grow with load. */
     private static final int MAX_GATES_IN_FLIGHT = 3;
 
-    private static final int MAX_ROUNDS_IN_FLIGHT = 8;
-
     /** How long the slowest node is awaited before the watermark is saved instead. A healthy node answers sooner. */
     private static final Duration WATERMARK_DELAY = Duration.ofMillis(1);
 
@@ -230,7 +228,7 @@ final class QuorumWriter {
     }
 
     private void flush() {
-        if (closed || round - confirmedRound >= MAX_ROUNDS_IN_FLIGHT) {
+        if (closed) {
             return;
         }
         if (gates.size() < MAX_GATES_IN_FLIGHT && (!pendingRecords.isEmpty() || !pendingActions.isEmpty())) {

@@ -6,5 +6,8 @@ import org.keelfs.journal.protocol.LinkObserver;
 interface Role extends LinkObserver {
     default void onWatermarkSaved() {}
 
+    /** Gives up the epoch, if this role holds one and is not already doing so. */
+    default void handOver(HandoverPolicy.Successor successor) {}
+
     default void advance() {}
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
@@ -18,6 +19,7 @@ import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.proto.Promise;
 import org.keelfs.journal.proto.Resign;
+import org.keelfs.journal.proto.ServerHealth;
 import org.keelfs.journal.protocol.LinkObserver;
 import org.keelfs.journal.protocol.LogProtocol;
 import org.keelfs.journal.protocol.LogReader;
@@ -31,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves a metadata server through its roles, each of which is one inner class. Confined to the journal's event loop, except for
- * {@link #getStatus} and {@link #hasStandby}.
+ * {@link #getStatus}, {@link #hasStandby} and {@link #findImpairment}.
  */
 final class RoleMachine {
     private static final Logger LOG = LoggerFactory.getLogger(RoleMachine.class);
@@ -48,6 +50,8 @@ final class RoleMachine {
     private final LogReader reader;
     private final Tailer tailer;
     private final CandidacyPolicy candidacy;
+    private final HealthExchange health;
+    private final HandoverPolicy handover = new HandoverPolicy();
     private Role role = new Inactive();
     private int featureVersion = FeatureVersion.V1;
     private Readiness readiness = Readiness.NOT_ELIGIBLE;
@@ -55,6 +59,7 @@ final class RoleMachine {
     private long tickCount;
     private volatile JournalStatus status;
     private volatile boolean standbyPresent;
+    private volatile Optional<String> impairment = Optional.empty();
 
     RoleMachine(
             NodeRuntime runtime,
@@ -76,6 +81,7 @@ final class RoleMachine {
         reader = new LogReader(links);
         tailer = new Tailer(reader, listener, this::advanceRole, this::handleTailingFailure);
         candidacy = new CandidacyPolicy(links, serverIndex, runtime.createRandom());
+        health = new HealthExchange(runtime.getClock(), links, serverIndex);
         status = createStatus();
     }
 
@@ -106,6 +112,15 @@ final class RoleMachine {
         featureVersion = version;
     }
 
+    void setHealth(ServerHealth localHealth) {
+        boolean wasStuck = health.isStuck();
+        health.setLocalHealth(localHealth);
+        if (health.isStuck() != wasStuck) {
+            links.sendHeartbeats();
+            handOverIfDue();
+        }
+    }
+
     void resign(int successorIndex) {
         if (role instanceof Active active) {
             LOG.info("Handing epoch {} over to metadata-{}", active.writer.getEpoch(), successorIndex);
@@ -116,6 +131,10 @@ final class RoleMachine {
     /** Returns the status as of the last report or tick. */
     JournalStatus getStatus() {
         return status;
+    }
+
+    Optional<String> findImpairment() {
+        return impairment;
     }
 
     boolean hasStandby() {
@@ -130,6 +149,38 @@ final class RoleMachine {
         watermark.close();
         tailer.close();
         links.close();
+    }
+
+    private void checkHealth() {
+        ServerHealth own = health.getOwnHealth(getRank());
+        Optional<HandoverPolicy.Successor> successor = HandoverPolicy.findSuccessor(own, health.getPeers());
+        impairment = successor.map(HandoverPolicy.Successor::reason).or(() -> Impairments.findImpairment(own));
+        if (role instanceof WritingRole) {
+            handover.onTick(own, successor.isPresent());
+            handOverIfDue();
+        }
+    }
+
+    private void handOverIfDue() {
+        ServerHealth own = health.getOwnHealth(getRank());
+        HandoverPolicy.findSuccessor(own, health.getPeers())
+                .filter(successor -> handover.isHandoverDue(own, successor))
+                .ifPresent(role::handOver);
+    }
+
+    private int getRank() {
+        if (!caughtUp || !isEligible()) {
+            return 0;
+        }
+        return (health.isStuck() ? Readiness.ELIGIBLE : readiness).getRank();
+    }
+
+    private void releaseEpoch(QuorumWriter writer, OptionalInt successorIndex) {
+        writer.close();
+        Resign.Builder resign = Resign.newBuilder().setEpoch(writer.getEpoch()).setCommitted(writer.getCommitted());
+        successorIndex.ifPresent(resign::setSuccessorIndex);
+        LogRequest request = LogRequest.newBuilder().setResign(resign).build();
+        links.getAll().forEach(link -> link.send(request));
     }
 
     private void publishStatus() {
@@ -313,6 +364,7 @@ final class RoleMachine {
             batches.add(Positions.startBatch(election.getEpoch(), best)
                     .addRecords(ByteString.EMPTY)
                     .build());
+            handover.onEpochWon();
             role = new Elected(new QuorumWriter(eventLoop, links, watermark, batches, election.getVoters()), batches);
         }
     }
@@ -325,6 +377,13 @@ final class RoleMachine {
         Elected(QuorumWriter writer, List<Batch> batches) {
             super(writer);
             this.batches = batches;
+        }
+
+        @Override
+        public void handOver(HandoverPolicy.Successor successor) {
+            handover.onHandover();
+            releaseEpoch(writer, OptionalInt.of(successor.health().getServerIndex()));
+            abandonElection(writer.getEpoch(), successor.reason());
         }
 
         @Override
@@ -365,6 +424,13 @@ final class RoleMachine {
             }
         }
 
+        @Override
+        public void handOver(HandoverPolicy.Successor successor) {
+            LOG.warn("This server is impaired: {}", successor.reason());
+            handover.onHandover();
+            resign(successor.health().getServerIndex());
+        }
+
         void demote(OptionalInt successorIndex) {
             Demoted demoted = new Demoted(writer, successorIndex);
             role = demoted;
@@ -390,16 +456,12 @@ final class RoleMachine {
 
         @Override
         public void advance() {
-            if (!(lastRecordSubmitted && writer.isIdle()) && writer.canCommit()) {
+            boolean drained = (lastRecordSubmitted || health.isStuck()) && writer.isIdle();
+            if (!drained && writer.canCommit()) {
                 return;
             }
             Position committed = writer.getCommitted();
-            writer.close();
-            Resign.Builder resign =
-                    Resign.newBuilder().setEpoch(writer.getEpoch()).setCommitted(committed);
-            successorIndex.ifPresent(resign::setSuccessorIndex);
-            LogRequest request = LogRequest.newBuilder().setResign(resign).build();
-            links.getAll().forEach(link -> link.send(request));
+            releaseEpoch(writer, successorIndex);
             tailer.skipTo(committed);
             Role inactive = new Inactive();
             role = inactive;
@@ -419,8 +481,9 @@ final class RoleMachine {
                     .setServerIndex(serverIndex)
                     .setFeatureVersion(featureVersion)
                     .setProcessId(processId)
-                    .setRank(caughtUp && isEligible() ? readiness.getRank() : 0)
+                    .setRank(getRank())
                     .setWatermark(watermark.getCurrent()));
+            health.completeHeartbeat(heartbeat);
         }
 
         @Override
@@ -431,6 +494,7 @@ final class RoleMachine {
             watermark.onTick();
             candidacy.onTick();
             role.onTick();
+            checkHealth();
             publishStatus();
             advanceRole();
         }
@@ -442,6 +506,7 @@ final class RoleMachine {
                 throw runtime.halt(LogProtocol.describeDuplicate("metadata-" + serverIndex, link.getReport()));
             }
             watermark.completeFrom(links);
+            health.onReport(link);
             role.onReport(link);
             publishStatus();
             advanceRole();

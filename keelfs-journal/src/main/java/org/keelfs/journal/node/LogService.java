@@ -134,7 +134,11 @@ final class LogService {
         } else if (heartbeat.getClaimedEpoch() > 0) {
             writerMonitor.setWriter(session);
         }
-        sendReport(session);
+        NodeReport.Builder report = createReport(session);
+        if (heartbeat.hasSendNanos()) {
+            report.setEchoedNanos(heartbeat.getSendNanos());
+        }
+        session.send(LogReply.newBuilder().setReport(report));
     }
 
     private void handlePrepare(Session session, Prepare prepare) {
@@ -213,14 +217,16 @@ final class LogService {
     }
 
     private void broadcastReport() {
-        sessions.stream().filter(Session::isMetadataServer).forEach(this::sendReport);
+        sessions.stream()
+                .filter(Session::isMetadataServer)
+                .forEach(session -> session.send(LogReply.newBuilder().setReport(createReport(session))));
     }
 
-    private void sendReport(Session session) {
+    private NodeReport.Builder createReport(Session session) {
         NodeReport.Builder report = replica.createReport();
         writerMonitor.completeReport(report);
         watermarks.completeReport(report);
         processes.completeReport(report, session);
-        session.send(LogReply.newBuilder().setReport(report));
+        return report;
     }
 }

@@ -3,6 +3,7 @@ package org.keelfs.journal.node;
 import org.keelfs.core.net.Connection;
 import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.proto.LogReply;
+import org.keelfs.journal.proto.ServerHealth;
 import org.keelfs.journal.protocol.Ticks;
 
 /** A journal node's end of one log connection. */
@@ -74,6 +75,13 @@ final class Session {
     /** Excludes the sender from elections until its next heartbeat. */
     void clearRank() {
         heartbeat = heartbeat.toBuilder().clearRank().build();
+    }
+
+    ServerHealth getHealth() {
+        return heartbeat.getHealth().toBuilder()
+                .setServerIndex(getServerIndex())
+                .setRank(getRank())
+                .build();
     }
 
     int getRank() {

@@ -63,15 +63,19 @@ final class WriterMonitor {
                                     && session.isLive()
                                     && session.getServerIndex() != writerIndex));
         }
+        sessions.stream().filter(WriterMonitor::isElectable).forEach(session -> report.addServers(session.getHealth()));
         if (tickCount >= STARTUP_TICK_COUNT) {
             sessions.stream()
-                    .filter(session ->
-                            session.getRank() > 0 && session.getSilentTickCount() < Ticks.PER_ELECTION_TIMEOUT / 2)
+                    .filter(WriterMonitor::isElectable)
                     .max(Comparator.comparing(this::isSuccessor)
                             .thenComparingInt(Session::getRank)
                             .thenComparingInt(session -> -session.getServerIndex()))
                     .ifPresent(session -> report.setPreferredIndex(session.getServerIndex()));
         }
+    }
+
+    private static boolean isElectable(Session session) {
+        return session.getRank() > 0 && session.getSilentTickCount() < Ticks.PER_ELECTION_TIMEOUT / 2;
     }
 
     private boolean isSuccessor(Session session) {

@@ -71,6 +71,10 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
         return isResponsive() && !refused && report.getRestoreEpoch() == links.getRestoreEpoch();
     }
 
+    public int getSilentTickCount() {
+        return silentTickCount;
+    }
+
     public boolean isVoting() {
         return isReachable() && report.getVoting();
     }

@@ -17,10 +17,14 @@ import org.keelfs.journal.checkpoint.CheckpointClient;
 import org.keelfs.metadata.admin.AdminDispatcher;
 import org.keelfs.metadata.admin.AdminListener;
 import org.keelfs.metadata.admin.AdminService;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.checkpoint.CheckpointStore;
 import org.keelfs.metadata.checkpoint.ChunkCache;
 import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.health.HealthMonitor;
 import org.keelfs.metadata.server.StartTimeline.Milestone;
 import org.keelfs.metadata.table.TableMemory;
 import org.slf4j.Logger;
@@ -41,6 +45,7 @@ public final class MetadataServer implements AutoCloseable {
     private final ChunkCache chunkCache;
     private final CheckpointClient checkpointClient;
     private final StartTimeline timeline;
+    private final HealthMonitor healthMonitor;
     private final CallDispatcher callDispatcher;
     private final AdminDispatcher adminDispatcher;
     private final Listener adminListener;
@@ -72,6 +77,9 @@ public final class MetadataServer implements AutoCloseable {
                 runtime.getClock(),
                 () -> getInstance().getRoute());
         adminDispatcher = new AdminDispatcher(context.getApplyLoop(), operations.createAnyRoleHandlers());
+        healthMonitor =
+                new HealthMonitor(runtime, context.configuration(), context.serverIndex(), context.getApplyLoop());
+        List.of("apply", "reply").forEach(healthMonitor::watchEventLoop);
         instance = new ServerInstance(this, context, memoryFactory.get());
         adminListener = AdminListener.listen(runtime, context.getAddress(), adminDispatcher);
         instance.load();
@@ -96,7 +104,18 @@ public final class MetadataServer implements AutoCloseable {
 
     /** Thread-safe. */
     public ClientService getClientService() {
-        return callDispatcher;
+        return new ClientService() {
+            @Override
+            public <R> void submit(CallContext callContext, ClientRequest<R> request, Reply<R> reply) {
+                healthMonitor.recordCall(callContext);
+                callDispatcher.submit(callContext, request, reply);
+            }
+        };
+    }
+
+    /** Thread-safe. */
+    public HealthMonitor getHealthMonitor() {
+        return healthMonitor;
     }
 
     /** Thread-safe. */
@@ -121,6 +140,7 @@ public final class MetadataServer implements AutoCloseable {
     @Override
     public void close() {
         adminListener.close();
+        healthMonitor.close();
         instance.close();
         checkpointClient.close();
         try {

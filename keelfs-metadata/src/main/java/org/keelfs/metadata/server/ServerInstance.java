@@ -86,6 +86,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
                 context.serverIndex(),
                 context.dataDirectory(),
                 this);
+        server.getHealthMonitor().monitorState(journal, state.roster(), standingServices.getLiveness());
         state.features().getVersion().addListener(() -> context.getApplyLoop().execute(this::publishFeatureVersion));
     }
 

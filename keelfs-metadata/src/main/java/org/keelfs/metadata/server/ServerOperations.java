@@ -62,6 +62,7 @@ final class ServerOperations {
         if (checkpoints != null) {
             status.setRole(getLoadedRole(instance)).setCheckpointTransactionId(checkpoints.getNewestTransactionId());
         }
+        instance.getJournal().findImpairment().ifPresent(status::setImpairment);
         fillJournal(status, instance.getJournal().getStatus());
         server.getTimeline().getMilestones().entrySet().stream()
                 .sorted(Map.Entry.comparingByValue())

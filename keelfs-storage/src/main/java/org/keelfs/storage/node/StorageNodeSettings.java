@@ -3,11 +3,11 @@ package org.keelfs.storage.node;
 import java.time.Duration;
 import java.util.List;
 import org.keelfs.core.config.ConfigKey;
+import org.keelfs.core.config.HeartbeatSettings;
 
 /** The settings of a storage node's control plane. */
 public final class StorageNodeSettings {
-    public static final ConfigKey<Duration> HEARTBEAT_INTERVAL = ConfigKey.ofPositiveDuration(
-            "storage.heartbeat-interval", "1s", "The time between heartbeats to each metadata server.");
+    public static final ConfigKey<Duration> HEARTBEAT_INTERVAL = HeartbeatSettings.INTERVAL;
 
     public static final ConfigKey<Duration> DIGEST_INTERVAL = ConfigKey.ofPositiveDuration(
             "storage.digest-interval",

@@ -33,6 +33,12 @@ enum Fault {
     STALLED_THREADS,
     /** The same on every metadata server, each with its own threads. */
     STALLED_SERVER_THREADS,
+    /** One of the active's threads is stuck. */
+    STUCK_ACTIVE_THREAD,
+    /** The active is cut off from the storage nodes only, or from the clients only. */
+    PARTIAL_ISOLATION_OF_ACTIVE,
+    /** Every packet of the active is delayed. */
+    SLOW_LINK_OF_ACTIVE,
     SLOW_PROCESSOR,
     SLOW_DISK,
     CLOCK_JUMP,

@@ -117,6 +117,9 @@ final class FaultInjector {
                     PAUSE_PAST_FAILOVER,
                     ISOLATION_FROM_JOURNAL,
                     DELAYED_ORDERS,
+                    STUCK_ACTIVE_THREAD,
+                    PARTIAL_ISOLATION_OF_ACTIVE,
+                    SLOW_LINK_OF_ACTIVE,
                     DELAYED_APPENDS -> List.of(cluster.guessActiveServer());
             case EMPTY_SERVER_DISK, OLD_SERVER_DISK, CORRUPT_SERVER_DISK, PLANNED_FAILOVER -> cluster.serverMachines;
             case EMPTY_JOURNAL_DISK,
@@ -188,6 +191,17 @@ final class FaultInjector {
             }
             case STALLED_THREADS -> stallThreads(List.of(node));
             case STALLED_SERVER_THREADS -> stallThreads(cluster.serverMachines);
+            case STUCK_ACTIVE_THREAD -> {
+                node.stallEventLoop(
+                        choose(List.of("apply", "apply", "reply", "journal-client", "health")), drawDuration());
+                yield true;
+            }
+            case PARTIAL_ISOLATION_OF_ACTIVE ->
+                cutLinks(node, random.nextBoolean() ? cluster.storageMachines : List.of(cluster.clientMachine));
+            case SLOW_LINK_OF_ACTIVE ->
+                applyUntilEnd(
+                        () -> node.setSendDelay(Duration.ofMillis(random.nextInt(50, 600))),
+                        () -> node.setSendDelay(Duration.ZERO));
             case SLOW_PROCESSOR ->
                 applyUntilEnd(
                         () -> node.setEventLoopDelay(Duration.ZERO, Duration.ofMillis(4L << random.nextInt(6))),

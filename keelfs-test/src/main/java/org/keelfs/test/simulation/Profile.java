@@ -19,6 +19,7 @@ import static org.keelfs.test.simulation.Fault.MANUAL_SAFE_MODE_LEAVE;
 import static org.keelfs.test.simulation.Fault.OLD_JOURNAL_DISK_WITH_LAGGING_PEER;
 import static org.keelfs.test.simulation.Fault.OLD_SERVER_DISK;
 import static org.keelfs.test.simulation.Fault.OLD_STORAGE_DISK;
+import static org.keelfs.test.simulation.Fault.PARTIAL_ISOLATION_OF_ACTIVE;
 import static org.keelfs.test.simulation.Fault.PAUSE;
 import static org.keelfs.test.simulation.Fault.PAUSE_ACTIVE_SERVER;
 import static org.keelfs.test.simulation.Fault.PAUSE_PAST_FAILOVER;
@@ -28,10 +29,12 @@ import static org.keelfs.test.simulation.Fault.POWER_LOSS;
 import static org.keelfs.test.simulation.Fault.POWER_LOSS_DURING_WRITE;
 import static org.keelfs.test.simulation.Fault.POWER_LOSS_EVERYWHERE;
 import static org.keelfs.test.simulation.Fault.SLOW_DISK;
+import static org.keelfs.test.simulation.Fault.SLOW_LINK_OF_ACTIVE;
 import static org.keelfs.test.simulation.Fault.SLOW_PROCESSOR;
 import static org.keelfs.test.simulation.Fault.STALLED_CONNECTIONS;
 import static org.keelfs.test.simulation.Fault.STALLED_SERVER_THREADS;
 import static org.keelfs.test.simulation.Fault.STALLED_THREADS;
+import static org.keelfs.test.simulation.Fault.STUCK_ACTIVE_THREAD;
 import static org.keelfs.test.simulation.Fault.TRASH_RESTORE;
 
 import java.util.ArrayList;
@@ -89,6 +92,9 @@ enum Profile {
                     CRASH_ACTIVE_SERVER,
                     PAUSE_ACTIVE_SERVER,
                     PAUSE_PAST_FAILOVER,
+                    STUCK_ACTIVE_THREAD,
+                    PARTIAL_ISOLATION_OF_ACTIVE,
+                    SLOW_LINK_OF_ACTIVE,
                     ISOLATION_FROM_JOURNAL,
                     DELAYED_APPENDS,
                     PLANNED_FAILOVER,

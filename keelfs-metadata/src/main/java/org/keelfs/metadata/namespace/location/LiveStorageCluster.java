@@ -2,6 +2,7 @@ package org.keelfs.metadata.namespace.location;
 
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.Port;
@@ -123,6 +124,12 @@ public final class LiveStorageCluster implements StorageCluster {
 
     @Override
     public int countReconnectingNodes() {
+        if (IntStream.range(0, roster.getNodeCount()).noneMatch(liveness::isResponsive)) {
+            // The fault is more likely this server's own network, which a handover or its repair ends.
+            return (int) IntStream.range(0, roster.getNodeCount())
+                    .filter(nodeIndex -> !roster.isLost(nodeIndex))
+                    .count();
+        }
         return liveness.countReconnectingNodes(accounting);
     }
 

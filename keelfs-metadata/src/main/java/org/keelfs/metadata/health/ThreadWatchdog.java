@@ -1,0 +1,95 @@
+package org.keelfs.metadata.health;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.runtime.NodeRuntime;
+
+/**
+ * Finds a thread that runs no task, by sending each watched thread a probe. One with an overdue probe is stuck if it has used
+ * no processor time for a timeout, or has used more than any task needs. So a thread that only gets a small share of a busy
+ * processor is not stuck. Timeouts are counted in the watchdog's own checks, which a pause of the process does not advance.
+ */
+final class ThreadWatchdog {
+    static final int CHECKS_PER_TIMEOUT = 10;
+
+    /** The limit for a thread that waits in a loop of short sleeps, and so is neither idle nor busy. */
+    private static final int MAX_OVERDUE_CHECK_COUNT = 8 * CHECKS_PER_TIMEOUT;
+
+    private final NodeRuntime runtime;
+    private final List<WatchedThread> threads = new CopyOnWriteArrayList<>();
+
+    ThreadWatchdog(NodeRuntime runtime) {
+        this.runtime = runtime;
+    }
+
+    /** Watches {@code thread}, which may use {@code maxBusyTime} of processor time before it runs a new task. Thread-safe. */
+    void watchThread(String name, Executor thread, Duration maxBusyTime) {
+        threads.add(new WatchedThread(name, thread, maxBusyTime.toNanos()));
+    }
+
+    /** Returns the name of a stuck thread. One thread calls it {@link #CHECKS_PER_TIMEOUT} times in each timeout. */
+    Optional<String> checkThreads() {
+        threads.forEach(WatchedThread::check);
+        return threads.stream()
+                .filter(WatchedThread::isStuck)
+                .map(thread -> thread.name)
+                .findFirst();
+    }
+
+    private final class WatchedThread {
+        private static final long NOT_SAMPLED = -1;
+
+        private final String name;
+        private final Executor executor;
+        private final long maxBusyNanos;
+        private volatile @Nullable LongSupplier cpuClock;
+        private volatile boolean probePending;
+        private long lastCpuNanos;
+        private long busyNanos;
+        private int idleCheckCount;
+        private int overdueCheckCount;
+
+        WatchedThread(String name, Executor executor, long maxBusyNanos) {
+            this.name = name;
+            this.executor = executor;
+            this.maxBusyNanos = maxBusyNanos;
+        }
+
+        void check() {
+            if (!probePending) {
+                probePending = true;
+                lastCpuNanos = NOT_SAMPLED;
+                busyNanos = 0;
+                idleCheckCount = 0;
+                overdueCheckCount = 0;
+                executor.execute(this::runProbe);
+                return;
+            }
+            LongSupplier clock = cpuClock;
+            long cpuNanos = clock == null ? 0 : clock.getAsLong();
+            long usedNanos = lastCpuNanos == NOT_SAMPLED ? 0 : cpuNanos - lastCpuNanos;
+            lastCpuNanos = cpuNanos;
+            busyNanos += usedNanos;
+            idleCheckCount = usedNanos == 0 ? idleCheckCount + 1 : 0;
+            overdueCheckCount++;
+        }
+
+        boolean isStuck() {
+            return idleCheckCount >= CHECKS_PER_TIMEOUT
+                    || busyNanos > maxBusyNanos
+                    || overdueCheckCount >= MAX_OVERDUE_CHECK_COUNT;
+        }
+
+        private void runProbe() {
+            if (cpuClock == null) {
+                cpuClock = runtime.getThreadCpuClock();
+            }
+            probePending = false;
+        }
+    }
+}
