@@ -16,6 +16,7 @@ import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.proto.BlockTableSection;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableMemory;
+import org.keelfs.metadata.table.UndoLog;
 
 /**
  * The durable state of every block.
@@ -42,6 +43,7 @@ public final class BlockTable implements DurableState {
     private final BlockRows rows;
     private final ReplicaMap replicaMap;
     private final StampCounter stamps = new StampCounter();
+    private final UndoLog undoLog = new UndoLog();
     private final Map<Integer, Pipeline> pipelinesBySlot = new ConcurrentHashMap<>();
     private final List<BlockListener> listeners = new CopyOnWriteArrayList<>();
 
@@ -67,6 +69,29 @@ public final class BlockTable implements DurableState {
         listeners.remove(listener);
     }
 
+    /** Returns the undo log of this table and of all state that is built on it. */
+    public UndoLog getUndoLog() {
+        return undoLog;
+    }
+
+    /** Lets the undo log restore the counters to their present values. Call it at the start of a record. */
+    public void saveCountersForUndo() {
+        int oldSlotCount = slotCount;
+        int oldFirstFreeSlot = firstFreeSlot;
+        int oldLastFreeSlot = lastFreeSlot;
+        long oldBlockCount = blockCount;
+        long oldExpectedBlockCount = expectedBlockCount;
+        long oldLastStamp = stamps.getLastStamp();
+        undoLog.addAction(() -> {
+            slotCount = oldSlotCount;
+            firstFreeSlot = oldFirstFreeSlot;
+            lastFreeSlot = oldLastFreeSlot;
+            blockCount = oldBlockCount;
+            expectedBlockCount = oldExpectedBlockCount;
+            stamps.restoreLastStamp(oldLastStamp);
+        });
+    }
+
     public StampCounter getStampCounter() {
         return stamps;
     }
@@ -81,7 +106,7 @@ public final class BlockTable implements DurableState {
         return expectedBlockCount;
     }
 
-    /** Returns an upper bound on the slots in use. It never decreases. */
+    /** Returns an upper bound on the slots in use. Only an undo decreases it. */
     public int getSlotCount() {
         return slotCount;
     }
@@ -152,7 +177,7 @@ public final class BlockTable implements DurableState {
     public long allocate(int ownerInodeSlot, int replication, long previousBlockId, int[] memberNodeIndexes) {
         int slot = takeFreeSlot();
         int reuseCount = rows.getState(slot) == BlockRows.UNUSED ? 0 : rows.getReuseCount(slot) + 1;
-        replicaMap.beginRowChange(slot);
+        beginRowChange(slot);
         long stamp = stamps.issueStamp();
         rows.setReuseCount(slot, Math.max(reuseCount, stamps.getIncarnation() << REUSE_BITS));
         rows.setVersion(slot, BlockRows.OPEN, stamp, 0);
@@ -161,7 +186,7 @@ public final class BlockTable implements DurableState {
         rows.setNextSlot(slot, 0);
         long blockId = rows.getBlockId(slot);
         pipelinesBySlot.put(slot, new Pipeline(blockId, stamp, memberNodeIndexes.clone()));
-        replicaMap.endRowChange(slot);
+        endRowChange(slot);
         blockCount++;
         if (previousBlockId != NO_BLOCK) {
             link(previousBlockId, blockId);
@@ -191,28 +216,28 @@ public final class BlockTable implements DurableState {
     /** Records how much of an open block its writer has flushed. */
     public void setOpenLength(long blockId, long length) {
         int slot = requireOpenSlot(blockId);
-        replicaMap.beginRowChange(slot);
+        beginRowChange(slot);
         setVersion(slot, BlockRows.OPEN, rows.getStamp(slot), length);
-        replicaMap.endRowChange(slot);
+        endRowChange(slot);
     }
 
     /** Issues a new stamp for an open block, which invalidates no replica. */
     public long issueStamp(long blockId) {
         int slot = requireOpenSlot(blockId);
-        replicaMap.beginRowChange(slot);
+        beginRowChange(slot);
         long stamp = stamps.issueStamp();
         pipelinesBySlot.put(slot, new Pipeline(blockId, stamp, getMembers(blockId)));
-        replicaMap.endRowChange(slot);
+        endRowChange(slot);
         return stamp;
     }
 
     /** Commits an issued stamp and new members of an open block. Older replicas become stale. */
     public void commitPipeline(long blockId, long stamp, long length, int[] memberNodeIndexes) {
         int slot = requireOpenSlot(blockId);
-        replicaMap.beginRowChange(slot);
+        beginRowChange(slot);
         pipelinesBySlot.put(slot, new Pipeline(blockId, getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
         setVersion(slot, BlockRows.OPEN, stamp, length);
-        replicaMap.endRowChange(slot);
+        endRowChange(slot);
         notifyPipelineChanged(blockId, memberNodeIndexes);
     }
 
@@ -220,10 +245,10 @@ public final class BlockTable implements DurableState {
     public void close(long blockId, long stamp, long length) {
         int slot = requireOpenSlot(blockId);
         int[] memberNodeIndexes = getMembers(blockId);
-        replicaMap.beginRowChange(slot);
+        beginRowChange(slot);
         pipelinesBySlot.remove(slot);
         setVersion(slot, BlockRows.CLOSED, stamp, length);
-        replicaMap.endRowChange(slot);
+        endRowChange(slot);
         for (BlockListener listener : listeners) {
             listener.onBlockClosed(blockId, memberNodeIndexes);
         }
@@ -232,22 +257,22 @@ public final class BlockTable implements DurableState {
     /** Opens a closed block for an append, with its stamp unchanged. */
     public void reopen(long blockId, int[] memberNodeIndexes) {
         int slot = requireSlot(blockId);
-        replicaMap.beginRowChange(slot);
+        beginRowChange(slot);
         pipelinesBySlot.put(slot, new Pipeline(blockId, getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
         setVersion(slot, BlockRows.OPEN, rows.getStamp(slot), rows.getLength(slot));
-        replicaMap.endRowChange(slot);
+        endRowChange(slot);
         notifyPipelineChanged(blockId, memberNodeIndexes);
     }
 
     /** Deletes a block. The caller reads {@link #getNext} first, and unlinks the block from its predecessor. */
     public void delete(long blockId) {
         int slot = requireSlot(blockId);
-        replicaMap.beginRowChange(slot);
+        beginRowChange(slot);
         if (isOpen(blockId)) {
             pipelinesBySlot.remove(slot);
         }
         setVersion(slot, BlockRows.DELETED, rows.getStamp(slot), rows.getLength(slot));
-        replicaMap.endRowChange(slot);
+        endRowChange(slot);
         blockCount--;
         rows.setNextSlot(slot, 0);
         if ((rows.getReuseCount(slot) & REUSE_MASK) != REUSE_MASK) {
@@ -262,9 +287,9 @@ public final class BlockTable implements DurableState {
     public void declareLost(long blockId) {
         int slot = BlockId.getSlot(blockId);
         if (exists(blockId) && rows.isExpected(slot)) {
-            replicaMap.beginRowChange(slot);
+            beginRowChange(slot);
             rows.setDeclaredLost(slot);
-            replicaMap.endRowChange(slot);
+            endRowChange(slot);
             expectedBlockCount--;
         }
     }
@@ -344,6 +369,25 @@ public final class BlockTable implements DurableState {
     private void notifyPipelineChanged(long blockId, int[] memberNodeIndexes) {
         for (BlockListener listener : listeners) {
             listener.onPipelineChanged(blockId, memberNodeIndexes);
+        }
+    }
+
+    /** An undo runs backwards, so it takes the slot's lock where the change released it, and keeps every reported replica. */
+    private void beginRowChange(int slot) {
+        replicaMap.beginRowChange(slot);
+        if (undoLog.isRecording()) {
+            Pipeline oldPipeline = findPipeline(slot);
+            undoLog.addAction(() -> {
+                pipelinesBySlot.compute(slot, (_, _) -> oldPipeline);
+                replicaMap.endRowChange(slot);
+            });
+        }
+    }
+
+    private void endRowChange(int slot) {
+        replicaMap.endRowChange(slot);
+        if (undoLog.isRecording()) {
+            undoLog.addAction(() -> replicaMap.beginRowChange(slot));
         }
     }
 

@@ -86,6 +86,11 @@ public final class StampCounter {
         return stamp;
     }
 
+    /** Takes back the stamps after {@code stamp}, whose records have not committed. */
+    void restoreLastStamp(long stamp) {
+        lastStamp = stamp;
+    }
+
     List<Long> save() {
         return LongStream.concat(Arrays.stream(finalStamps), LongStream.of(lastStamp))
                 .boxed()

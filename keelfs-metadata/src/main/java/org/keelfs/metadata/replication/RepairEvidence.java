@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,13 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     }
 
     @Override
+    public void onPipelineChanged(long blockId, int[] memberNodeIndexes) {
+        saveForUndo(blockId);
+    }
+
+    @Override
     public void onBlockClosed(long blockId, int[] memberNodeIndexes) {
+        saveForUndo(blockId);
         removeNodes(blockId);
         boolean witnessing = isWitnessing();
         setWitnessedCount(blockId, witnessing ? blocks.getReplication(blockId) : 0);
@@ -85,6 +92,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
 
     @Override
     public void onReplicationChanged(long blockId, int oldReplication, int newReplication) {
+        saveForUndo(blockId);
         if (blocks.isOpen(blockId)) {
             return;
         }
@@ -98,6 +106,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
 
     @Override
     public void onBlockDeleted(long blockId) {
+        saveForUndo(blockId);
         removeNodes(blockId);
         setWitnessedCount(blockId, 0);
     }
@@ -284,6 +293,20 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         }
         IntList currentNodes = IntList.of(cluster.locations().getCurrentNodes(blockId));
         return nodeIndex -> currentNodes.contains(nodeIndex) || cluster.roster().isLost(nodeIndex);
+    }
+
+    /** As after a reload, an undone block keeps its awaited nodes and has only its proven deficit. */
+    private void saveForUndo(long blockId) {
+        if (blocks.getUndoLog().isRecording()) {
+            int[] awaited = awaitedNodes.getNodes(blockId);
+            int[] replayed = replayedMembers.getNodes(blockId);
+            blocks.getUndoLog().addAction(() -> {
+                removeNodes(blockId);
+                setWitnessedCount(blockId, 0);
+                Arrays.stream(awaited).forEach(nodeIndex -> addNode(awaitedNodes, blockId, nodeIndex));
+                Arrays.stream(replayed).forEach(nodeIndex -> addNode(replayedMembers, blockId, nodeIndex));
+            });
+        }
     }
 
     private void removeNodes(long blockId) {

@@ -34,6 +34,8 @@ public final class RowTable {
 
     private int chunkCount;
     private @Nullable TableSnapshot snapshot;
+    private @Nullable UndoLog undoLog;
+    private int undoTableIndex;
 
     /**
      * Creates an empty table.
@@ -146,8 +148,20 @@ public final class RowTable {
         snapshot = null;
     }
 
+    void setUndoLog(UndoLog log, int tableIndex) {
+        undoLog = log;
+        undoTableIndex = tableIndex;
+    }
+
+    void restoreWord(long position, long value) {
+        segment.set(LONG, prepareWrite(position, Long.BYTES), value);
+    }
+
     private long prepareWrite(long row, int offset, long byteCount) {
-        long position = row * rowBytes + offset;
+        return prepareWrite(row * rowBytes + offset, byteCount);
+    }
+
+    private long prepareWrite(long position, long byteCount) {
         for (long linePosition = position & -LINE_BYTES;
                 linePosition < position + byteCount;
                 linePosition += LINE_BYTES) {
@@ -163,6 +177,9 @@ public final class RowTable {
         }
         if (snapshot != null) {
             snapshot.preserve(position, byteCount);
+        }
+        if (undoLog != null) {
+            undoLog.addWords(undoTableIndex, segment, position, byteCount);
         }
         return position;
     }
