@@ -85,9 +85,9 @@ final class SyntheticVolume {
     /** Merges the base rows with a copy of the changes. */
     private final class Snapshot implements InventorySnapshot {
         private final long changeNumber;
-        private final int snapshotReplicaCount = replicaCount;
-        private final long[] changedIds = new long[changes.size()];
-        private final @Nullable Replica[] changedReplicas = new Replica[changes.size()];
+        private final int snapshotReplicaCount;
+        private final long[] changedIds;
+        private final @Nullable Replica[] changedReplicas;
         private int nextRow;
         private int nextChange;
 
@@ -96,11 +96,29 @@ final class SyntheticVolume {
 
         Snapshot(long changeNumber) {
             this.changeNumber = changeNumber;
+            snapshotReplicaCount = replicaCount;
+            changedIds = new long[changes.size()];
+            changedReplicas = new Replica[changes.size()];
             int changeIndex = 0;
             for (Long2ObjectMap.Entry<Optional<Replica>> change : changes.long2ObjectEntrySet()) {
                 changedIds[changeIndex] = change.getLongKey();
                 changedReplicas[changeIndex++] = change.getValue().orElse(null);
             }
+        }
+
+        private Snapshot(Snapshot original) {
+            changeNumber = original.changeNumber;
+            snapshotReplicaCount = original.snapshotReplicaCount;
+            changedIds = original.changedIds;
+            changedReplicas = original.changedReplicas;
+            nextRow = original.nextRow;
+            nextChange = original.nextChange;
+            current = original.current;
+        }
+
+        @Override
+        public InventorySnapshot copyCursor() {
+            return new Snapshot(this);
         }
 
         @Override

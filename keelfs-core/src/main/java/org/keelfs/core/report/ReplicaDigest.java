@@ -28,8 +28,16 @@ public final class ReplicaDigest {
 
     /** Adds every replica of {@code other}. */
     public void addAll(ReplicaDigest other) {
-        replicaCount += other.replicaCount;
-        hashSum += other.hashSum;
+        addSum(other.replicaCount, other.hashSum);
+    }
+
+    void addSum(long addedCount, long addedHashSum) {
+        replicaCount += addedCount;
+        hashSum += addedHashSum;
+    }
+
+    boolean matchesSum(long otherCount, long otherHashSum) {
+        return otherCount == replicaCount && otherHashSum == hashSum;
     }
 
     public long getReplicaCount() {
@@ -37,7 +45,7 @@ public final class ReplicaDigest {
     }
 
     public boolean matches(VolumeDigest digest) {
-        return digest.getReplicaCount() == replicaCount && digest.getHashSum() == hashSum;
+        return matchesSum(digest.getReplicaCount(), digest.getHashSum());
     }
 
     public VolumeDigest toMessage(String volumeId) {
@@ -50,6 +58,11 @@ public final class ReplicaDigest {
 
     private static long computeHash(long blockId, long stamp, long length, ReplicaStatus status) {
         long content = status == ReplicaStatus.REPLICA_STATUS_FINALIZED ? length : ~status.getNumber();
+        return computeHash(blockId, stamp, content);
+    }
+
+    /** {@code content} is the length of a finalized replica, and negative for any other. */
+    static long computeHash(long blockId, long stamp, long content) {
         return HashCommon.murmurHash3(blockId + stamp * STAMP_MULTIPLIER + content * CONTENT_MULTIPLIER);
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.keelfs.core.report.ReplicaBatch;
 import org.keelfs.core.report.ReplicaDigest;
+import org.keelfs.core.report.SlotGroup;
 import org.keelfs.core.report.proto.ReplicaStatus;
 
 /**
@@ -50,10 +51,7 @@ public final class ReplicaUpdater {
         ReplicaDigest batchDigest = new ReplicaDigest();
         batch.addTo(batchDigest);
         volumeDigest.addAll(batchDigest);
-        boolean skipsBlocks = !skippedBlockIds.isEmpty();
         int[] slots = new int[PREFETCH_COUNT];
-        long loadedSum = 0;
-        int coveredCount = 0;
         for (int start = 0; start < batch.size(); start += PREFETCH_COUNT) {
             int end = Math.min(start + PREFETCH_COUNT, batch.size());
             for (int index = start; index < end; index++) {
@@ -61,18 +59,40 @@ public final class ReplicaUpdater {
             }
             // Nearly every entry misses the cache twice, and misses that an atomic instruction separates do not
             // overlap.
-            loadedSum += map.prefetchSlots(slots, end - start);
-            for (int index = start; index < end; index++) {
-                if (skipsBlocks && skippedBlockIds.contains(batch.getBlockId(index))) {
-                    createReplica(volumeIndex, batch, index).removeFrom(volumeDigest);
-                } else {
-                    coveredCount += applyEntry(volumeIndex, batch, index, volumeDigest);
-                }
-            }
+            prefetchedSum = map.prefetchSlots(slots, end - start);
+            applyEntries(volumeIndex, batch, start, end, skippedBlockIds, volumeDigest);
         }
-        prefetchedSum = loadedSum;
-        map.addCoveredBlocks(coveredCount);
         return batchDigest;
+    }
+
+    /**
+     * Like {@link #applyBatch}, for the replicas that the rows of {@code group} describe. It changes nothing and returns
+     * false unless they match the group's digest. The rows are read without a lock: what matches is the node's own list,
+     * whatever changes meanwhile.
+     */
+    public boolean applyGroup(
+            int volumeIndex,
+            SlotGroup group,
+            ReplicaBatch buffer,
+            LongSet skippedBlockIds,
+            ReplicaDigest volumeDigest) {
+        int[] slots = group.getSlots();
+        for (int index = 0; index < group.size(); index++) {
+            slots[index] = locations.getMapSlot(slots[index]);
+        }
+        prefetchedSum = map.prefetchSlots(slots, group.size());
+        ReplicaDigest rowDigest = readRows(slots, group.size(), buffer);
+        if (!group.matches(rowDigest)) {
+
+            return false;
+        }
+        volumeDigest.addAll(rowDigest);
+        applyEntries(volumeIndex, buffer, 0, buffer.size(), skippedBlockIds, volumeDigest);
+        return true;
+    }
+
+    public long getLastIssuedStamp() {
+        return blocks.getStampCounter().getLastStamp();
     }
 
     /** Adds, replaces or, if its status says so, removes the replica that one volume holds of one block. */
@@ -96,6 +116,38 @@ public final class ReplicaUpdater {
         if (replaceAndUnlock(slot, map.lock(slot), removal, volumeDigest)) {
             notifyLoss(removal);
         }
+    }
+
+    private ReplicaDigest readRows(int[] slots, int slotCount, ReplicaBatch buffer) {
+        ReplicaDigest digest = new ReplicaDigest();
+        buffer.clear();
+        for (int index = 0; index < slotCount; index++) {
+            long blockId = rows.getBlockId(slots[index]);
+            long stamp = rows.getStamp(slots[index]);
+            long length = rows.getLength(slots[index]);
+            buffer.add(blockId, stamp, length, ReplicaStatus.REPLICA_STATUS_FINALIZED);
+            digest.add(blockId, stamp, length, ReplicaStatus.REPLICA_STATUS_FINALIZED);
+        }
+        return digest;
+    }
+
+    private void applyEntries(
+            int volumeIndex,
+            ReplicaBatch batch,
+            int start,
+            int end,
+            LongSet skippedBlockIds,
+            ReplicaDigest volumeDigest) {
+        boolean skipsBlocks = !skippedBlockIds.isEmpty();
+        int coveredCount = 0;
+        for (int index = start; index < end; index++) {
+            if (skipsBlocks && skippedBlockIds.contains(batch.getBlockId(index))) {
+                createReplica(volumeIndex, batch, index).removeFrom(volumeDigest);
+            } else {
+                coveredCount += applyEntry(volumeIndex, batch, index, volumeDigest);
+            }
+        }
+        map.addCoveredBlocks(coveredCount);
     }
 
     /** Returns the number of newly covered blocks that the caller has to count. */

@@ -1,7 +1,9 @@
 package org.keelfs.metadata.block;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -11,6 +13,7 @@ import org.keelfs.core.BlockId;
 import org.keelfs.core.report.FullReportChunkCodec;
 import org.keelfs.core.report.ReplicaBatch;
 import org.keelfs.core.report.ReplicaDigest;
+import org.keelfs.core.report.SlotGroup;
 import org.keelfs.core.report.proto.FullReportChunk;
 import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.metadata.table.TableMemory;
@@ -62,7 +65,8 @@ public final class ReportWarmUp {
     }
 
     private void runRounds() {
-        FullReportChunk chunk = createChunk();
+        FullReportChunk entryChunk = createChunk();
+        FullReportChunk groupChunk = createGroupChunk();
         ReplicaBatch batch = new ReplicaBatch();
         LongSet noBlockIds = new LongOpenHashSet();
         LongSet skippedBlockIds = LongOpenHashSet.of(blockIds[BLOCK_COUNT - 1]);
@@ -71,8 +75,13 @@ public final class ReportWarmUp {
             for (int index = 0; index < OVERFLOWING_VOLUMES.length; index++) {
                 int volumeIndex =
                         round % OVERFLOW_INTERVAL == 0 ? OVERFLOWING_VOLUMES[index] : index % ReplicaMap.INLINE_COUNT;
+                LongSet skipped = index == 0 ? skippedBlockIds : noBlockIds;
+                FullReportChunk chunk = round % 4 == 0 ? entryChunk : groupChunk;
                 FullReportChunkCodec.decode(chunk, batch);
-                updater.applyBatch(volumeIndex, batch, index == 0 ? skippedBlockIds : noBlockIds, new ReplicaDigest());
+                updater.applyBatch(volumeIndex, batch, skipped, new ReplicaDigest());
+                SlotGroup.decodeGroups(
+                        chunk.getSlotGroups(),
+                        group -> updater.applyGroup(volumeIndex, group, batch, skipped, new ReplicaDigest()));
             }
             clearReplicas();
         }
@@ -90,6 +99,24 @@ public final class ReportWarmUp {
                     index == 1 ? ReplicaStatus.REPLICA_STATUS_UNFINALIZED : ReplicaStatus.REPLICA_STATUS_FINALIZED);
         }
         return FullReportChunkCodec.encode("", batch);
+    }
+
+    /** The last group does not match. */
+    private FullReportChunk createGroupChunk() {
+        ByteBuffer buffer = SlotGroup.getEmptyBuffer();
+        SlotGroup group = new SlotGroup();
+        for (long blockId : blockIds) {
+            group.add(blockId, blocks.getStamp(blockId), blocks.getLength(blockId));
+            if (group.size() == BLOCK_COUNT / 6) {
+                group.encode(buffer);
+                group.clear();
+            }
+        }
+        group.add(blockIds[1], 0, 0);
+        group.encode(buffer);
+        return FullReportChunkCodec.encode("", new ReplicaBatch()).toBuilder()
+                .setSlotGroups(ByteString.copyFrom(buffer.flip()))
+                .build();
     }
 
     private void clearReplicas() {

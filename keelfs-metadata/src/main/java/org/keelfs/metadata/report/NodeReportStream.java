@@ -1,5 +1,6 @@
 package org.keelfs.metadata.report;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ProtocolViolationException;
 import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.FullReportBegin;
+import org.keelfs.core.report.proto.FullReportChunk;
 import org.keelfs.core.report.proto.FullReportRequest;
 import org.keelfs.core.report.proto.NodeReportMessage;
 import org.keelfs.core.report.proto.RecheckRequest;
@@ -124,7 +126,7 @@ final class NodeReportStream {
 
     void requestBarrier() {
         if (started && context.barrierEpoch().getAsLong() != 0) {
-            sendAcknowledgement();
+            sendAcknowledgement(IntList.of());
         }
     }
 
@@ -171,9 +173,10 @@ final class NodeReportStream {
                 getVolume(begin.getVolumeId()).beginFullReport(begin.getVerdictRequested() ? connection : null);
             }
             case FULL_REPORT_CHUNK -> {
-                getVolume(message.getFullReportChunk().getVolumeId()).applyChunk(message.getFullReportChunk());
+                FullReportChunk chunk = message.getFullReportChunk();
+                IntList mismatchedGroups = getVolume(chunk.getVolumeId()).applyChunk(chunk);
                 appliedChunkCount++;
-                sendAcknowledgement();
+                sendAcknowledgement(mismatchedGroups);
             }
             case FULL_REPORT_END -> {
                 VolumeDigest digest = message.getFullReportEnd().getDigest();
@@ -242,7 +245,7 @@ final class NodeReportStream {
                         .notifyBlockReportListeners(
                                 listener -> changes.forEach(change -> listener.onReplicaChanged(change.getBlockId()))));
         if (appliedSequence - acknowledgedSequence >= ReportProtocols.ACKNOWLEDGEMENT_CHANGE_COUNT) {
-            sendAcknowledgement();
+            sendAcknowledgement(IntList.of());
         }
     }
 
@@ -271,12 +274,14 @@ final class NodeReportStream {
                 .setFullReportRequest(FullReportRequest.newBuilder().setVolumeId(volume.getVolumeId())));
     }
 
-    private void sendAcknowledgement() {
+    private void sendAcknowledgement(IntList mismatchedGroups) {
         acknowledgedSequence = appliedSequence;
         send(ServerReportMessage.newBuilder()
                 .setAcknowledgement(ReportAcknowledgement.newBuilder()
                         .setAppliedSequence(appliedSequence)
                         .setAppliedChunkCount(appliedChunkCount)
+                        .addAllMismatchedGroups(mismatchedGroups)
+                        .setLastKnownStamp(context.updater().getLastIssuedStamp())
                         .setBarrierEpoch(context.barrierEpoch().getAsLong())));
     }
 

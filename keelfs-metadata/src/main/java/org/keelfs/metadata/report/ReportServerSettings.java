@@ -10,7 +10,7 @@ public final class ReportServerSettings {
             1,
             1,
             256,
-            "The full report chunks, of about 35 kB each, that one storage node may send ahead of the server. A larger window costs heap and garbage collection pauses, and helps only on a slow network.");
+            "The full report chunks, of about 50 kB each, that one storage node may send ahead of the server. A larger window costs heap and garbage collection pauses, and helps only on a slow network.");
 
     public static final List<ConfigKey<?>> KEYS = List.of(CHUNK_WINDOW);
 

@@ -1,13 +1,12 @@
 package org.keelfs.metadata.report;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.Connection;
-import org.keelfs.core.report.FullReportChunkCodec;
-import org.keelfs.core.report.ReplicaBatch;
 import org.keelfs.core.report.ReplicaDigest;
 import org.keelfs.core.report.proto.FullReportChunk;
 import org.keelfs.core.report.proto.ReplicaChange;
@@ -20,7 +19,6 @@ import org.keelfs.metadata.membership.VolumeAccounting.ReportState;
 
 /** Keeps the replica map equal to one volume's inventory. Used on its node's serial executor only. */
 final class VolumeReport {
-    private static final ThreadLocal<ReplicaBatch> BATCH = ThreadLocal.withInitial(ReplicaBatch::new);
 
     private enum Phase {
         /** The map may differ from the inventory, until a full report arrives. */
@@ -92,16 +90,11 @@ final class VolumeReport {
         verdictConnection = newVerdictConnection;
     }
 
-    /** Ignores the chunks of a full report that a purge has cancelled. */
-    void applyChunk(FullReportChunk chunk) {
-        if (phase == Phase.RECEIVING && fullReport != null) {
-            ReplicaBatch batch = BATCH.get();
-            FullReportChunkCodec.decode(chunk, batch);
-            fullReport.markChunk(
-                    chunk,
-                    batch,
-                    context.updater().applyBatch(volumeIndex, batch, fullReport.getChangedBlockIds(), mappedDigest));
-        }
+    /** Ignores the chunks of a full report that a purge has cancelled. Returns the mismatched slot groups. */
+    IntList applyChunk(FullReportChunk chunk) {
+        return phase == Phase.RECEIVING && fullReport != null
+                ? fullReport.applyChunk(chunk, context.updater(), volumeIndex, mappedDigest)
+                : IntList.of();
     }
 
     /** Returns false if the node has to send another full report, because this one is damaged or the map has more replicas. */
@@ -181,7 +174,7 @@ final class VolumeReport {
             return;
         }
         LongSet unmarkedBlockIds = new LongOpenHashSet(mappedBlockIds);
-        marks.removeMarkedBlocks(unmarkedBlockIds, BATCH.get());
+        marks.removeMarkedBlocks(unmarkedBlockIds);
         for (long blockId : unmarkedBlockIds.toLongArray()) {
             Replica removal = new Replica(volumeIndex, blockId, 0, 0, ReplicaStatus.REPLICA_STATUS_REMOVED);
             // A lagging server can replay a loss and its return together. The replicas may then be newer than the loss.

@@ -13,6 +13,9 @@ public interface InventorySnapshot {
     /** Moves to the next replica, or to the first on the first call. Returns false at the end. */
     boolean advance();
 
+    /** Returns an independent cursor at the same position, in constant time. */
+    InventorySnapshot copyCursor();
+
     long getBlockId();
 
     long getGenerationStamp();

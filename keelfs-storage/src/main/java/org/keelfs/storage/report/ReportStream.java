@@ -8,12 +8,10 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ProtocolViolationException;
-import org.keelfs.core.report.FullReportChunkCodec;
-import org.keelfs.core.report.ReplicaBatch;
 import org.keelfs.core.report.ReplicaDigest;
 import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.FullReportBegin;
-import org.keelfs.core.report.proto.FullReportEnd;
+import org.keelfs.core.report.proto.FullReportChunk;
 import org.keelfs.core.report.proto.NodeReportMessage;
 import org.keelfs.core.report.proto.RecheckRequest;
 import org.keelfs.core.report.proto.ReplicaChanges;
@@ -31,15 +29,12 @@ import org.keelfs.storage.replica.VolumeStatus;
  * incremental report waits behind at most one window of chunks.
  */
 final class ReportStream {
-    private static final ThreadLocal<ReplicaBatch> BATCH = ThreadLocal.withInitial(ReplicaBatch::new);
 
     /**
      * A message that describes a volume as of one change. It is sent directly after that change, so the server never sees
      * a replica go back to an earlier state.
      */
     private record Marker(long sequence, NodeReportMessage message) {}
-
-    private record RunningFullReport(int volumeIndex, InventorySnapshot cursor, ReplicaDigest digest) {}
 
     private final ReportContext context;
     private final Connection<NodeReportMessage> connection;
@@ -49,7 +44,8 @@ final class ReportStream {
     private final boolean hasWireVersion2;
     private final Queue<Marker> markers = new ArrayDeque<>();
     private final BitSet volumesNeedingFullReport = new BitSet();
-    private @Nullable RunningFullReport fullReport;
+    private @Nullable FullReportWriter fullReport;
+    private long lastKnownStamp = Long.MAX_VALUE;
     private long sentSequence;
     private long appliedSequence;
     private long sentChunkCount;
@@ -108,6 +104,10 @@ final class ReportStream {
                 appliedSequence =
                         Math.clamp(message.getAcknowledgement().getAppliedSequence(), appliedSequence, sentSequence);
                 appliedChunkCount = message.getAcknowledgement().getAppliedChunkCount();
+                lastKnownStamp = message.getAcknowledgement().getLastKnownStamp();
+                if (fullReport != null) {
+                    fullReport.handleAcknowledgement(message.getAcknowledgement());
+                }
                 queueBarrier(message.getAcknowledgement().getBarrierEpoch());
             }
             case FULL_REPORT_REQUEST ->
@@ -124,7 +124,7 @@ final class ReportStream {
 
     /** Queues a full report of a serving volume, or the absence or failure of another. */
     void announceVolume(VolumeStatus volume) {
-        if (fullReport != null && fullReport.volumeIndex() == volume.volumeIndex()) {
+        if (fullReport != null && fullReport.getVolumeIndex() == volume.volumeIndex()) {
             fullReport = null;
         }
         volumesNeedingFullReport.set(volume.volumeIndex(), volume.state().isServing());
@@ -167,8 +167,18 @@ final class ReportStream {
 
     void sendAvailable() {
         while (sendChangesAndMarkers()) {
-            if (fullReport != null && sentChunkCount - appliedChunkCount < chunkWindow) {
-                sendChunk(fullReport);
+            if (fullReport != null && fullReport.isFinished()) {
+                connection.send(NodeReportMessage.newBuilder()
+                        .setFullReportEnd(fullReport.createEnd())
+                        .build());
+                fullReport = null;
+            } else if (fullReport != null
+                    && fullReport.hasChunk()
+                    && sentChunkCount - appliedChunkCount < chunkWindow) {
+                FullReportChunk chunk = fullReport.createChunk(
+                        ++sentChunkCount, hasWireVersion2 ? lastKnownStamp : FullReportWriter.NO_GROUPS);
+                connection.send(
+                        NodeReportMessage.newBuilder().setFullReportChunk(chunk).build());
             } else if (fullReport == null && !volumesNeedingFullReport.isEmpty()) {
                 beginFullReport(volumesNeedingFullReport.nextSetBit(0));
             } else {
@@ -208,41 +218,13 @@ final class ReportStream {
         volumesNeedingFullReport.clear(volumeIndex);
         InventorySnapshot cursor = takeSnapshot(volumeIndex);
         if (cursor != null) {
-            fullReport = new RunningFullReport(volumeIndex, cursor, new ReplicaDigest());
+            fullReport = new FullReportWriter(volumeIndex, getVolumeId(volumeIndex), cursor);
             queueMarker(
                     cursor.getChangeNumber(),
                     NodeReportMessage.newBuilder()
                             .setFullReportBegin(FullReportBegin.newBuilder()
                                     .setVolumeId(getVolumeId(volumeIndex))
                                     .setVerdictRequested(!context.readGate().isValidated(volumeIndex))));
-        }
-    }
-
-    private void sendChunk(RunningFullReport running) {
-        InventorySnapshot cursor = running.cursor();
-        ReplicaBatch batch = BATCH.get();
-        batch.clear();
-        while (!batch.isFull() && cursor.advance()) {
-            batch.add(
-                    cursor.getBlockId(),
-                    cursor.getGenerationStamp(),
-                    cursor.getLength(),
-                    ReportMessages.toStatus(cursor.getState()));
-        }
-        String volumeId = getVolumeId(running.volumeIndex());
-        if (batch.size() > 0) {
-            batch.addTo(running.digest());
-            connection.send(NodeReportMessage.newBuilder()
-                    .setFullReportChunk(FullReportChunkCodec.encode(volumeId, batch))
-                    .build());
-            sentChunkCount++;
-        }
-        if (!batch.isFull()) {
-            connection.send(NodeReportMessage.newBuilder()
-                    .setFullReportEnd(FullReportEnd.newBuilder()
-                            .setDigest(running.digest().toMessage(volumeId)))
-                    .build());
-            fullReport = null;
         }
     }
 

@@ -174,6 +174,15 @@ final class ReplicaTable {
         }
 
         @Override
+        public InventorySnapshot copyCursor() {
+            Snapshot copy = new Snapshot(pages, replicaCount, changeNumber);
+            copy.nextPageIndex = nextPageIndex;
+            copy.page = page;
+            copy.row = row;
+            return copy;
+        }
+
+        @Override
         public long getBlockId() {
             return swapHalves(page[row]);
         }

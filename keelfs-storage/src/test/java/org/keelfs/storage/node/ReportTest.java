@@ -20,6 +20,7 @@ import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.report.ReplicaDigest;
 import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.FullReportBegin;
+import org.keelfs.core.report.proto.FullReportChunk;
 import org.keelfs.core.report.proto.FullReportVerdict;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.HeartbeatReply;
@@ -28,11 +29,13 @@ import org.keelfs.core.report.proto.NodeReportMessage;
 import org.keelfs.core.report.proto.NodeReportMessage.MessageCase;
 import org.keelfs.core.report.proto.ReplicaChanges;
 import org.keelfs.core.report.proto.ReplicaStatus;
+import org.keelfs.core.report.proto.ReportAcknowledgement;
 import org.keelfs.core.report.proto.ReportWelcome;
 import org.keelfs.core.report.proto.ServerReportMessage;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
@@ -133,6 +136,19 @@ class ReportTest {
     }
 
     @Test
+    void sendsOnlyEntriesToAServerOfTheFirstWireVersion() {
+        simulation.getNetwork().setMaxWireVersion(server, FeatureVersion.V1);
+        sendWelcome(ReportWelcome.newBuilder().setChunkWindow(1));
+        receiveMessage(MessageCase.FULL_REPORT_BEGIN);
+
+        FullReportChunk chunk = receiveMessage(MessageCase.FULL_REPORT_CHUNK).getFullReportChunk();
+
+        assertThat(chunk.getReplicaCount()).isEqualTo(2);
+        assertThat(chunk.getSlotGroups()).isEmpty();
+        receiveMessage(MessageCase.FULL_REPORT_END);
+    }
+
+    @Test
     void sendsADigestThatIncludesItsChanges() throws IOException {
         receiveFullReport();
         storage.store.deleteReplica(1, 10);
@@ -221,6 +237,15 @@ class ReportTest {
         sendWelcome(ReportWelcome.newBuilder().setChunkWindow(2));
         FullReportBegin begin = receiveMessage(MessageCase.FULL_REPORT_BEGIN).getFullReportBegin();
         assertThat(begin.getVerdictRequested()).isTrue();
+        assertThat(receiveMessage(MessageCase.FULL_REPORT_CHUNK)
+                        .getFullReportChunk()
+                        .getSlotGroups())
+                .isNotEmpty();
+        reportConnection.send(ServerReportMessage.newBuilder()
+                .setAcknowledgement(ReportAcknowledgement.newBuilder()
+                        .setAppliedChunkCount(1)
+                        .addMismatchedGroups(0))
+                .build());
         assertThat(receiveMessage(MessageCase.FULL_REPORT_CHUNK)
                         .getFullReportChunk()
                         .getReplicaCount())
