@@ -21,6 +21,21 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Changes are refused. 'keelfs admin status' shows what safe mode waits for."}
+      - alert: KeelfsForeignNamespace
+        expr: keelfs_blocked{condition="foreign_namespace"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The journal is newly formatted, but the storage nodes hold another namespace. Start the journal nodes on their original directories, or restore a backup."}
+      - alert: KeelfsUnloadableCheckpoints
+        expr: keelfs_blocked{condition="unloadable_checkpoints"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} can load no checkpoint. Run 'keelfs admin checkpoint' if a server is active; otherwise start every journal node, or restore a backup."}
+      - alert: KeelfsUnverifiedJournal
+        expr: keelfs_blocked{condition="unverified_journal"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Restarted journal nodes cannot verify their disks. Start the missing journal node or metadata server, or run 'keelfs admin trust-journal'."}
       - alert: KeelfsUnreadableBlocks
         expr: keelfs_unreported_blocks > 0 and keelfs_active == 1
         for: 5m

@@ -70,7 +70,7 @@ public final class AllSettings {
                 .orElse(configuration);
     }
 
-    /** Throws {@link ConfigurationException} at the first unknown key or invalid value. */
+    /** Throws {@link ConfigurationException} at the first unknown key, invalid value or inconsistent pair of values. */
     public static void validate(Configuration configuration) {
         Map<String, ConfigKey<?>> keysByName = new TreeMap<>();
         SECTIONS.forEach(section -> section.getValue().forEach(key -> keysByName.put(key.name(), key)));
@@ -83,6 +83,7 @@ public final class AllSettings {
             }
             configuration.get(key);
         }
+        SettingConstraints.validate(configuration);
     }
 
     private static String findClosestName(String name, Set<String> knownNames) {

@@ -78,8 +78,9 @@ public final class SettingsCommand implements Callable<Integer> {
         ClusterSettings.KEYS.forEach(configuration::get);
         NodeSettings.getVolumes(configuration, NodeKind.STORAGE_NODE.getNodeName(0));
         boolean hasRackFile = configuration.find(NodeSettings.RACK_FILE).isPresent();
-        return new CheckedFiles(
-                configuration.getEntries(), hasRackFile ? RackFile.read(RackFile.getFile(configuration)) : List.of());
+        List<RackFile.Entry> storageNodes = hasRackFile ? RackFile.read(RackFile.getFile(configuration)) : List.of();
+        SettingConstraints.validatePorts(configuration, storageNodes);
+        return new CheckedFiles(configuration.getEntries(), storageNodes);
     }
 
     private static String formatFiles(CheckedFiles files) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.text.StringEscapeUtils;
 import org.apache.commons.text.StringSubstitutor;
 import org.keelfs.cli.support.Resources;
@@ -36,7 +37,12 @@ final class StatusPage {
                 Map.entry("coverage", Double.toString(status.getCoverage())),
                 Map.entry("coverageText", escape(StatusText.formatCoverage(status))),
                 Map.entry("conditions", renderConditions(status)),
-                Map.entry("server", renderFacts(StatusText.createServerRows(status))),
+                Map.entry(
+                        "server",
+                        renderFacts(Stream.concat(
+                                        StatusText.createBlockerRows(status).stream(),
+                                        StatusText.createServerRows(status).stream())
+                                .toList())),
                 Map.entry(
                         "repair",
                         active

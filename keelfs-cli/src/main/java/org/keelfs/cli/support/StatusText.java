@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.keelfs.metadata.admin.proto.AuditEntry;
 import org.keelfs.metadata.admin.proto.ExitCondition;
 import org.keelfs.metadata.admin.proto.RepairProgress;
@@ -14,7 +15,7 @@ public final class StatusText {
     private StatusText() {}
 
     public static String format(ServerStatus status) {
-        List<List<String>> rows = new ArrayList<>();
+        List<List<String>> rows = new ArrayList<>(createBlockerRows(status));
         if (!status.getImpairment().isEmpty()) {
             rows.add(List.of("Impaired", status.getServer() + ": " + status.getImpairment()));
         }
@@ -39,6 +40,13 @@ public final class StatusText {
                         .map(phase -> phase.getName() + " " + Text.formatMillis(phase.getElapsedMillis()))
                         .collect(Collectors.joining(", "))));
         return Text.formatTable(rows);
+    }
+
+    public static List<List<String>> createBlockerRows(ServerStatus status) {
+        return status.getBlockersList().stream()
+                .flatMap(blocker ->
+                        Stream.of(List.of("Blocked", blocker.getCause()), List.of("Remedy", blocker.getRemedy())))
+                .toList();
     }
 
     public static List<List<String>> createServerRows(ServerStatus status) {
@@ -142,6 +150,7 @@ public final class StatusText {
         List<String> parts = new ArrayList<>();
         parts.add("Safe mode is " + formatSafeMode(status) + " on " + status.getServer() + " ("
                 + formatName(status.getRole().name()) + ")");
+        status.getBlockersList().forEach(blocker -> parts.add(blocker.getCause() + " " + blocker.getRemedy()));
         status.getExitConditionsList().stream()
                 .filter(condition -> !condition.getMet())
                 .forEach(condition -> parts.add(condition.getName() + ": " + condition.getDetail()));

@@ -11,6 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.ConfigKey;
@@ -61,6 +62,37 @@ class AllSettingsTest {
                 .hasMessageContainingAll(
                         line.substring(0, line.indexOf(' ')),
                         line.substring(line.indexOf('=') + 1).strip());
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "cluster.metadata-servers = a:8020, A:8025 | metadata-0 (8020 to 8025) and metadata-1 (8025 to 8030)",
+                "cluster.metadata-servers = localhost:8020; cluster.journal-nodes = 127.0.0.1:8018 | journal-0 (8018 to 8020)",
+                "storage.heartbeat-interval = 10s | less than 'membership.silence-timeout' (10000 ms)",
+                "lease.hard-limit = 59s | 'lease.soft-limit' (60000 ms) must be at most"
+            })
+    void refusesInconsistentValues(String lines, String expectedMessage) {
+        assertThatThrownBy(() -> loadText(lines.replace(';', '\n')))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll("keelfs.conf", expectedMessage);
+    }
+
+    @Test
+    void acceptsAdjacentPortsAndEqualLeaseLimits() throws IOException {
+        assertThat(loadText(
+                                "cluster.metadata-servers = a:10, a:16\ncluster.journal-nodes = a:7, a:22, b:10\nlease.hard-limit = 60s")
+                        .getEntries())
+                .hasSize(3);
+    }
+
+    @Test
+    void refusesStorageNodeOnThePortsOfAnotherNode() throws IOException {
+        Configuration configuration = loadText("cluster.journal-nodes = a:14");
+        assertThatThrownBy(() -> SettingConstraints.validatePorts(
+                        configuration, List.of(new RackFile.Entry("s1", new NodeAddress("a", 10), "rack"))))
+                .hasMessageContaining("s1 (10 to 14) and journal-0");
     }
 
     @Test

@@ -129,10 +129,7 @@ public final class ClusterStatus {
             olderSample = newerSample;
             newerSample = sample;
         }
-        if (!state.isOn()
-                || state.startupPhase() == SafeModeStatus.StartupPhase.LOADING
-                || state.manualEntry() != null
-                || state.rollbackEvidence() != null) {
+        if (!state.isOn() || state.startupPhase() == SafeModeStatus.StartupPhase.LOADING || state.needsOperator()) {
             return OptionalLong.empty();
         }
         long graceMillis = state.remainingGracePeriod().toMillis();

@@ -3,6 +3,9 @@ package org.keelfs.metadata.checkpoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.Cancellable;
@@ -13,7 +16,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when to write a checkpoint, and keeps the local cache current. A standby writes after the configured number of
- * records. The active does so only if no standby does. Runs on the apply thread.
+ * records or bytes. The active does so only if no standby does. Runs on the apply thread.
  */
 public final class CheckpointScheduler implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointScheduler.class);
@@ -36,6 +39,9 @@ public final class CheckpointScheduler implements AutoCloseable {
 
         long getAppliedTransactionId();
 
+        /** Returns the total size of the records applied since the load. */
+        long getAppliedByteCount();
+
         /** Returns a future that completes when everything applied so far is committed, or fails if it may not be. */
         CompletableFuture<?> awaitCommit();
     }
@@ -43,8 +49,13 @@ public final class CheckpointScheduler implements AutoCloseable {
     private final CheckpointStore store;
     private final Source source;
     private final long intervalRecords;
+    private final long intervalBytes;
     private final Cancellable timer;
     private final List<CompletableFuture<Long>> requests = new ArrayList<>();
+
+    /** The applied byte count at each poll since the newest checkpoint, by applied transaction id. */
+    private final NavigableMap<Long, Long> byteCountSamples = new TreeMap<>(Map.of(0L, 0L));
+
     private long newestTransactionId;
     private long cachedTransactionId;
     private long pollCount;
@@ -59,6 +70,7 @@ public final class CheckpointScheduler implements AutoCloseable {
         this.store = store;
         this.source = source;
         intervalRecords = configuration.get(CheckpointSettings.INTERVAL_RECORDS);
+        intervalBytes = configuration.get(CheckpointSettings.INTERVAL_BYTES);
         timer = applyLoop.scheduleRepeating(POLL_INTERVAL, () -> {
             pollCount++;
             activePollCount = source.isActive() ? activePollCount + 1 : 0;
@@ -109,9 +121,19 @@ public final class CheckpointScheduler implements AutoCloseable {
                 });
     }
 
-    private boolean isDue(long backlogRecordCount) {
-        if (backlogRecordCount < intervalRecords || !source.isActive()) {
-            return backlogRecordCount >= intervalRecords;
+    /** Overestimates by the records of at most one poll if another server wrote the checkpoint. */
+    private long measureBacklogBytes(long checkpointTransactionId) {
+        byteCountSamples.put(source.getAppliedTransactionId(), source.getAppliedByteCount());
+        Long baseId = byteCountSamples.floorKey(checkpointTransactionId);
+        if (baseId != null) {
+            byteCountSamples.headMap(baseId).clear();
+        }
+        return source.getAppliedByteCount() - byteCountSamples.firstEntry().getValue();
+    }
+
+    private boolean isDue(boolean intervalReached) {
+        if (!intervalReached || !source.isActive()) {
+            return intervalReached;
         }
         return activePollCount > STARTUP_POLL_COUNT
                 && (!source.hasStandby() || pollCount - progressPollCount > STANDBY_POLL_COUNT);
@@ -121,11 +143,13 @@ public final class CheckpointScheduler implements AutoCloseable {
         long listedId = checkpoints.isEmpty() ? 0 : checkpoints.getFirst().transactionId();
         long transactionId = source.getAppliedTransactionId();
         long backlogRecordCount = transactionId - listedId;
-        if (listedId != newestTransactionId || backlogRecordCount < intervalRecords) {
+        boolean intervalReached = (measureBacklogBytes(listedId) >= intervalBytes && backlogRecordCount > 0)
+                || backlogRecordCount >= intervalRecords;
+        if (listedId != newestTransactionId || !intervalReached) {
             progressPollCount = pollCount;
         }
         newestTransactionId = listedId;
-        if (requested ? backlogRecordCount > 0 : isDue(backlogRecordCount)) {
+        if (requested ? backlogRecordCount > 0 : isDue(intervalReached)) {
             LOG.info("Writing a checkpoint at transaction {}", transactionId);
             return store.write(transactionId, source.awaitCommit()).thenRun(() -> {
                 newestTransactionId = transactionId;

@@ -12,13 +12,19 @@ public final class CheckpointSettings {
             1_000_000_000,
             "A standby, or an active server without one, writes a checkpoint after this many edit records.");
 
+    public static final ConfigKey<Long> INTERVAL_BYTES = ConfigKey.ofBytes(
+            "checkpoint.interval-bytes",
+            "32MB",
+            1024,
+            "A checkpoint is also written after this many bytes of edit records.");
+
     public static final ConfigKey<Long> CACHE_BANDWIDTH = ConfigKey.ofBytes(
             "checkpoint.cache-bandwidth",
             "400MB",
             1024,
             "The bytes per second at which a metadata server writes checkpoint chunks to its own disk.");
 
-    public static final List<ConfigKey<?>> KEYS = List.of(INTERVAL_RECORDS, CACHE_BANDWIDTH);
+    public static final List<ConfigKey<?>> KEYS = List.of(INTERVAL_RECORDS, INTERVAL_BYTES, CACHE_BANDWIDTH);
 
     private CheckpointSettings() {}
 }

@@ -45,6 +45,7 @@ public final class HeartbeatServer implements AutoCloseable {
     private final Liveness liveness;
     private final NodeAdmission admission;
     private final Map<NodeAdmission.Claim, String> refusalsByClaim;
+    private final ForeignNodes foreignNodes;
     private final EventLoop eventLoop;
     private final Duration tickInterval;
     private final Map<Long, SeenPositions> seenPositionsByNamespace = new ConcurrentHashMap<>();
@@ -61,6 +62,7 @@ public final class HeartbeatServer implements AutoCloseable {
         this.liveness = liveness;
         refusalsByClaim = liveness.getRefusalsByClaim();
         admission = new NodeAdmission(runtime.getClock(), roster, liveness);
+        foreignNodes = new ForeignNodes(roster);
         eventLoop = runtime.getEventLoop("heartbeat");
         eventLoop.raisePriority();
         tickInterval = liveness.getSilenceTimeout().dividedBy(TICKS_PER_SILENCE_TIMEOUT);
@@ -70,6 +72,10 @@ public final class HeartbeatServer implements AutoCloseable {
         lastTickNanos = runtime.getClock().nowNanos();
         listener = runtime.getNetwork().listen(address, ReportProtocols.HEARTBEAT, List.of(eventLoop), Handler::new);
         tickTimer = eventLoop.scheduleRepeating(tickInterval, this::advanceListeningTime);
+    }
+
+    public ForeignNodes getForeignNodes() {
+        return foreignNodes;
     }
 
     /** Returns what the nodes of this file system have seen. Thread-safe. */
@@ -154,6 +160,7 @@ public final class HeartbeatServer implements AutoCloseable {
         @Override
         public void onMessage(Heartbeat heartbeat) {
             validateHeartbeat(heartbeat);
+            foreignNodes.recordHeartbeat(heartbeat);
             NodeAdmission.Refusal refusal = roster.isForeignNamespace(heartbeat.getNamespaceId())
                     ? new NodeAdmission.Refusal(
                             "node " + heartbeat.getNodeName() + " holds data of namespace "

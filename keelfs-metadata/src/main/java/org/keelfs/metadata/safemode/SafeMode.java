@@ -3,8 +3,11 @@ package org.keelfs.metadata.safemode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
@@ -14,6 +17,9 @@ import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.metadata.checkpoint.DurableState;
+import org.keelfs.metadata.membership.ForeignNodes;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.proto.ManualSafeModeChange;
 import org.keelfs.metadata.proto.RollbackDetected;
 import org.keelfs.metadata.proto.SafeModeEdit;
@@ -24,7 +30,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether this server accepts changes (P2). The startup rule runs once in each process, active or standby; a
- * manual entry and a detected rollback are durable. Used on the apply thread only.
+ * manual entry and a detected rollback are durable. A namespace that has never held a block also refuses changes
+ * while most storage nodes hold another namespace.
+ * Used on the apply thread only.
  */
 public final class SafeMode implements DurableState, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(SafeMode.class);
@@ -36,6 +44,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
     private final ReplicaLocations locations;
     private final double threshold;
     private final Duration gracePeriod;
+    private final Duration shortGracePeriod;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
     private StartupPhase startupPhase = StartupPhase.LOADING;
@@ -45,6 +54,9 @@ public final class SafeMode implements DurableState, AutoCloseable {
     private @Nullable ManualSafeModeChange manualEntry;
     private @Nullable String journaledRollbackEvidence;
     private Supplier<@Nullable String> rollbackEvidenceSource = () -> null;
+    private BooleanSupplier allVolumesAccounted = () -> false;
+    private IntSupplier foreignMajorityCount = () -> 0;
+    private boolean foreignNodesIgnored;
 
     public SafeMode(
             Configuration configuration,
@@ -58,6 +70,17 @@ public final class SafeMode implements DurableState, AutoCloseable {
         this.locations = locations;
         threshold = configuration.get(SafeModeSettings.THRESHOLD);
         gracePeriod = configuration.get(SafeModeSettings.GRACE_PERIOD);
+        shortGracePeriod =
+                Collections.min(List.of(gracePeriod, configuration.get(SafeModeSettings.SHORT_GRACE_PERIOD)));
+    }
+
+    /** Enables the short grace period, and the hold for the storage nodes of another namespace. */
+    public void watchStorageNodes(Roster roster, VolumeAccounting accounting, ForeignNodes foreignNodes) {
+        allVolumesAccounted = () -> roster.getNodeCount() > 0 && !accounting.hasUnaccountedVolume();
+        foreignMajorityCount = () -> {
+            int foreignCount = foreignNodes.getCount();
+            return foreignCount >= roster.getNodeCount() ? foreignCount : 0;
+        };
     }
 
     /** Adds a listener for each new startup phase and each applied edit. It must not append an edit record. */
@@ -84,7 +107,10 @@ public final class SafeMode implements DurableState, AutoCloseable {
 
     /** Returns whether changes, lease expiry and orders are suspended. */
     public boolean isOn() {
-        return startupPhase != StartupPhase.FINISHED || manualEntry != null || findRollbackEvidence() != null;
+        return startupPhase != StartupPhase.FINISHED
+                || manualEntry != null
+                || findRollbackEvidence() != null
+                || getBlockingForeignNodeCount() > 0;
     }
 
     public StartupPhase getStartupPhase() {
@@ -99,7 +125,8 @@ public final class SafeMode implements DurableState, AutoCloseable {
                 getRequiredBlockCount(),
                 getRemainingGracePeriod(),
                 manualEntry,
-                findRollbackEvidence());
+                findRollbackEvidence(),
+                getBlockingForeignNodeCount());
     }
 
     /** Returns the edit by which {@code user} enters safe mode, until a manual leave. */
@@ -122,6 +149,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
             case LEAVE -> {
                 manualEntry = null;
                 // A leave that is replayed during loading was meant for the servers that were running then.
+                foreignNodesIgnored |= startupPhase != StartupPhase.LOADING && getBlockingForeignNodeCount() > 0;
                 if (startupPhase != StartupPhase.LOADING && startupPhase != StartupPhase.FINISHED) {
                     enterPhase(StartupPhase.FINISHED);
                 }
@@ -179,6 +207,12 @@ public final class SafeMode implements DurableState, AutoCloseable {
         rollbackEvidenceSource = source;
     }
 
+    private int getBlockingForeignNodeCount() {
+        return foreignNodesIgnored || blocks.getStampCounter().getLastStamp() != 0
+                ? 0
+                : foreignMajorityCount.getAsInt();
+    }
+
     private @Nullable String findRollbackEvidence() {
         return journaledRollbackEvidence != null ? journaledRollbackEvidence : rollbackEvidenceSource.get();
     }
@@ -226,8 +260,10 @@ public final class SafeMode implements DurableState, AutoCloseable {
     private Duration getRemainingGracePeriod() {
         return switch (startupPhase) {
             case LOADING, AWAITING_REPORTS -> gracePeriod;
-            case GRACE_PERIOD ->
-                Duration.ofNanos(Math.max(0, gracePeriod.toNanos() - (clock.nowNanos() - graceStartNanos)));
+            case GRACE_PERIOD -> {
+                Duration period = allVolumesAccounted.getAsBoolean() ? shortGracePeriod : gracePeriod;
+                yield Duration.ofNanos(Math.max(0, period.toNanos() - (clock.nowNanos() - graceStartNanos)));
+            }
             case FINISHED -> Duration.ZERO;
         };
     }

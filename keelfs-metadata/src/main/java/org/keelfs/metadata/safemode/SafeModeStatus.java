@@ -13,6 +13,7 @@ import org.keelfs.metadata.proto.ManualSafeModeChange;
  * @param remainingGracePeriod all of it before the threshold is reached
  * @param manualEntry the operator's decision to enter, if it stands
  * @param rollbackEvidence why the metadata seems older than the storage nodes' data, if it does
+ * @param foreignNodeCount the storage nodes of another namespace, if they hold this one in safe mode; otherwise 0
  */
 public record SafeModeStatus(
         StartupPhase startupPhase,
@@ -21,7 +22,8 @@ public record SafeModeStatus(
         long requiredBlockCount,
         Duration remainingGracePeriod,
         @Nullable ManualSafeModeChange manualEntry,
-        @Nullable String rollbackEvidence) {
+        @Nullable String rollbackEvidence,
+        int foreignNodeCount) {
 
     /** The phases that a process passes through once, in order. */
     public enum StartupPhase {
@@ -33,7 +35,12 @@ public record SafeModeStatus(
     }
 
     public boolean isOn() {
-        return startupPhase != StartupPhase.FINISHED || manualEntry != null || rollbackEvidence != null;
+        return startupPhase != StartupPhase.FINISHED || needsOperator();
+    }
+
+    /** Returns whether safe mode lasts until an operator acts. */
+    public boolean needsOperator() {
+        return manualEntry != null || rollbackEvidence != null || foreignNodeCount > 0;
     }
 
     /** Returns the fraction of expected blocks that have a current replica, which is 1 if there are none. */
@@ -50,6 +57,10 @@ public record SafeModeStatus(
         if (manualEntry != null) {
             return "Safe mode is on until an operator leaves it. It was entered by " + manualEntry.getUser()
                     + (manualEntry.getReason().isEmpty() ? "." : ": " + manualEntry.getReason());
+        }
+        if (foreignNodeCount > 0) {
+            return "Safe mode is on until an operator decides, because this namespace is newly formatted and "
+                    + foreignNodeCount + " storage nodes hold another.";
         }
         return switch (startupPhase) {
             case LOADING -> "Safe mode is on while the namespace is loaded.";

@@ -4,11 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.net.Listener;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -21,6 +17,7 @@ import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.checkpoint.CheckpointSelector;
 import org.keelfs.metadata.checkpoint.CheckpointStore;
 import org.keelfs.metadata.checkpoint.ChunkCache;
 import org.keelfs.metadata.editlog.EditLog;
@@ -50,7 +47,7 @@ public final class MetadataServer implements AutoCloseable {
     private final AdminDispatcher adminDispatcher;
     private final Listener adminListener;
     private final ServerOperations operations = new ServerOperations(this);
-    private final Set<Long> rejectedCheckpointIds = new HashSet<>();
+    private final CheckpointSelector checkpointSelector;
     private ServerInstance instance;
 
     private MetadataServer(
@@ -70,6 +67,7 @@ public final class MetadataServer implements AutoCloseable {
                 context.dataDirectory(),
                 context.configuration().get(ClusterSettings.CLUSTER_ID));
         chunkCache = new ChunkCache(runtime.getDisk(), context.dataDirectory());
+        checkpointSelector = new CheckpointSelector(context.getApplyLoop());
         checkpointClient = new CheckpointClient(runtime, context.configuration());
         callDispatcher = new CallDispatcher(
                 context.getApplyLoop(),
@@ -160,25 +158,12 @@ public final class MetadataServer implements AutoCloseable {
                 checkpointClient);
     }
 
-    /**
-     * Returns the newest checkpoint that has not just failed to load, or null to replay the log from its start. After
-     * that last resort every checkpoint gets another try, since a failure can be a journal node that was down.
-     */
-    @Nullable
-    Checkpoint chooseCheckpoint(List<Checkpoint> checkpoints) {
-        Checkpoint chosen = checkpoints.stream()
-                .filter(checkpoint -> !rejectedCheckpointIds.contains(checkpoint.transactionId()))
-                .findFirst()
-                .orElse(null);
-        if (chosen == null) {
-            rejectedCheckpointIds.clear();
-        }
-        return chosen;
+    CheckpointSelector getCheckpointSelector() {
+        return checkpointSelector;
     }
 
     void rejectCheckpoint(Checkpoint checkpoint, Throwable failure) {
-        LOG.error("Cannot load the checkpoint at transaction {}", checkpoint.transactionId(), failure);
-        rejectedCheckpointIds.add(checkpoint.transactionId());
+        checkpointSelector.recordFailure(checkpoint, failure);
         context.getApplyLoop()
                 .schedule(REJECTED_CHECKPOINT_DELAY, () -> replaceInstance("falling back to an older checkpoint"));
     }
@@ -195,7 +180,6 @@ public final class MetadataServer implements AutoCloseable {
     }
 
     void handlePromotion(EditLog editLog, ActiveServices services) {
-        rejectedCheckpointIds.clear();
         adminDispatcher.activate(editLog, operations.addActiveHandlers(services.getAdminHandlers(), editLog));
         callDispatcher.scheduleDrain();
     }

@@ -62,6 +62,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     private CompletableFuture<Boolean> epochSettled = CompletableFuture.completedFuture(true);
 
     private boolean hasQuorum;
+    private long appliedByteCount;
 
     ServerInstance(MetadataServer server, ServerContext context, TableMemory memory) throws IOException {
         this.server = server;
@@ -133,6 +134,11 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     }
 
     @Override
+    public long getAppliedByteCount() {
+        return appliedByteCount;
+    }
+
+    @Override
     public CompletableFuture<?> awaitCommit() {
         CompletableFuture<Boolean> committed = epochSettled.copy();
         if (editLog != null) {
@@ -143,12 +149,14 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
 
     @Override
     public void applyRecords(long firstTransactionId, List<ByteString> records) {
+        records.forEach(record -> appliedByteCount += record.size());
         RecordReplayer.replayRecords(context.runtime(), state, firstTransactionId, records);
     }
 
     @Override
     public void onCaughtUp() {
         server.getTimeline().recordMilestone(Milestone.LOG_REPLAYED);
+        server.getCheckpointSelector().recordSuccess();
         checkpointScheduler =
                 new CheckpointScheduler(context.getApplyLoop(), context.configuration(), checkpointStore, this);
         standingServices.onCaughtUp();
@@ -161,7 +169,10 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         hasQuorum = true;
         epochSettled = new CompletableFuture<>();
         editLog = new JournalEditLog(
-                context.runtime(), journal, epoch, state.features().getVersion(), state::apply);
+                context.runtime(), journal, epoch, state.features().getVersion(), record -> {
+                    state.apply(record);
+                    appliedByteCount += record.getSerializedSize();
+                });
         if (state.roster().getNamespaceId() == 0) {
             // A new file system has no older release to roll back to.
             editLog.append(FeatureState.createUpgradeRecord());
@@ -205,12 +216,12 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
 
     /** Loads the newest usable checkpoint, and then replays and follows the log. */
     void load() {
-        checkpointStore.list().whenComplete((checkpoints, failure) -> {
+        server.getCheckpointSelector().selectNext(checkpointStore).whenComplete((checkpoint, failure) -> {
             if (failure != null) {
                 server.replaceInstance("cannot list the checkpoints: " + failure);
             } else {
                 // A task of its own, because a future would swallow an exception.
-                context.getApplyLoop().execute(() -> loadNewest(checkpoints));
+                context.getApplyLoop().execute(() -> loadCheckpoint(checkpoint.orElse(null)));
             }
         });
     }
@@ -241,8 +252,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         memory.close();
     }
 
-    private void loadNewest(List<Checkpoint> checkpoints) {
-        Checkpoint checkpoint = server.chooseCheckpoint(checkpoints);
+    private void loadCheckpoint(@Nullable Checkpoint checkpoint) {
         journal.startFetching(checkpoint == null ? 0 : checkpoint.transactionId());
         if (checkpoint == null) {
             startReports();

@@ -9,6 +9,7 @@ import org.keelfs.journal.client.Journal;
 import org.keelfs.journal.client.JournalStatus;
 import org.keelfs.metadata.admin.AdminHandlers;
 import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.Blockers;
 import org.keelfs.metadata.admin.Operator;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.CheckpointResult;
@@ -69,6 +70,10 @@ final class ServerOperations {
                 .forEach(milestone -> status.addTimelineBuilder()
                         .setName(milestone.getKey().getLabel())
                         .setElapsedMillis(milestone.getValue().toMillis()));
+        status.addAllBlockers(Blockers.findBlockers(
+                instance.getState().safeMode().getStatus(),
+                instance.getJournal().getStatus(),
+                server.getCheckpointSelector().findFailure()));
         instance.getClusterStatus().fill(status, includeNodes);
         ActiveServices activeServices = instance.getActiveServices();
         if (activeServices != null) {

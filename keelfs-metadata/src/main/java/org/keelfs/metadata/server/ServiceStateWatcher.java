@@ -79,8 +79,7 @@ public final class ServiceStateWatcher {
     private SafeModePhase getSafeModePhase(ServerInstance instance) {
         SafeModeStatus status = instance.getState().safeMode().getStatus();
         if (hasStalled(instance, status)
-                || status.manualEntry() != null
-                || status.rollbackEvidence() != null
+                || status.needsOperator()
                 || status.remainingGracePeriod().compareTo(MAX_AWAITED_GRACE_PERIOD) > 0) {
             return SafeModePhase.INDEFINITE;
         }

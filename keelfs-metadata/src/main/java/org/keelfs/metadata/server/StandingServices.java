@@ -50,6 +50,7 @@ public final class StandingServices implements AutoCloseable {
                 state.locations(),
                 updater,
                 scanner);
+        state.safeMode().watchStorageNodes(state.roster(), accounting, heartbeatServer.getForeignNodes());
         heartbeatServer.listen(context.getAddress());
         reportServer.listen(context.getAddress());
     }

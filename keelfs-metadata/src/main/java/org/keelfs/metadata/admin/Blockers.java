@@ -1,0 +1,77 @@
+package org.keelfs.metadata.admin;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.keelfs.journal.client.JournalStatus;
+import org.keelfs.journal.client.JournalStatus.NodeState;
+import org.keelfs.metadata.admin.proto.Blocker;
+import org.keelfs.metadata.safemode.SafeModeStatus;
+
+/** Recognizes the conditions that stop service until an operator acts, and states each one's cause and remedy. */
+public final class Blockers {
+    private Blockers() {}
+
+    /** {@code loadFailure} is why no checkpoint could be loaded, if so. */
+    public static List<Blocker> findBlockers(
+            SafeModeStatus safeMode, JournalStatus journal, Optional<String> loadFailure) {
+        return Stream.of(
+                        loadFailure.map(Blockers::describeLoadFailure),
+                        findUnverifiedJournal(journal),
+                        findForeignNamespace(safeMode))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private static Blocker describeLoadFailure(String failure) {
+        return createBlocker(
+                "unloadable_checkpoints",
+                "No checkpoint can be loaded, and the edit log does not reach back to its first record (" + failure
+                        + ").",
+                "If another server is active, keep it running and run 'keelfs admin checkpoint'. Otherwise start every journal node; if none has an intact copy, use 'keelfs backup restore'.");
+    }
+
+    private static Optional<Blocker> findUnverifiedJournal(JournalStatus journal) {
+        int majority = journal.nodes().size() / 2 + 1;
+        int votingCount = listNodes(journal, NodeState.VOTING).size();
+        List<String> unverified = listNodes(journal, NodeState.UNVERIFIED);
+        List<String> unreachable = listNodes(journal, NodeState.UNREACHABLE);
+        if (votingCount >= majority || votingCount + unverified.size() < majority || unreachable.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                createBlocker(
+                        "unverified_journal",
+                        "No server can be elected: " + String.join(", ", unverified)
+                                + " restarted, and cannot rule out an old disk while " + String.join(", ", unreachable)
+                                + " and a metadata server's witness are both missing.",
+                        "Start the missing journal nodes or every metadata server. If they are gone, and no running journal node is on a copy of an old disk, run 'keelfs admin trust-journal'."));
+    }
+
+    private static Optional<Blocker> findForeignNamespace(SafeModeStatus safeMode) {
+        if (safeMode.foreignNodeCount() == 0) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                createBlocker(
+                        "foreign_namespace",
+                        "This namespace is newly formatted, but " + safeMode.foreignNodeCount()
+                                + " storage nodes hold the blocks of another, and are refused.",
+                        "Start the journal nodes on their original directories, or use 'keelfs backup restore'. If the new namespace is intended, give those storage nodes new volumes, or run 'keelfs admin safemode leave'."));
+    }
+
+    private static List<String> listNodes(JournalStatus journal, NodeState state) {
+        return journal.nodes().stream()
+                .filter(node -> node.state() == state)
+                .map(node -> "journal-" + node.index())
+                .toList();
+    }
+
+    private static Blocker createBlocker(String name, String cause, String remedy) {
+        return Blocker.newBuilder()
+                .setName(name)
+                .setCause(cause)
+                .setRemedy(remedy)
+                .build();
+    }
+}
