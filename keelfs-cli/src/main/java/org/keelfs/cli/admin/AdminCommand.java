@@ -22,5 +22,6 @@ import picocli.CommandLine.Command;
             RestoreTrashCommand.class,
             RestoreAppendedCommand.class,
             TrustJournalCommand.class,
+            UpgradeCommand.class,
         })
 public final class AdminCommand {}

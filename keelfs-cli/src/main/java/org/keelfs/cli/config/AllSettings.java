@@ -27,6 +27,7 @@ import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.replication.RepairSettings;
 import org.keelfs.metadata.report.ReportServerSettings;
 import org.keelfs.metadata.safemode.SafeModeSettings;
+import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.storage.node.StorageNodeSettings;
 import org.keelfs.storage.volume.VolumeSettings;
 
@@ -41,6 +42,7 @@ public final class AllSettings {
             Map.entry("Namespace", NamespaceSettings.KEYS),
             Map.entry("Journal", JournalSettings.KEYS),
             Map.entry("Checkpoints", CheckpointSettings.KEYS),
+            Map.entry("Upgrades", UpgradeSettings.KEYS),
             Map.entry("Safe mode and block reports", concatenate(SafeModeSettings.KEYS, ReportServerSettings.KEYS)),
             Map.entry("Absent storage nodes", MembershipSettings.KEYS),
             Map.entry("Repair", concatenate(OrderSettings.KEYS, RepairSettings.KEYS)),

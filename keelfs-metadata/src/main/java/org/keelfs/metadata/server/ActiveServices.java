@@ -26,6 +26,7 @@ import org.keelfs.metadata.replication.RepairManager;
 import org.keelfs.metadata.replication.ReportBarrier;
 import org.keelfs.metadata.report.ReportServer;
 import org.keelfs.metadata.safemode.RollbackDetector;
+import org.keelfs.metadata.upgrade.UpgradeOperations;
 
 /** Wires the services that append records or send orders. They live for one epoch, and start without bulk work. */
 public final class ActiveServices implements AutoCloseable {
@@ -64,6 +65,15 @@ public final class ActiveServices implements AutoCloseable {
         rosterMonitor.start();
         reportServer = standing.getReportServer();
         reportServer.setEditLog(editLog);
+        new UpgradeOperations(
+                        runtime,
+                        applyLoop,
+                        context.configuration(),
+                        editLog,
+                        state.roster(),
+                        liveness,
+                        state.safeMode())
+                .addHandlers(adminHandlers);
         adminHandlers.add(AdminOperation.SAFE_MODE, new SafeModeActions(editLog, state.safeMode(), rollbackDetector));
         orders = new OrderDispatcher(
                 runtime, applyLoop, context.configuration(), editLog, state.roster(), liveness, stamps);

@@ -89,7 +89,7 @@ public final class ScratchServer implements AutoCloseable {
         Liveness liveness = new Liveness(configuration, state.roster());
         VolumeAccounting accounting = new VolumeAccounting(state.roster());
         EditLog editLog = new UnjournaledEditLog();
-        editLog.append(FeatureState.createUpgradeRecord());
+        editLog.append(FeatureState.createUpgradeRecord(FeatureVersion.NEWEST));
         for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex++) {
             addNode(nodeIndex, editLog, liveness, accounting);
         }

@@ -23,6 +23,7 @@ import org.keelfs.metadata.server.CallDispatcher.Route;
 import org.keelfs.metadata.server.StartTimeline.Milestone;
 import org.keelfs.metadata.table.TableMemory;
 import org.keelfs.metadata.upgrade.FeatureState;
+import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -175,7 +176,8 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
                 });
         if (state.roster().getNamespaceId() == 0) {
             // A new file system has no older release to roll back to.
-            editLog.append(FeatureState.createUpgradeRecord());
+            editLog.append(FeatureState.createUpgradeRecord(
+                    context.configuration().get(UpgradeSettings.INITIAL_FEATURE_VERSION)));
         }
         activeServices = new ActiveServices(context, state, standingServices, editLog);
         commitGate = new CommitGate(editLog, activeServices.getClientService(), this::handleCommittedChange);

@@ -11,9 +11,9 @@ import org.keelfs.metadata.proto.EditRecord;
 public final class FeatureState implements DurableState {
     private final FeatureVersion version = new FeatureVersion();
 
-    /** Returns the record that raises the version to {@link FeatureVersion#NEWEST}. */
-    public static EditRecord.Builder createUpgradeRecord() {
-        return EditRecord.newBuilder().setFeatureVersion(FeatureVersion.NEWEST);
+    /** Returns the record that raises the version to {@code newVersion}. */
+    public static EditRecord.Builder createUpgradeRecord(int newVersion) {
+        return EditRecord.newBuilder().setFeatureVersion(newVersion);
     }
 
     public FeatureVersion getVersion() {
@@ -21,9 +21,9 @@ public final class FeatureState implements DurableState {
     }
 
     public void apply(int newVersion) {
-        if (newVersion < version.getNumber() || newVersion > FeatureVersion.NEWEST) {
-            throw new IllegalArgumentException("feature version must be from " + version.getNumber() + " to "
-                    + FeatureVersion.NEWEST + ", got " + newVersion);
+        if (newVersion < FeatureVersion.V1 || newVersion > FeatureVersion.NEWEST) {
+            throw new IllegalArgumentException(
+                    "feature version must be from 1 to " + FeatureVersion.NEWEST + ", got " + newVersion);
         }
         version.raiseTo(newVersion);
     }

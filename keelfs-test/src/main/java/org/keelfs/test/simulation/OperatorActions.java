@@ -1,7 +1,9 @@
 package org.keelfs.test.simulation;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.time.Duration;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.CallbackReply;
 import org.keelfs.metadata.admin.Operator;
@@ -14,6 +16,7 @@ import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.server.MetadataServer;
+import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.sim.SimulatedNode;
 
 /** Sends operator calls to the server that seems active, without waiting for their outcome. */
@@ -33,6 +36,12 @@ final class OperatorActions {
         return submit(
                 AdminOperation.FAILOVER,
                 FailoverRequest.newBuilder().setSuccessor(successor.getName()).build());
+    }
+
+    void finalizeUpgrade() {
+        if (!reference.state.features().getVersion().isAtLeast(FeatureVersion.NEWEST)) {
+            submit(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
+        }
     }
 
     void enterSafeMode() {

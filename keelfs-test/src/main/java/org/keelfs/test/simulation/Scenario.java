@@ -101,6 +101,9 @@ public final class Scenario {
         for (int faultIndex = 0; faultIndex < faultCount; faultIndex++) {
             List<SimulatedNode> involvedNodes = awaitFaultTime();
             compareServerStates();
+            if (faultIndex >= faultCount / 2) {
+                operator.finalizeUpgrade();
+            }
             faults.injectFault(involvedNodes);
             // The next fault may come before the next step, and must see what this one did to the disks.
             disks.checkStep();

@@ -16,6 +16,7 @@ import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.token.BlockTokens;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.JournalSettings;
 import org.keelfs.journal.node.JournalNode;
 import org.keelfs.metadata.checkpoint.CheckpointSettings;
@@ -25,6 +26,7 @@ import org.keelfs.metadata.replication.RepairSettings;
 import org.keelfs.metadata.safemode.SafeModeSettings;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.ServerContext;
+import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
 import org.keelfs.storage.node.StorageNode;
@@ -221,6 +223,9 @@ final class SimulatedCluster {
                 .with(StorageNodeSettings.HEARTBEAT_INTERVAL, "300ms")
                 .with(StorageNodeSettings.DIGEST_INTERVAL, "3s")
                 .with(StorageNodeSettings.SCRUB_INTERVAL, "8s")
+                .with(
+                        UpgradeSettings.INITIAL_FEATURE_VERSION,
+                        random.nextInt(4) == 0 ? FeatureVersion.V1 : FeatureVersion.NEWEST)
                 .with(VolumeSettings.RESERVED_BYTES, "0")
                 .with(VolumeSettings.TRASH_RETENTION, "2s");
     }

@@ -1,0 +1,141 @@
+package org.keelfs.metadata.upgrade;
+
+import com.google.protobuf.Empty;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.ConfigKey;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.net.Protocol;
+import org.keelfs.core.net.VersionProbe;
+import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.journal.protocol.LogProtocol;
+import org.keelfs.metadata.admin.AdminHandlers;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.Operator;
+import org.keelfs.metadata.admin.proto.ActionResult;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.membership.NodeHeartbeat;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.safemode.SafeMode;
+import org.keelfs.metadata.upgrade.proto.NodeVersion;
+import org.keelfs.metadata.upgrade.proto.UpgradeStatus;
+
+/** The operator calls of a rolling upgrade, for one epoch of the active server. Used on the apply thread. */
+public record UpgradeOperations(
+        NodeRuntime runtime,
+        EventLoop applyLoop,
+        Configuration configuration,
+        EditLog editLog,
+        Roster roster,
+        Liveness liveness,
+        SafeMode safeMode) {
+    public static final AdminOperation<Empty, UpgradeStatus> STATUS =
+            new AdminOperation<>("upgrade-status", Empty.parser(), UpgradeStatus.parser());
+
+    /** Raises the feature version to the newest, unless a node is not known to support it. */
+    public static final AdminOperation<Empty, ActionResult> FINALIZE =
+            new AdminOperation<>("upgrade-finalize", Empty.parser(), ActionResult.parser());
+
+    private static final int MAX_NAMED_NODE_COUNT = 10;
+
+    public void addHandlers(AdminHandlers handlers) {
+        handlers.add(STATUS, (_, _, reply) -> collectStatus(reply::succeed))
+                .add(
+                        FINALIZE,
+                        (operator, _, reply) -> collectStatus(status -> finalizeUpgrade(operator, status, reply)));
+    }
+
+    /** Calls {@code consumer} unless the epoch ends first, in which case the dispatcher fails the call. */
+    private void collectStatus(Consumer<UpgradeStatus> consumer) {
+        List<CompletableFuture<NodeVersion>> probes = Stream.concat(
+                        probeNodes("journal-", ClusterSettings.JOURNAL_NODES, LogProtocol.PROTOCOL),
+                        probeNodes("metadata-", ClusterSettings.METADATA_SERVERS, ReportProtocols.HEARTBEAT))
+                .toList();
+        CompletableFuture.allOf(probes.toArray(CompletableFuture[]::new))
+                .thenRun(() -> applyLoop.execute(() -> {
+                    if (editLog.isOpen()) {
+                        consumer.accept(createStatus(
+                                Stream.concat(probes.stream().map(CompletableFuture::resultNow), describeStorageNodes())
+                                        .toList()));
+                    }
+                }));
+    }
+
+    private Stream<CompletableFuture<NodeVersion>> probeNodes(
+            String namePrefix, ConfigKey<List<NodeAddress>> key, Protocol<?, ?> protocol) {
+        List<NodeAddress> addresses = configuration.get(key);
+        return IntStream.range(0, addresses.size())
+                .mapToObj(index -> VersionProbe.probeVersion(
+                                runtime.getNetwork(), addresses.get(index), protocol, runtime.getEventLoop("admin"))
+                        .thenApply(version -> createNodeVersion(namePrefix + index, version)));
+    }
+
+    /** A node that is down counts with the version of its last heartbeat to this process. */
+    private Stream<NodeVersion> describeStorageNodes() {
+        return roster.getNodes().stream()
+                .filter(node -> !roster.isLost(node.index()) || liveness.isResponsive(node.index()))
+                .map(node -> {
+                    NodeHeartbeat heartbeat = liveness.findHeartbeat(node.index());
+                    return createNodeVersion(
+                            node.name(),
+                            heartbeat == null
+                                    ? VersionProbe.UNKNOWN
+                                    : FeatureVersion.decodeField(
+                                            heartbeat.message().getSupportedVersion()));
+                });
+    }
+
+    private UpgradeStatus createStatus(List<NodeVersion> nodes) {
+        return UpgradeStatus.newBuilder()
+                .setFeatureVersion(editLog.getFeatureVersion().getNumber())
+                .setTargetVersion(FeatureVersion.NEWEST)
+                .addAllNodes(nodes)
+                .addAllPendingNodes(nodes.stream()
+                        .filter(node -> node.getSupportedVersion() < FeatureVersion.NEWEST)
+                        .map(NodeVersion::getName)
+                        .toList())
+                .build();
+    }
+
+    private void finalizeUpgrade(Operator operator, UpgradeStatus status, Reply<ActionResult> reply) {
+        int version = status.getTargetVersion();
+        if (!editLog.getFeatureVersion().isAtLeast(version)) {
+            if (status.getPendingNodesCount() > 0) {
+                reply.fail(new ClientException(
+                        ErrorKind.IO,
+                        "cannot finalize: " + status.getPendingNodesCount()
+                                + " nodes are not known to support feature version " + version + ", such as "
+                                + status.getPendingNodesList().stream()
+                                        .limit(MAX_NAMED_NODE_COUNT)
+                                        .toList() + ". Upgrade and start them, or declare absent storage nodes lost."));
+                return;
+            }
+            editLog.append(FeatureState.createUpgradeRecord(version)
+                    .setOperatorAction(operator.createAction(
+                            "upgrade finalize to feature version " + version,
+                            safeMode.getStatus().getCoverage())));
+        }
+        reply.succeed(ActionResult.newBuilder()
+                .setSummary("The feature version is " + version)
+                .build());
+    }
+
+    private static NodeVersion createNodeVersion(String name, int version) {
+        return NodeVersion.newBuilder()
+                .setName(name)
+                .setSupportedVersion(Math.min(version, FeatureVersion.NEWEST))
+                .build();
+    }
+}

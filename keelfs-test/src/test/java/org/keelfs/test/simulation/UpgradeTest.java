@@ -1,0 +1,106 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.Empty;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.upgrade.UpgradeOperations;
+import org.keelfs.metadata.upgrade.UpgradeSettings;
+import org.keelfs.sim.SimulatedNode;
+
+/** {@code admin upgrade}, in a cluster that starts at feature version 1. */
+class UpgradeTest {
+    private final ScriptedCluster cluster =
+            new ScriptedCluster(1, 4, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "1"));
+
+    @Test
+    void newClusterStartsAtTheNewestVersion() {
+        assertThat(getFeatureVersion(new ScriptedCluster(1, 1, Map.of()))).isEqualTo(FeatureVersion.NEWEST);
+    }
+
+    @Test
+    void finalizedVersionReachesStorageNodesAndSurvivesCheckpointAndRestart() throws IOException {
+        long blockId = cluster.writeFile("/file", 3);
+        cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
+        FeatureVersion nodeVersion = cluster.nodes
+                .findStorageProcess(cluster.getStorageNode(0))
+                .node()
+                .getFeatureVersion();
+        assertThat(nodeVersion.getNumber()).isEqualTo(FeatureVersion.V1);
+
+        finalizeUpgrade();
+        finalizeUpgrade();
+        cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
+        cluster.restartServers();
+        cluster.runSeconds(5);
+
+        assertThat(getFeatureVersion(cluster)).isEqualTo(FeatureVersion.NEWEST);
+        assertThat(nodeVersion.getNumber()).isEqualTo(FeatureVersion.NEWEST);
+        assertThat(cluster.callAdmin(AdminOperation.AUDIT, Empty.getDefaultInstance())
+                        .getEntriesList())
+                .filteredOn(entry -> entry.getAction().startsWith("upgrade finalize"))
+                .hasSize(1);
+        assertThat(cluster.getStatus().getBlockCount()).isOne();
+        cluster.assertReplicas(blockId, 3, ScriptedCluster.BLOCK_LENGTH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"journal", "metadata"})
+    void refusesWhileANodeIsDownOrOld(String kind) {
+        SimulatedNode active = cluster.awaitActiveServer();
+        SimulatedNode node = cluster.nodes.machines.stream()
+                .filter(machine -> machine.getName().startsWith(kind) && machine != active)
+                .findFirst()
+                .orElseThrow();
+        node.crash();
+        assertRefusal(node);
+
+        restartWithVersion(node, FeatureVersion.V1);
+        assertRefusal(node);
+
+        restartWithVersion(node, FeatureVersion.NEWEST);
+        finalizeUpgrade();
+        assertThat(getFeatureVersion(cluster)).isEqualTo(FeatureVersion.NEWEST);
+    }
+
+    @Test
+    void refusesUntilAStorageNodeOfUnknownVersionIsDeclaredLost() {
+        SimulatedNode node = cluster.getStorageNode(3);
+        node.crash();
+        cluster.restartServers();
+        cluster.runSeconds(15);
+        assertRefusal(node);
+
+        cluster.killAndDeclareLost(node);
+        finalizeUpgrade();
+        assertThat(getFeatureVersion(cluster)).isEqualTo(FeatureVersion.NEWEST);
+    }
+
+    private void restartWithVersion(SimulatedNode node, int version) {
+        node.crash();
+        cluster.simulation.getNetwork().setMaxWireVersion(node, version);
+        cluster.nodes.startNode(node);
+        cluster.runSeconds(5);
+    }
+
+    private void assertRefusal(SimulatedNode node) {
+        assertThatThrownBy(this::finalizeUpgrade).hasMessageContaining("[" + node.getName() + "]");
+        assertThat(getFeatureVersion(cluster)).isEqualTo(FeatureVersion.V1);
+    }
+
+    private void finalizeUpgrade() {
+        cluster.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
+    }
+
+    private static int getFeatureVersion(ScriptedCluster cluster) {
+        return cluster.callAdmin(UpgradeOperations.STATUS, Empty.getDefaultInstance())
+                .getFeatureVersion();
+    }
+}
