@@ -146,6 +146,10 @@ final class FaultInjector {
 
     /** Returns false if the fault model does not allow the fault now. */
     private boolean applyFault(Fault fault, SimulatedNode node) {
+        if (fault != Fault.OLD_JOURNAL_DISK && cluster.journalMachines.contains(node)) {
+            // Gives a later OLD_JOURNAL_DISK a snapshot to restore.
+            oldDisks.computeIfAbsent(node, _ -> node.getDisk().createSnapshot());
+        }
         return switch (fault) {
             case CRASH, CRASH_ACTIVE_SERVER -> stopNodes(List.of(node), SimulatedNode::crash);
             case CRASH_ALL_SERVERS -> stopNodes(cluster.serverMachines, SimulatedNode::crash);
