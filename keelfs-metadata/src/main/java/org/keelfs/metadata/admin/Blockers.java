@@ -44,7 +44,7 @@ public final class Blockers {
                         "unverified_journal",
                         "No server can be elected: " + String.join(", ", unverified)
                                 + " restarted, and cannot rule out an old disk while " + String.join(", ", unreachable)
-                                + " and a metadata server's witness are both missing.",
+                                + " and a metadata server are both missing.",
                         "Start the missing journal nodes or every metadata server. If they are gone, and no running journal node is on a copy of an old disk, run 'keelfs admin trust-journal'."));
     }
 

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.metadata.checkpoint.CheckpointImage.BaseChunk;
 import org.keelfs.metadata.table.RowTable;
@@ -26,11 +27,19 @@ import org.slf4j.LoggerFactory;
 final class CheckpointLoader {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointLoader.class);
 
+    /** One worker's direct buffers, for a chunk's stored bytes and for a layer chunk's entries. */
+    private record Buffers(ByteBuffer stored, ByteBuffer decoded) {}
+
+    private interface ChunkConsumer {
+        void acceptChunk(int chunkIndex, Buffers buffers);
+    }
+
     private final NodeRuntime runtime;
     private final CheckpointLayout layout;
     private final ChunkCache cache;
     private final Function<String, CompletableFuture<ByteString>> chunkFetcher;
     private final Executor workers;
+    private final Queue<Buffers> idleBuffers = new ConcurrentLinkedQueue<>();
 
     CheckpointLoader(
             NodeRuntime runtime,
@@ -63,16 +72,28 @@ final class CheckpointLoader {
         if (keys.isEmpty()) {
             return CompletableFuture.allOf();
         }
-        CompletableFuture<Void> loading = CompletableFuture.supplyAsync(
-                        () -> loadBaseChunks(component, keys, targets), workers)
-                .thenCompose(fetching -> fetching);
-        Queue<ByteBuffer> buffers = new ConcurrentLinkedQueue<>();
+        CompletableFuture<Void> loading = loadChunks(keys, (chunkIndex, buffers) -> {
+            int byteCount =
+                    ChunkCompression.decodeChunk(keys.get(chunkIndex), buffers.stored(), targets.get(chunkIndex));
+            if (byteCount != chunkBytes) {
+                throw new IllegalStateException(
+                        "chunk " + keys.get(chunkIndex) + " has " + byteCount + " bytes, expected " + chunkBytes);
+            }
+        });
         for (int index = 0; index < image.layers().size(); index++) {
-            List<String> layerKeys = image.layers().get(index);
+            List<String> layerKeys = image.layers().get(index).stream()
+                    .filter(key -> ChunkKeys.getTableIndex(key) == ChunkKeys.NO_TABLE
+                            || tablesByIndex.containsKey(ChunkKeys.getTableIndex(key)))
+                    .toList();
             LayerChunks layer = new LayerChunks(image, index, tablesByIndex, chunkBytes);
-            loading = loading.thenComposeAsync(_ -> loadLayer(layerKeys, layer, buffers), workers);
+            loading = loading.thenCompose(_ -> loadLayer(layerKeys, layer));
         }
         return loading;
+    }
+
+    /** Called when the load has ended. */
+    void releaseBuffers() {
+        idleBuffers.clear();
     }
 
     /** Completes on a worker with the serialized sections. */
@@ -85,42 +106,60 @@ final class CheckpointLoader {
     }
 
     /** A layer has each line once, so its chunks can be applied in any order. */
-    private CompletableFuture<Void> loadLayer(List<String> keys, LayerChunks layer, Queue<ByteBuffer> buffers) {
-        CompletableFuture<?>[] loads = new CompletableFuture<?>[keys.size()];
-        runtime.runParallel(loads.length, index -> {
-            ByteBuffer buffer =
-                    requireNonNullElseGet(buffers.poll(), () -> ByteBuffer.allocateDirect(layout.getChunkBytes()));
-            if (cache.readInto(keys.get(index), buffer.clear())) {
-                layer.applyChunk(buffer.flip());
-                loads[index] = CompletableFuture.allOf();
-            } else {
-                loads[index] = fetchChunk(keys.get(index))
-                        .thenAccept(contents -> layer.applyChunk(contents.asReadOnlyByteBuffer()));
-            }
-            buffers.add(buffer);
+    private CompletableFuture<Void> loadLayer(List<String> keys, LayerChunks layer) {
+        return loadChunks(keys, (chunkIndex, buffers) -> {
+            ByteBuffer entries = buffers.decoded().clear();
+            layer.applyChunk(entries.limit(ChunkCompression.decodeChunk(
+                    keys.get(chunkIndex), buffers.stored(), MemorySegment.ofBuffer(entries))));
         });
-        return CompletableFuture.allOf(loads);
     }
 
-    private CompletableFuture<Void> loadBaseChunks(
-            DurableState component, List<String> keys, List<MemorySegment> targets) {
-        boolean[] cached = new boolean[targets.size()];
-        runtime.runParallel(
-                targets.size(), index -> cached[index] = cache.readInto(keys.get(index), targets.get(index)));
-        List<CompletableFuture<?>> fetches = new ArrayList<>();
-        for (int index = 0; index < cached.length; index++) {
-            MemorySegment target = targets.get(index);
-            if (!cached[index]) {
-                fetches.add(fetchChunk(keys.get(index))
-                        .thenAccept(contents -> target.copyFrom(MemorySegment.ofArray(contents.toByteArray()))));
+    /** Passes each chunk to {@code consumer}, in parallel. Completes on a worker. */
+    private CompletableFuture<Void> loadChunks(List<String> keys, ChunkConsumer consumer) {
+        return CompletableFuture.supplyAsync(() -> loadCachedChunks(keys, consumer), workers)
+                .thenCompose(missingIndexes -> {
+                    if (missingIndexes.length > 0) {
+                        LOG.info(
+                                "Fetching {} of {} checkpoint chunks from the journal nodes",
+                                missingIndexes.length,
+                                keys.size());
+                    }
+                    return CompletableFuture.allOf(IntStream.of(missingIndexes)
+                            .mapToObj(index -> fetchChunk(keys.get(index)).thenAccept(contents -> {
+                                Buffers buffers = acquireBuffers();
+                                buffers.stored()
+                                        .put(contents.asReadOnlyByteBuffer())
+                                        .flip();
+                                consumer.acceptChunk(index, buffers);
+                                idleBuffers.add(buffers);
+                            }))
+                            .toArray(CompletableFuture[]::new));
+                });
+    }
+
+    /** Returns the indexes of the keys that the cache lacks. */
+    private int[] loadCachedChunks(List<String> keys, ChunkConsumer consumer) {
+        boolean[] cached = new boolean[keys.size()];
+        runtime.runParallel(keys.size(), index -> {
+            Buffers buffers = acquireBuffers();
+            cached[index] = cache.readInto(keys.get(index), buffers.stored());
+            if (cached[index]) {
+                buffers.stored().flip();
+                consumer.acceptChunk(index, buffers);
             }
-        }
-        LOG.info(
-                "Read {} checkpoint chunks of the {} from the cache, fetching {}",
-                cached.length - fetches.size(),
-                component.getName(),
-                fetches.size());
-        return CompletableFuture.allOf(fetches.toArray(CompletableFuture[]::new));
+            idleBuffers.add(buffers);
+        });
+        return IntStream.range(0, cached.length).filter(index -> !cached[index]).toArray();
+    }
+
+    private Buffers acquireBuffers() {
+        Buffers buffers = requireNonNullElseGet(
+                idleBuffers.poll(),
+                () -> new Buffers(
+                        ByteBuffer.allocateDirect(ChunkCompression.getMaxStoredBytes(layout.getChunkBytes())),
+                        ByteBuffer.allocateDirect(layout.getChunkBytes())));
+        buffers.stored().clear();
+        return buffers;
     }
 
     private CompletableFuture<ByteString> readChunk(String key) {

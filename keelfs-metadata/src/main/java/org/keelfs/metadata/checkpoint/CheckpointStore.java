@@ -92,7 +92,7 @@ public final class CheckpointStore implements AutoCloseable {
                         return sections;
                     }));
         }
-        return restored;
+        return restored.whenComplete((_, _) -> loader.releaseBuffers());
     }
 
     /**

@@ -3,7 +3,6 @@ package org.keelfs.metadata.checkpoint;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -31,16 +30,6 @@ public final class ChunkCache {
 
     boolean contains(String key) throws IOException {
         return disk.exists(directory.resolve(key));
-    }
-
-    /** Fills {@code target} with the chunk, and returns false if there is no intact copy. */
-    boolean readInto(String key, MemorySegment target) {
-        ByteBuffer buffer = target.isNative() ? target.asByteBuffer() : ByteBuffer.allocate((int) target.byteSize());
-        boolean filled = readInto(key, buffer) && buffer.position() == target.byteSize();
-        if (filled && !target.isNative()) {
-            target.copyFrom(MemorySegment.ofBuffer(buffer.flip()));
-        }
-        return filled;
     }
 
     /** Puts the chunk into the cleared buffer {@code target}, and returns false if there is no intact copy. */

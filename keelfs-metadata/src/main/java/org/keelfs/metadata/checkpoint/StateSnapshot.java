@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.checkpoint.CheckpointImage.BaseChunk;
 import org.keelfs.metadata.checkpoint.proto.CheckpointSections;
 import org.keelfs.metadata.table.RowTable;
@@ -38,7 +39,10 @@ final class StateSnapshot {
     private final List<String> sectionKeys = new ArrayList<>();
     private final byte[] chunkContents;
     private final ByteBuffer layerEntries;
+    private final ByteBuffer compressedChunk;
+    private final boolean compresses;
     private boolean previousLayersCached;
+    private int layerTableIndex;
     private int writtenChunkCount;
 
     /** Opens a snapshot. {@code previous} is the state at the previous one or at the load, or empty if that is unknown. */
@@ -50,6 +54,8 @@ final class StateSnapshot {
         tableSnapshots = layout.getTables().stream().map(RowTable::openSnapshot).toList();
         chunkContents = new byte[layout.getChunkBytes()];
         layerEntries = ByteBuffer.allocate(layout.getChunkBytes());
+        compressedChunk = ChunkCompression.allocateFrameBuffer(layout.getChunkBytes());
+        compresses = layout.getFormatVersion() >= FeatureVersion.V2;
     }
 
     /** Writes about one chunk that the cache lacks, and returns false once the cache holds the whole snapshot. */
@@ -75,8 +81,10 @@ final class StateSnapshot {
         ByteString serialized = sections.get().toByteString();
         for (int position = 0; position < serialized.size(); position += layout.getChunkBytes()) {
             int endPosition = Math.min(serialized.size(), position + layout.getChunkBytes());
-            sectionKeys.add(
-                    writeChunk(serialized.substring(position, endPosition).asReadOnlyByteBuffer()));
+            sectionKeys.add(writeChunk(
+                    ChunkKeys.NO_TABLE,
+                    false,
+                    serialized.substring(position, endPosition).asReadOnlyByteBuffer()));
         }
         return false;
     }
@@ -107,17 +115,18 @@ final class StateSnapshot {
         if (chunkIndex < previousChunks.size() && isCached(previousChunks.get(chunkIndex))) {
             BaseChunk base = previousChunks.get(chunkIndex);
             BitSet changedLines = snapshot.getChangedLines(chunkIndex);
-            if (base.layerCount() == 0 && changedLines.isEmpty()) {
+            boolean due = Math.floorMod(chunkIndex + previous.sequenceNumber(), ROTATION_LENGTH) == 0;
+            boolean needsCompression = compresses && !ChunkKeys.isCompressed(base.key());
+            if (base.layerCount() == 0 && changedLines.isEmpty() && !(due && needsCompression)) {
                 return base;
             }
-            boolean due = Math.floorMod(chunkIndex + previous.sequenceNumber(), ROTATION_LENGTH) == 0;
             if (!due && changedLines.cardinality() * DENSE_CHANGE_DIVISOR <= chunkContents.length / LINE_BYTES) {
                 addLayerEntries(tableIndex, chunkIndex, changedLines);
                 return new BaseChunk(base.key(), base.layerCount() + 1);
             }
         }
         snapshot.readChunk(chunkIndex, chunkContents);
-        return new BaseChunk(writeChunk(ByteBuffer.wrap(chunkContents)), 0);
+        return new BaseChunk(writeTableChunk(tableIndex, ByteBuffer.wrap(chunkContents)), 0);
     }
 
     private void addLayerEntries(int tableIndex, int chunkIndex, BitSet changedLines) throws IOException {
@@ -125,8 +134,9 @@ final class StateSnapshot {
             tableSnapshots.get(tableIndex).readChunk(chunkIndex, chunkContents);
         }
         for (int line = changedLines.nextSetBit(0); line >= 0; line = changedLines.nextSetBit(line + 1)) {
-            if (layerEntries.remaining() < LayerChunks.ENTRY_BYTES) {
+            if (layerEntries.remaining() < LayerChunks.ENTRY_BYTES || tableIndex != layerTableIndex) {
                 flushLayerEntries();
+                layerTableIndex = tableIndex;
             }
             int offset = line * LINE_BYTES;
             long position = (long) chunkIndex * chunkContents.length + offset;
@@ -136,7 +146,7 @@ final class StateSnapshot {
 
     private void flushLayerEntries() throws IOException {
         if (layerEntries.position() > 0) {
-            layerKeys.add(writeChunk(layerEntries.flip()));
+            layerKeys.add(writeTableChunk(layerTableIndex, layerEntries.flip()));
             layerEntries.clear();
         }
     }
@@ -155,8 +165,15 @@ final class StateSnapshot {
         return true;
     }
 
-    private String writeChunk(ByteBuffer contents) throws IOException {
-        String key = ChunkKeys.computeKey(contents);
+    private String writeTableChunk(int tableIndex, ByteBuffer contents) throws IOException {
+        return writeChunk(
+                tableIndex,
+                compresses,
+                compresses ? ChunkCompression.compressChunk(contents, compressedChunk) : contents);
+    }
+
+    private String writeChunk(int tableIndex, boolean compressed, ByteBuffer contents) throws IOException {
+        String key = ChunkKeys.computeKey(tableIndex, compressed, contents);
         if (!cache.contains(key)) {
             cache.write(key, contents);
             writtenChunkCount++;

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.checkpoint.Checkpoint;
 import org.keelfs.metadata.checkpoint.proto.CheckpointManifest;
 import org.keelfs.metadata.table.HeapTableMemory;
@@ -28,7 +29,7 @@ class StateSnapshotTest {
     private static final int TABLE_BYTES = 256 << 10;
     private static final Path DIRECTORY = Path.of("/data");
 
-    private record TableSet(List<RowTable> tables) implements DurableState {
+    private record TableSet(List<RowTable> tables, FeatureVersion version) implements DurableState {
         @Override
         public String getName() {
             return "tables";
@@ -37,6 +38,11 @@ class StateSnapshotTest {
         @Override
         public List<RowTable> getTables() {
             return tables;
+        }
+
+        @Override
+        public int getFormatVersion() {
+            return version.getNumber();
         }
 
         @Override
@@ -50,6 +56,7 @@ class StateSnapshotTest {
         }
     }
 
+    private final FeatureVersion version = new FeatureVersion();
     private Simulation simulation;
     private SimulatedNode machine;
     private NodeRuntime runtime;
@@ -65,6 +72,7 @@ class StateSnapshotTest {
         int maxLayerCount = 0;
         for (int round = 1; round <= 60; round++) {
             writeRandomly(random.nextInt(10) == 0 ? 2000 : 60, TABLE_BYTES * round / 60);
+            version.raiseTo(round < 20 ? FeatureVersion.V1 : FeatureVersion.V2);
             Checkpoint checkpoint = writeSnapshot();
             maxLayerCount = Math.max(maxLayerCount, image.layers().size());
             TableSet loaded = loadTables(checkpoint, "first", "second");
@@ -103,6 +111,25 @@ class StateSnapshotTest {
     }
 
     @Test
+    void compressesUnchangedChunksWithinOneRotationAfterTheUpgrade() throws IOException {
+        startMachine(1);
+        writeRandomly(500, TABLE_BYTES);
+        Checkpoint checkpoint = writeSnapshot();
+        assertThat(checkpoint.chunkKeys()).noneMatch(ChunkKeys::isCompressed);
+
+        version.raiseTo(FeatureVersion.V2);
+        for (int round = 0; round < 8; round++) {
+            checkpoint = writeSnapshot();
+        }
+        assertThat(image.streamTableKeys()).allMatch(ChunkKeys::isCompressed);
+        long storedBytes = 0;
+        for (String key : checkpoint.chunkKeys()) {
+            storedBytes += cache.read(key).size();
+        }
+        assertThat(storedBytes).isLessThan(TABLE_BYTES / 4);
+    }
+
+    @Test
     void loadsTablesByNameAndContinuesTheirLayers() throws IOException {
         startMachine(1);
         writeRandomly(5000, TABLE_BYTES);
@@ -133,10 +160,12 @@ class StateSnapshotTest {
                 .hasMessageContaining("table name added");
     }
 
-    private static TableSet createTables(String... names) {
-        return new TableSet(Stream.of(names)
-                .map(name -> new RowTable(new HeapTableMemory(TABLE_BYTES), name, 1, TABLE_BYTES))
-                .toList());
+    private TableSet createTables(String... names) {
+        return new TableSet(
+                Stream.of(names)
+                        .map(name -> new RowTable(new HeapTableMemory(TABLE_BYTES), name, 1, TABLE_BYTES))
+                        .toList(),
+                version);
     }
 
     private void startMachine(long seed) throws IOException {
