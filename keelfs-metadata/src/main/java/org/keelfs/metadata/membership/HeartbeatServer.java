@@ -18,6 +18,7 @@ import org.keelfs.core.report.proto.LogPosition;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,7 @@ public final class HeartbeatServer implements AutoCloseable {
     private final Map<Long, SeenPositions> seenPositionsByNamespace = new ConcurrentHashMap<>();
 
     private volatile HeartbeatReply replyTemplate = HeartbeatReply.getDefaultInstance();
+    private volatile FeatureVersion featureVersion = new FeatureVersion();
     private volatile Runnable registrationListener = () -> {};
     private Listener listener = () -> {};
     private Cancellable tickTimer = () -> {};
@@ -72,6 +74,11 @@ public final class HeartbeatServer implements AutoCloseable {
         lastTickNanos = runtime.getClock().nowNanos();
         listener = runtime.getNetwork().listen(address, ReportProtocols.HEARTBEAT, List.of(eventLoop), Handler::new);
         tickTimer = eventLoop.scheduleRepeating(tickInterval, this::advanceListeningTime);
+    }
+
+    /** Refuses the nodes that do not support {@code version}. */
+    public void requireFeatureVersion(FeatureVersion version) {
+        featureVersion = version;
     }
 
     public ForeignNodes getForeignNodes() {
@@ -109,6 +116,18 @@ public final class HeartbeatServer implements AutoCloseable {
         long oldestNanos =
                 liveness.getListeningNanos() - liveness.getSilenceTimeout().toNanos();
         refusalsByClaim.keySet().removeIf(claim -> claim.refusedNanos <= oldestNanos);
+    }
+
+    private @Nullable String findIncompatibility(Heartbeat heartbeat) {
+        if (roster.isForeignNamespace(heartbeat.getNamespaceId())) {
+            return "node " + heartbeat.getNodeName() + " holds data of namespace " + heartbeat.getNamespaceId()
+                    + ", but this cluster's namespace is " + roster.getNamespaceId();
+        }
+        int supportedVersion = FeatureVersion.decodeField(heartbeat.getSupportedVersion());
+        return supportedVersion >= featureVersion.getNumber()
+                ? null
+                : "node " + heartbeat.getNodeName() + " supports only feature version " + supportedVersion
+                        + ", but the cluster is at version " + featureVersion.getNumber() + "; upgrade the node";
     }
 
     private void recordPosition(Heartbeat heartbeat) {
@@ -161,12 +180,9 @@ public final class HeartbeatServer implements AutoCloseable {
         public void onMessage(Heartbeat heartbeat) {
             validateHeartbeat(heartbeat);
             foreignNodes.recordHeartbeat(heartbeat);
-            NodeAdmission.Refusal refusal = roster.isForeignNamespace(heartbeat.getNamespaceId())
-                    ? new NodeAdmission.Refusal(
-                            "node " + heartbeat.getNodeName() + " holds data of namespace "
-                                    + heartbeat.getNamespaceId() + ", but this cluster's namespace is "
-                                    + roster.getNamespaceId(),
-                            false)
+            String incompatibility = findIncompatibility(heartbeat);
+            NodeAdmission.Refusal refusal = incompatibility != null
+                    ? new NodeAdmission.Refusal(incompatibility, false)
                     : admission.checkHeartbeat(claim, heartbeat);
             if (refusal != null) {
                 refuseHeartbeat(heartbeat, refusal);

@@ -51,6 +51,7 @@ public final class StandingServices implements AutoCloseable {
                 updater,
                 scanner);
         state.safeMode().watchStorageNodes(state.roster(), accounting, heartbeatServer.getForeignNodes());
+        heartbeatServer.requireFeatureVersion(state.features().getVersion());
         heartbeatServer.listen(context.getAddress());
         reportServer.listen(context.getAddress());
     }

@@ -18,6 +18,7 @@ import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.HeartbeatReply;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.server.MetadataState;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.node.StorageNode;
@@ -115,6 +116,7 @@ class NodeIdentityTest {
 
         for (int second = 0; second < 5; second++) {
             connection.send(Heartbeat.newBuilder()
+                    .setSupportedVersion(FeatureVersion.NEWEST)
                     .setNodeName(name)
                     .setRack("/rack-0")
                     .setHost(original.getAddress().host())

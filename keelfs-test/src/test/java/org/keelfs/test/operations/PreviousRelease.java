@@ -1,0 +1,49 @@
+package org.keelfs.test.operations;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The binaries of the previous release, which are built from this repository's history and then cached. */
+record PreviousRelease(Path home) {
+    private static final String COMMIT = "1304c9b";
+
+    /** Uses the checkout or installation that the property {@code keelfs.previous-release} names, if it is set. */
+    static PreviousRelease prepare() throws IOException {
+        String cacheDirectory =
+                System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache");
+        Path home =
+                Path.of(System.getProperty("keelfs.previous-release", cacheDirectory + "/keelfs-ci/release-" + COMMIT));
+        if (!Files.exists(home)) {
+            Path staging = Files.createTempDirectory(Files.createDirectories(home.getParent()), "release-");
+            Path archive = staging.resolve("source.tar");
+            runProgram(List.of("git", "-C", "..", "archive", "--output", archive.toString(), COMMIT));
+            runProgram(List.of("tar", "-xf", archive.toString(), "-C", staging.toString()));
+            Files.delete(archive);
+            Files.move(staging, home);
+        }
+        return new PreviousRelease(home);
+    }
+
+    /** Runs that release's {@code keelfs} on the cluster in {@code directory}. The first command also builds it. */
+    void runCommand(Path directory, String... arguments) throws IOException {
+        List<String> command =
+                new ArrayList<>(List.of(home.resolve("bin/keelfs").toString()));
+        command.addAll(List.of(arguments));
+        command.addAll(List.of("--dir", directory.toString()));
+        runProgram(command);
+    }
+
+    private static void runProgram(List<String> command) throws IOException {
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.onExit().join().exitValue())
+                .as("%s: %s", command, output)
+                .isZero();
+    }
+}
