@@ -1,8 +1,8 @@
 /*
- * An election that needs the answer of every journal node, and exempts those that do not vote (Election.exempted).
+ * An election that needs a majority of admitted nodes, or the answer of every node that votes (Election.isQuorum).
  *
- * The writer of epoch 1 commits one record, and a candidate tries to win epoch 2. The candidate trusts no node's disk and
- * has no watermark. Disks fail any number of times, on a minority of the nodes at a time. -DJOURNAL_NODES is 3 or 5.
+ * The writer of epoch 1 commits one record, and a candidate tries to win epoch 2. Any intact node may count as admitted,
+ * and there is no watermark. Disks fail any number of times, on a minority of the nodes at a time. -DJOURNAL_NODES is 3 or 5.
  * A node lacks its vote only while its disk is one of those.
  *
  * As in journal.pml, a request and its reply are one step, which a server may take at any time or never. Each -DBUG_*
@@ -28,6 +28,7 @@
 #define QUERIED 4
 #define REFUSED 5
 #define EXEMPTED 6
+#define VERIFIED 7 /* has confirmed, and reported that it is admitted */
 
 #define PREPARING 0
 #define CONFIRMING 1
@@ -62,17 +63,26 @@ hidden byte swapped;
 #define FOLLOWS_WRITER(k) (node[k].disk == INTACT && !node[k].promised)
 #define HAS_ACKNOWLEDGED(k) (node[k].acknowledged)
 #define HAS_PROMISED(k) (node[k].view == PROMISED)
-#define HAS_CONFIRMED(k) (node[k].view == CONFIRMED)
+#define HAS_PROMISED_INTACT(k) (node[k].view == PROMISED && node[k].disk == INTACT)
+#define IS_VERIFIED(k) (node[k].view == VERIFIED)
+#define HAS_CONFIRMED(k) (node[k].view == CONFIRMED || IS_VERIFIED(k))
 #define IS_NOT_VOTING(k) (node[k].view == NOT_VOTING)
 
 #ifdef BUG_TRUST_STALE_REPORT
-#define IS_EXEMPTED(k) (node[k].view >= NOT_VOTING)
+#define IS_EXEMPTED(k) (node[k].view >= NOT_VOTING && node[k].view <= EXEMPTED)
 #else
 #define IS_EXEMPTED(k) (node[k].view == EXEMPTED)
 #endif
 
-/* Election.isQuorum, without verified nodes */
-#define IS_QUORUM(answered, exempt) (COUNT(answered) >= MAJORITY && COUNT(answered) + COUNT(exempt) == JOURNAL_NODES)
+#ifdef BUG_TRUST_ONE_VERIFIED_NODE
+#define MIN_VERIFIED 1
+#else
+#define MIN_VERIFIED MAJORITY
+#endif
+
+/* Election.isQuorum */
+#define IS_QUORUM(answered, verified, exempt) (COUNT(answered) >= MAJORITY && \
+        (COUNT(verified) >= MIN_VERIFIED || COUNT(answered) + COUNT(exempt) == JOURNAL_NODES))
 
 #define MAY_FAIL (N.disk != INTACT || COUNT(HAS_FAILED) < MAJORITY - 1)
 
@@ -102,7 +112,7 @@ inline finish_step() {
 
 /* No further answer arrives on them. The candidate may not notice, and keep relying on a final one. */
 inline close_connections() {
-    N.view = (N.view == CONFIRMED || N.view == EXEMPTED -> N.view : UNKNOWN);
+    N.view = (HAS_CONFIRMED(n) || N.view == EXEMPTED -> N.view : UNKNOWN);
     N.admission_sent = 0
 }
 
@@ -150,6 +160,7 @@ end:
         N.view = (N.view == PROMISED -> CONFIRMED : REFUSED);
         finish_step()
     }
+    :: d_step { phase == CONFIRMING && HAS_PROMISED_INTACT(n) -> N.view = VERIFIED; finish_step() }
 #ifdef BUG_QUERY_AT_DIFFERENT_TIMES
     :: d_step { phase == CONFIRMING && N.view == NOT_VOTING -> N.view = QUERIED; finish_step() }
 #endif
@@ -160,14 +171,14 @@ proctype Candidate() {
 end:
     do
     :: d_step { /* Election.queryNonVoters */
-        phase == PREPARING && IS_QUORUM(HAS_PROMISED, IS_NOT_VOTING) ->
+        phase == PREPARING && IS_QUORUM(HAS_PROMISED, HAS_PROMISED_INTACT, IS_NOT_VOTING) ->
         phase = CONFIRMING;
         for (i : 0 .. JOURNAL_NODES - 1) {
             node[i].view = (IS_NOT_VOTING(i) -> QUERIED : node[i].view)
         }
         finish_step()
     }
-    :: d_step { phase == CONFIRMING && IS_QUORUM(HAS_CONFIRMED, IS_EXEMPTED) -> phase = WON; finish_step() }
+    :: d_step { phase == CONFIRMING && IS_QUORUM(HAS_CONFIRMED, IS_VERIFIED, IS_EXEMPTED) -> phase = WON; finish_step() }
     od
 }
 

@@ -64,6 +64,7 @@ typedef Server {
     byte round_floor;      /* the committed length when the round began */
     bit round_after_loss;  /* the round began after node 0 returned */
     bit may_admit;
+    bit epoch_recorded;    /* Election.isEpochRecorded */
     byte watermark_epoch;
     byte watermark_position;
     byte admission_length  /* the log length when node 0 returned */
@@ -224,7 +225,7 @@ inline reset_server(new_phase, new_epoch) {
     S.phase = new_phase; S.epoch = new_epoch;
     clear_answers(); S.connections = 0;
     S.matched[0] = 0; S.matched[1] = 0; S.matched[2] = 0;
-    S.may_admit = 0; S.admission_length = 0
+    S.may_admit = 0; S.epoch_recorded = 0; S.admission_length = 0
 }
 
 inline start_election(new_epoch) {
@@ -281,6 +282,13 @@ end:
         fi;
         skip
     }
+    #ifdef OLD_DISK
+    :: d_step { /* Election.promisedLate: the node's log is not compared, and it is not asked to confirm. */
+        S.phase == CONFIRMING && !S.epoch_recorded && IS_VOTING(n) && GRANTS_EPOCH &&
+        (S.connections | BIT(n)) == ALL_NODES ->
+        N.promised = S.epoch; S.epoch_recorded = 1
+    }
+#endif
     :: d_step { /* confirm */
         S.phase == CONFIRMING && HAS(S.connections, n) && N.promised == S.epoch ->
         record_answer()
@@ -347,7 +355,9 @@ end:
     :: d_step {
         S.phase == PREPARING && IS_QUORUM ->
 #if defined(OLD_DISK) && !defined(BUG_SKIP_EPOCH_WATERMARK)
-        S.watermark_epoch = (S.answers == ALL_NODES -> S.watermark_epoch : MAX(S.watermark_epoch, S.epoch));
+        S.epoch_recorded = (S.answers == ALL_NODES);
+#else
+        S.epoch_recorded = 1;
 #endif
 #ifndef BUG_SKIP_CONFIRMATION
         clear_answers();
@@ -355,10 +365,10 @@ end:
         S.phase = CONFIRMING
     }
     :: d_step {
-        S.phase == CONFIRMING && IS_CONFIRMED && S.log.length < MAX_LENGTH ->
+        S.phase == CONFIRMING && IS_CONFIRMED && S.epoch_recorded && S.log.length < MAX_LENGTH ->
         assert(!HAS(won_epochs, S.epoch));
         won_epochs = won_epochs | BIT(S.epoch);
-        S.phase = WRITING; clear_answers();
+        S.phase = WRITING; S.epoch_recorded = 0; clear_answers();
         S.connections = S.connections & (node[0].restarted -> BIT(0) : 0);
         append_entry()
     }
@@ -368,6 +378,10 @@ end:
         round_used = 1; S.round_open = 1; S.round_floor = committed.length; S.round_after_loss = node[0].restarted
     }
 #ifdef OLD_DISK
+    :: d_step {
+        S.phase == CONFIRMING && !S.epoch_recorded ->
+        S.watermark_epoch = MAX(S.watermark_epoch, S.epoch); S.epoch_recorded = 1
+    }
     :: d_step { NEEDS_WATERMARK -> save_watermark() }
     :: d_step { /* WatermarkCollector. The server has by now seen the old connection close. */
         node[0].restarted && !node[0].recovering && !HAS(watermark_senders, s) ->
