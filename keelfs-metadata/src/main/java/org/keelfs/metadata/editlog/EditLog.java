@@ -43,4 +43,9 @@ public interface EditLog {
     long getLastAppliedTransactionId();
 
     long getCommittedTransactionId();
+
+    /** Returns the size of the records that await a majority. */
+    default long getUncommittedBytes() {
+        return 0;
+    }
 }

@@ -85,7 +85,7 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
         return journal.getCommittedTransactionId();
     }
 
-    /** Returns the size of the records that await a majority. */
+    @Override
     public long getUncommittedBytes() {
         return journal.getUncommittedBytes();
     }

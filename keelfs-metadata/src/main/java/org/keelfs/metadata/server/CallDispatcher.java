@@ -115,6 +115,9 @@ final class CallDispatcher implements ClientService {
         for (QueuedCall<?> call = arrivals.poll(); call != null; call = arrivals.poll()) {
             callsByUser.add(call.context.user(), call);
         }
+        if (handler.deferWhileCongested(this::scheduleDrain)) {
+            return;
+        }
         callsByUser.runSlice(call -> call.runWith(handler));
         if (!callsByUser.isEmpty()) {
             scheduleDrain();

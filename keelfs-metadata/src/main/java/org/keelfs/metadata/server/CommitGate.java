@@ -19,6 +19,9 @@ import org.keelfs.metadata.namespace.service.NamespaceService;
  * it was computed. Used on the apply thread.
  */
 final class CommitGate {
+    /** A commit waits for all earlier records, so a backlog beyond this belongs in the queue that users share fairly. */
+    private static final long MAX_UNCOMMITTED_BYTES = 512 << 10;
+
     private final EditLog editLog;
     private final NamespaceService handler;
     private final Runnable onChangeCommitted;
@@ -28,6 +31,7 @@ final class CommitGate {
 
     private int uncommittedReplyCount;
     private boolean confirming;
+    private boolean awaitingJournal;
 
     CommitGate(EditLog editLog, NamespaceService handler, Runnable onChangeCommitted) {
         this.editLog = editLog;
@@ -52,6 +56,19 @@ final class CommitGate {
             long committedId = editLog.getCommittedTransactionId();
             action.accept(committedId >= unmarkedId ? committedId : -1);
         });
+    }
+
+    /** Returns whether calls must wait for the journal, and if so runs {@code onCommitted} once it has caught up. */
+    boolean deferWhileCongested(Runnable onCommitted) {
+        boolean congested = editLog.getUncommittedBytes() > MAX_UNCOMMITTED_BYTES;
+        if (congested && !awaitingJournal) {
+            awaitingJournal = true;
+            editLog.runWhenCommitted(() -> {
+                awaitingJournal = false;
+                onCommitted.run();
+            });
+        }
+        return congested;
     }
 
     boolean isConfirming() {
