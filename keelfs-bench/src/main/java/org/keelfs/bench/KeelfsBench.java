@@ -8,6 +8,7 @@ import org.keelfs.bench.command.DatasetCommand;
 import org.keelfs.bench.command.FailoverCommand;
 import org.keelfs.bench.command.RestartCommand;
 import org.keelfs.bench.command.ThroughputCommand;
+import org.keelfs.bench.outage.OutageCommand;
 import org.keelfs.bench.repair.RepairCommand;
 import org.keelfs.bench.scenario.LateRackCommand;
 import org.keelfs.bench.scenario.ReportStormCommand;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Command;
         scope = CommandLine.ScopeType.INHERIT,
         usageHelpWidth = 110,
         subcommands = {
+            OutageCommand.class,
             RestartCommand.class,
             FailoverCommand.class,
             ThroughputCommand.class,

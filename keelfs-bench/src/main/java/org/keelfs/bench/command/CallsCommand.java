@@ -48,7 +48,7 @@ public final class CallsCommand extends MeasurementCommand {
 
     @Override
     protected void runBenchmark(Path runDirectory, Results results) throws IOException {
-        try (Deployment deployment = Deployments.start(options, runDirectory, false);
+        try (Deployment deployment = Deployments.start(options, runDirectory);
                 DFSClient client = createClient(deployment)) {
             Dataset dataset = new Dataset(options.getDatasetSpec());
             // The dataset's owner may write to a top-level directory, but not to the root.

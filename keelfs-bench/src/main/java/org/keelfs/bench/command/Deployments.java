@@ -13,23 +13,21 @@ import org.keelfs.bench.hdfs.HdfsDeployment;
 import org.keelfs.bench.keelfs.KeelfsDeployment;
 
 /** Starts the system that the options name. */
-final class Deployments {
+public final class Deployments {
     private Deployments() {}
 
     /** Returns a deployment with an active server and a ready standby. */
-    static Deployment start(BenchOptions options, Path runDirectory, boolean growsBacklog) throws IOException {
-        return start(options, runDirectory, deployment -> {
-            if (growsBacklog) {
-                deployment.suspendCheckpoints();
-            }
-            deployment.startAll();
-        });
+    static Deployment start(BenchOptions options, Path runDirectory) throws IOException {
+        return start(options, runDirectory, KeelfsDeployment::startAll);
     }
 
     /** Returns a deployment with an active server and a ready standby, to which {@code faults} can be applied. */
-    static Deployment startForFaults(BenchOptions options, Path runDirectory, List<Fault> faults) throws IOException {
+    public static Deployment startForFaults(BenchOptions options, Path runDirectory, List<Fault> faults)
+            throws IOException {
         return start(options, runDirectory, deployment -> {
-            if (faults.contains(Fault.CUT_OFF)) {
+            deployment.suspendCheckpoints(
+                    faults.stream().filter(Fault::isColdRestart).count());
+            if (faults.stream().anyMatch(fault -> fault.getSetup() == Fault.Setup.RELAYED_DATASET)) {
                 deployment.startRelays(runDirectory);
             }
             // Every client then fails over once as it starts. Otherwise the first fault would also measure how the

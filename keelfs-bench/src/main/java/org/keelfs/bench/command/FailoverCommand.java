@@ -3,6 +3,7 @@ package org.keelfs.bench.command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +13,12 @@ import org.keelfs.bench.deployment.LoadOptions;
 import org.keelfs.bench.deployment.Results;
 import org.keelfs.bench.load.Load;
 import org.keelfs.bench.load.LoadSummary;
+import org.keelfs.core.config.ConfigurationException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "failover", description = "Makes the active metadata server fail under load, and measures the outage.")
-public final class FailoverCommand extends OutageCommand {
+public final class FailoverCommand extends FaultCommand {
     @Option(
             names = "--fault",
             split = ",",
@@ -34,6 +36,9 @@ public final class FailoverCommand extends OutageCommand {
 
     @Override
     protected void runBenchmark(Path runDirectory, Results results) throws IOException {
+        if (!EnumSet.of(Fault.KILL, Fault.PAUSE, Fault.CUT_OFF, Fault.PLANNED).containsAll(faults)) {
+            throw new ConfigurationException("--fault must be among kill, pause, cut-off and planned, got " + faults);
+        }
         try (Deployment deployment = Deployments.startForFaults(options, runDirectory, faults)) {
             measureOutages(deployment, runDirectory, results);
         }
@@ -49,6 +54,7 @@ public final class FailoverCommand extends OutageCommand {
         for (Fault fault : faults) {
             String faultName = fault.toString();
             for (int index = 0; index < failoverCount; index++) {
+                long epoch = deployment.getEpoch();
                 deployment.failOver(fault);
                 LoadSummary outage = awaitRecovery(load, faultName, results);
                 writeOutagesByFault
@@ -59,6 +65,7 @@ public final class FailoverCommand extends OutageCommand {
                 hadoopWriteOutageSeconds = Math.max(hadoopWriteOutageSeconds, load.getHadoopWriteOutageSeconds());
                 deployment.restoreStandby();
                 load.waitForBacklog();
+                results.addViolations(Math.max(0, deployment.getEpoch() - epoch - 1), "an unplanned election");
                 LoadSummary restore = LoadOptions.takeSummary(load, "standby restored", results);
                 restoreOutageSeconds = Math.max(restoreOutageSeconds, restore.getWriteOutageSeconds());
             }

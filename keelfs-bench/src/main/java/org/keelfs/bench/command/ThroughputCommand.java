@@ -5,9 +5,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.HdrHistogram.Histogram;
 import org.apache.hadoop.fs.FileSystem;
-import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.dataset.Dataset;
+import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.bench.deployment.BenchCommand;
 import org.keelfs.bench.deployment.Deployment;
 import org.keelfs.bench.deployment.LoadOptions;
@@ -19,9 +21,10 @@ import org.keelfs.bench.keelfs.KeelfsDeployment;
 import org.keelfs.bench.load.Load;
 import org.keelfs.bench.load.LoadSummary;
 import org.keelfs.bench.process.CpuUsage;
-import org.keelfs.bench.process.ThreadPinning;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.support.Polling;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.journal.client.JournalStatus;
 import org.keelfs.metadata.admin.RepairOperations;
@@ -42,8 +45,7 @@ public final class ThroughputCommand extends BenchCommand {
     private static final double STEP_FACTOR = 1.5;
     private static final int MAX_STEP_COUNT = 14;
 
-    /** The synthetic nodes copy real bytes through one machine, so all of them together get this bandwidth by default. */
-    private static final long TOTAL_REPAIR_BYTES_PER_SECOND = 100_000_000;
+    private static final Duration MIN_STEP_TIME = Duration.ofSeconds(10);
 
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -51,9 +53,20 @@ public final class ThroughputCommand extends BenchCommand {
     /** The search ends when the highest rate that passed is within this factor of the lowest that failed. */
     private static final double RESOLUTION = 1.11;
 
-    /** One measured interval. {@code stolenCores} is what a hypervisor took away, which lengthens the tail. */
+    /**
+     * One measured interval. Its percentiles include the calls that were unfinished at its end, with their age.
+     *
+     * @param serverMicrosPerCall the processor time of the active server and the routers
+     * @param stolenCores what a hypervisor took away, which lengthens the tail
+     */
     record Step(
-            long offeredCallsPerSecond, long callsPerSecond, double p99Millis, double p999Millis, double stolenCores) {
+            long offeredCallsPerSecond,
+            long callsPerSecond,
+            double p99Millis,
+            double p999Millis,
+            long unfinishedCallCount,
+            double serverMicrosPerCall,
+            double stolenCores) {
         boolean meetsLatencyLimit() {
             return p99Millis <= MAX_P99_MILLIS && keepsUp();
         }
@@ -66,15 +79,6 @@ public final class ThroughputCommand extends BenchCommand {
     @Option(names = "--no-search", description = "Measures only at --rate.")
     private boolean skipsSearch;
 
-    /**
-     * Off by default, because servers are seldom deployed so. Turn it on where threads wait while processors are idle: see
-     * journal/0153-the-scheduler-and-pinned-threads.md for the gain.
-     */
-    @Option(
-            names = "--pin-threads",
-            description = "Before each interval, gives the busiest threads of all processes one processor each.")
-    private boolean pinsThreads;
-
     @Option(
             names = "--also-at",
             paramLabel = "N",
@@ -85,28 +89,36 @@ public final class ThroughputCommand extends BenchCommand {
     @Option(
             names = "--disturb",
             description =
-                    "Also measures KeelFS at 40,000 operations per second during checkpoints, the loss of a journal node, the deletion of the largest directory, and the repair of a node's replicas.")
+                    "Also measures KeelFS at 40,000 operations per second during checkpoints, the loss of a journal node, the deletion of the largest directory, and the repair of a node's replicas. The repair has the default bandwidth, scaled by --block-size over 128 MiB.")
     private boolean disturbs;
 
-    private @Nullable ThreadPinning pinning;
+    private List<ProcessHandle> serverProcesses = List.of();
 
     @Override
     protected void runBenchmark(Path runDirectory, Results results) throws IOException {
+        if (options.isMeasurementScale() && loadOptions.getInterval().compareTo(MIN_STEP_TIME) < 0) {
+            throw new ConfigurationException(
+                    "--interval must be at least " + MIN_STEP_TIME.toSeconds() + " from a million blocks on, got "
+                            + loadOptions.getInterval().toSeconds());
+        }
         if (disturbs && options.getSystem() == SystemKind.KEELFS) {
+            // One machine cannot carry every node's copies. Smaller blocks at a proportional bandwidth give the server
+            // as many orders.
+            long defaultBytesPerSecond = Configuration.of(Map.of()).get(OrderSettings.REPAIR_BANDWIDTH);
             long bytesPerSecond =
-                    TOTAL_REPAIR_BYTES_PER_SECOND / options.getDatasetSpec().nodeCount();
+                    defaultBytesPerSecond * options.getDatasetSpec().blockSize() / DatasetSpec.DEFAULT_BLOCK_SIZE;
             options.getSettings().putIfAbsent(OrderSettings.REPAIR_BANDWIDTH.name(), bytesPerSecond + "B");
         }
-        try (Deployment deployment = Deployments.start(options, runDirectory, false);
+        try (Deployment deployment = Deployments.start(options, runDirectory);
                 Load load =
                         Load.startLightClients(loadOptions.createSpec("light", deployment, !disturbs), runDirectory)) {
             long epoch = deployment.getEpoch();
-            pinning = pinsThreads ? new ThreadPinning() : null;
+            serverProcesses = deployment.isolateActive();
             loadOptions.warmUp(load, results);
             double callsPerSecond =
                     loadOptions.getOperationsPerSecond() * loadOptions.getMix().getCallsPerOperation();
             Step steady = measureStep(load, callsPerSecond, results);
-            results.put("pinnedThreads", pinsThreads);
+
             results.put("steady", steady);
             List<Step> furtherSteps = new ArrayList<>();
             for (int rate : furtherRates) {
@@ -123,11 +135,13 @@ public final class ThroughputCommand extends BenchCommand {
                 results.put("overload", measureStep(load, 2.0 * saturated.callsPerSecond(), results));
                 results.put("overloadResidentBytes", deployment.getResidentBytes());
             }
-            results.addViolations(deployment.getEpoch() - epoch, "an election without a fault");
-            results.addNeedlessOrders(LoadOptions.verifyRun(load, deployment, results));
             if (disturbs && deployment instanceof KeelfsDeployment keelfs) {
                 measureDisturbances(keelfs, load, results);
+            } else {
+                results.addNeedlessOrders(LoadOptions.verifyRun(load, deployment, results));
             }
+            results.addViolations(deployment.getEpoch() - epoch, "an election without a fault");
+            results.addViolations(deployment.countLostNodes(), "live storage nodes are taken for silent or lost");
         }
     }
 
@@ -151,15 +165,9 @@ public final class ThroughputCommand extends BenchCommand {
                 journalNode + " to vote",
                 () -> getStandbyStatus(keelfs).getJournalNodesList().stream()
                         .allMatch(node -> node.getState().equals(JournalStatus.NodeState.VOTING.name())));
-        results.put(
-                "duringRepair",
-                measureAfter(
-                        load,
-                        callsPerSecond,
-                        () -> changeNode(keelfs, NodeActionRequest.Action.START_DECOMMISSION),
-                        results));
-        results.put("repairCopyOrderCount", keelfs.getFleet().getOrderCounts().copyCount());
-        changeNode(keelfs, NodeActionRequest.Action.CANCEL_DECOMMISSION);
+
+        // The remaining disturbances call for orders, so needless ones can only be counted up to here.
+        results.addNeedlessOrders(LoadOptions.verifyRun(load, keelfs, results));
         Dataset dataset = new Dataset(options.getDatasetSpec());
         var largeDirectory =
                 new org.apache.hadoop.fs.Path(dataset.getDirectories().getPath(dataset.getLargeDirectory()));
@@ -169,6 +177,23 @@ public final class ThroughputCommand extends BenchCommand {
                     "duringLargeDelete",
                     measureAfter(load, callsPerSecond, () -> fileSystem.delete(largeDirectory, true), results));
         }
+
+        results.put(
+                "repairBytesPerSecondPerNode",
+                keelfs.getCluster().getConfiguration().get(OrderSettings.REPAIR_BANDWIDTH));
+        results.put(
+                "duringRepair",
+                measureAfter(
+                        load,
+                        callsPerSecond,
+                        () -> changeNode(keelfs, NodeActionRequest.Action.START_DECOMMISSION),
+                        results));
+        results.put("repairCopyOrderCount", keelfs.getFleet().getOrderCounts().copyCount());
+        changeNode(keelfs, NodeActionRequest.Action.CANCEL_DECOMMISSION);
+        LoadOptions.verifyRun(load, keelfs, results);
+        results.addViolations(
+                keelfs.getCluster().getAdminClient().getActiveStatus().getUnreportedBlocks(),
+                "blocks have no replica after the disturbances");
     }
 
     /** A decommission is repaired like a loss, but leaves the blocks with one replica readable. */
@@ -270,30 +295,34 @@ public final class ThroughputCommand extends BenchCommand {
     private Step measureDuring(Load load, double callsPerSecond, Action action, Results results) throws IOException {
         load.pause();
         load.setRate(loadOptions.getMix(), callsPerSecond / loadOptions.getMix().getCallsPerOperation());
-        if (pinning != null) {
-            pinning.pinBusyThreads();
-        }
+
         LoadOptions.sleep(Duration.ofSeconds(1));
         return measureInterval(load, callsPerSecond, action, results);
     }
 
     /** Measures the running load while {@code action} runs. */
-    private static Step measureInterval(Load load, double callsPerSecond, Action action, Results results)
-            throws IOException {
+    private Step measureInterval(Load load, double callsPerSecond, Action action, Results results) throws IOException {
         LoadSummary settling = load.takeSummary();
         results.addViolations(settling.getViolationCount(), String.join("; ", settling.problems()));
         long startNanos = System.nanoTime();
         CpuUsage cpuUsage = new CpuUsage();
         action.run();
+        Duration serverTime = cpuUsage.getUsedTime(serverProcesses);
         double stolenCores = cpuUsage.getStolenCores();
         Progress.print("busy cores: " + cpuUsage.getCoresByKind() + ", stolen: " + stolenCores);
         double seconds = (System.nanoTime() - startNanos) / 1e9;
         LoadSummary summary = LoadOptions.takeSummary(load, Math.round(callsPerSecond) + " calls/s offered", results);
+        long completedCount = summary.callLatencies().getTotalCount();
+        Histogram unfinishedAges = load.getUnfinishedAges();
+        summary.callLatencies().setAutoResize(true);
+        summary.callLatencies().add(unfinishedAges);
         return new Step(
                 Math.round(callsPerSecond),
-                Math.round(summary.callLatencies().getTotalCount() / seconds),
+                Math.round(completedCount / seconds),
                 summary.getLatencyMillis(99),
                 summary.getLatencyMillis(99.9),
+                unfinishedAges.getTotalCount(),
+                Results.round(serverTime.toNanos() / 1e3 / Math.max(1, completedCount)),
                 stolenCores);
     }
 }

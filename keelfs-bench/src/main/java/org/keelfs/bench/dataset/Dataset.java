@@ -26,6 +26,7 @@ public final class Dataset {
     private final DatasetSpec spec;
     private final DirectoryTree directories;
     private final int largeDirectory;
+    private final int largeFileSpacing;
     private final RangeTable filesByDirectory;
     private final RangeTable blocksByFile;
     private final NameGenerator fileNames;
@@ -35,6 +36,7 @@ public final class Dataset {
 
     public Dataset(DatasetSpec spec) {
         this.spec = spec;
+        largeFileSpacing = spec.getFileCount() / (spec.getLargeFileCount() + 1);
         directories = new DirectoryTree(spec);
         largeDirectory = directories.getCount() - 1;
         SeededHash fileCountHash = new SeededHash(spec.seed(), "file count");
@@ -43,7 +45,7 @@ public final class Dataset {
         filesByDirectory = new RangeTable(
                 directories.getCount(),
                 spec.getFileCount() - spec.getLargeDirectoryFileCount(),
-                0,
+                _ -> 0,
                 directory -> directory < firstFileDirectory
                         ? 0
                         : fileCountHash.getHeavyTailedWeight(directory, TAIL_SHAPE, MAX_FILE_WEIGHT));
@@ -51,8 +53,10 @@ public final class Dataset {
         blocksByFile = new RangeTable(
                 spec.getFileCount(),
                 spec.blockCount(),
-                1,
-                file -> blockCountHash.getHeavyTailedWeight(file, TAIL_SHAPE, MAX_BLOCK_WEIGHT));
+                file -> isLargeFile(file) ? DatasetSpec.LARGE_FILE_BLOCK_COUNT : 1,
+                file -> isLargeFile(file)
+                        ? 0
+                        : blockCountHash.getHeavyTailedWeight(file, TAIL_SHAPE, MAX_BLOCK_WEIGHT));
         fileNames = new NameGenerator(new SeededHash(spec.seed(), "file name"));
         replicationHash = new SeededHash(spec.seed(), "replication");
         lengthHash = new SeededHash(spec.seed(), "length");
@@ -73,6 +77,11 @@ public final class Dataset {
 
     public int getLargeDirectory() {
         return largeDirectory;
+    }
+
+    /** Returns one of the {@link DatasetSpec#getLargeFileCount} hot large files. None is in the large directory. */
+    public int getLargeFile(int index) {
+        return index * largeFileSpacing;
     }
 
     public int getFirstFile(int directory) {
@@ -102,6 +111,9 @@ public final class Dataset {
     }
 
     public int getReplication(int file) {
+        if (isLargeFile(file)) {
+            return DatasetSpec.MAX_REPLICATION;
+        }
         int perMille = replicationHash.getInt(file, 1_000);
         if (perMille < REPLICATION_1_PER_MILLE) {
             return 1;
@@ -130,5 +142,9 @@ public final class Dataset {
     public long getFileLength(int file) {
         int lastPosition = getBlockCount(file) - 1;
         return (long) lastPosition * spec.blockSize() + getBlockLength(file, lastPosition);
+    }
+
+    private boolean isLargeFile(int file) {
+        return file % largeFileSpacing == 0 && file / largeFileSpacing < spec.getLargeFileCount();
     }
 }

@@ -12,6 +12,7 @@ public record DatasetSpec(long seed, int blockCount, int nodeCount, int blockSiz
     public static final int VOLUMES_PER_NODE = 12;
     public static final int MAX_REPLICATION = 3;
     public static final int DEFAULT_BLOCK_SIZE = 128 << 20;
+    public static final int LARGE_FILE_BLOCK_COUNT = 1_000;
     public static final String OWNER = "pipeline";
 
     private static final int MIN_BLOCK_COUNT = 1_000;
@@ -46,6 +47,11 @@ public record DatasetSpec(long seed, int blockCount, int nodeCount, int blockSiz
     /** Returns the number of files that are open for writing, in addition to the closed files. */
     public int getOpenFileCount() {
         return Math.min(3_000, getFileCount() / 100);
+    }
+
+    /** Returns the number of hot files that have {@link #LARGE_FILE_BLOCK_COUNT} blocks. */
+    public int getLargeFileCount() {
+        return Math.min(5, blockCount / (5 * LARGE_FILE_BLOCK_COUNT));
     }
 
     /** Returns the rack count. Node {@code i} is in rack {@code i % rackCount}. */

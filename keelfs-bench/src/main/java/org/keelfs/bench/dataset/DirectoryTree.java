@@ -30,7 +30,7 @@ public final class DirectoryTree {
 
     private final NameGenerator names;
 
-    DirectoryTree(DatasetSpec spec) {
+    public DirectoryTree(DatasetSpec spec) {
         names = new NameGenerator(new SeededHash(spec.seed(), "directory name"));
         int count = spec.getDirectoryCount();
         levelStarts[1] = 1;

@@ -1,6 +1,7 @@
 package org.keelfs.bench.dataset;
 
 import java.util.function.IntToDoubleFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Divides the items {@code [0, itemCount)} into consecutive ranges, one for each owner. */
@@ -8,7 +9,7 @@ final class RangeTable {
     private final int[] starts;
 
     /** Gives each owner {@code minimum} items, and a share of the others proportional to its weight. */
-    RangeTable(int ownerCount, int itemCount, int minimum, IntToDoubleFunction weight) {
+    RangeTable(int ownerCount, int itemCount, IntUnaryOperator minimum, IntToDoubleFunction weight) {
         starts = new int[ownerCount + 1];
         IntStream.range(0, ownerCount)
                 .parallel()
@@ -17,11 +18,14 @@ final class RangeTable {
         for (int owner = 1; owner <= ownerCount; owner++) {
             totalWeight += Float.intBitsToFloat(starts[owner]);
         }
-        int sharedCount = itemCount - ownerCount * minimum;
+        int sharedCount =
+                itemCount - IntStream.range(0, ownerCount).map(minimum).sum();
+        int cumulativeMinimum = 0;
         double cumulativeWeight = 0;
         for (int owner = 1; owner <= ownerCount; owner++) {
             cumulativeWeight += Float.intBitsToFloat(starts[owner]);
-            starts[owner] = owner * minimum + (int) (cumulativeWeight / totalWeight * sharedCount);
+            cumulativeMinimum += minimum.applyAsInt(owner - 1);
+            starts[owner] = cumulativeMinimum + (int) (cumulativeWeight / totalWeight * sharedCount);
         }
     }
 

@@ -1,10 +1,17 @@
 package org.keelfs.bench.deployment;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.dataset.DatasetSpec;
+import org.keelfs.bench.process.CorePartition;
 import picocli.CommandLine.Option;
 
 /** The options that choose a run and its dataset. Use it as a {@code @Mixin}. */
@@ -35,13 +42,52 @@ public final class BenchOptions extends RunOptions {
             description = "The dataset's block size. Default: ${DEFAULT-VALUE}.")
     private int blockSize = DatasetSpec.DEFAULT_BLOCK_SIZE;
 
+    @Option(
+            names = "--server-cores",
+            paramLabel = "N",
+            description =
+                    "Processors for the metadata servers and routers alone; 0 shares all. Default: half, from 16 processors and a million blocks on.")
+    private @Nullable Integer serverCoreCount;
+
+    /** Divides the processors until the result is closed. */
+    public CorePartition partitionCores() {
+        int processorCount = CorePartition.getProcessorCount();
+        int defaultCount = processorCount >= 16 && isMeasurementScale() ? processorCount / 2 : 0;
+        return new CorePartition(Objects.requireNonNullElse(serverCoreCount, defaultCount));
+    }
+
+    /** Returns whether the dataset is large enough for figures. Smaller ones serve tests. */
+    public boolean isMeasurementScale() {
+        return blockCount >= 1_000_000;
+    }
+
+    /**
+     * Returns the JVM options that run a metadata server on a copy of the JDK below {@code directory}. The page cache
+     * cannot drop the original, which the other JVMs have mapped.
+     */
+    public List<String> copyJdk(Path directory) throws IOException {
+        if (!isMeasurementScale()) {
+            return List.of();
+        }
+        Path copy = directory.resolve("jdk");
+        for (String name : List.of("bin", "conf", "lib")) {
+            FileUtils.copyDirectory(
+                    new File(System.getProperty("java.home"), name),
+                    copy.resolve(name).toFile(),
+                    file -> file.exists() && !file.getName().equals("src.zip"),
+                    true,
+                    StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        return List.of("-XXaltjvm=" + copy.resolve("lib/server"));
+    }
+
     public DatasetSpec getDatasetSpec() {
         return new DatasetSpec(getSeed(), blockCount, nodeCount, blockSize);
     }
 
     /** Returns the directory of the dataset, and calls {@code writer} first unless an earlier run has built it. */
     public Path prepareDataset(DatasetWriter writer) throws IOException {
-        String name = "dataset-%s-%d-%d-%d-%d"
+        String name = "dataset2-%s-%d-%d-%d-%d"
                 .formatted(getSystem().name().toLowerCase(Locale.ROOT), blockCount, nodeCount, blockSize, getSeed());
         Path directory = getWorkDirectory().resolve(name);
         if (!Files.exists(directory)) {

@@ -1,8 +1,7 @@
 package org.keelfs.bench.deployment;
 
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import org.keelfs.reference.client.ClientSettings;
 
 /** How the Hadoop clients are configured. */
 public enum ClientProfile {
@@ -11,19 +10,8 @@ public enum ClientProfile {
     /** Hadoop's defaults for a highly available name service. */
     DEFAULT;
 
-    private static final List<String> ADDRESS_KEY_PREFIXES = List.of(
-            "fs.defaultFS",
-            "dfs.nameservices",
-            "dfs.ha.namenodes.",
-            "dfs.namenode.rpc-address.",
-            "dfs.client.failover.proxy.provider.");
-
     /** Returns the entries of the generated configuration that this profile uses. */
     public Map<String, String> selectSettings(Map<String, String> generatedSettings) {
-        Map<String, String> settings = new HashMap<>(generatedSettings);
-        if (this == DEFAULT) {
-            settings.keySet().removeIf(key -> ADDRESS_KEY_PREFIXES.stream().noneMatch(key::startsWith));
-        }
-        return settings;
+        return this == DEFAULT ? ClientSettings.selectAddressSettings(generatedSettings) : generatedSettings;
     }
 }

@@ -1,6 +1,7 @@
 package org.keelfs.bench.deployment;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.keelfs.bench.fleet.StorageFleet;
 
@@ -21,20 +22,29 @@ public interface Deployment extends AutoCloseable {
     long getMissingBacklogRecordCount() throws IOException;
 
     /**
-     * Drops the page cache, kills every metadata server and starts one at once. Returns when it accepts writes and has
+     * Kills every metadata server, drops the page cache and starts one. Returns when it accepts writes and has
      * every node's report.
      *
      * @return the seconds from the start of the process to each of its milestones
      */
     Map<String, Double> restartCold() throws IOException;
 
+    /** Applies a fault of the active server or its machine, and does not wait for its effect. */
+    void injectFault(Fault fault) throws IOException;
+
     /** Applies {@code fault} to the active server, and returns when the other one is active. */
     void failOver(Fault fault) throws IOException;
 
-    /** Restarts or resumes the server that failed, and returns when it is a ready standby. */
+    /** Ends any fault, restarts what is down, and returns when there is an active server and a ready standby. */
     void restoreStandby() throws IOException;
 
-    /** Returns the peak resident memory of the active server. */
+    /** Waits until the active server has checked the replication of every block, and its orders have had time to arrive. */
+    void waitForReplicationScan() throws IOException;
+
+    /** Moves the standby to the load's processors, and returns the processes that remain: the active and any routers. */
+    List<ProcessHandle> isolateActive() throws IOException;
+
+    /** Returns the peak resident memory of the active server, without any fixed young generation that HDFS is given. */
     long getResidentBytes() throws IOException;
 
     /** Returns the number of storage nodes that the active server takes for silent, dead or lost. */

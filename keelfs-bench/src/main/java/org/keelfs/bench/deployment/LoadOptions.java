@@ -3,6 +3,9 @@ package org.keelfs.bench.deployment;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.keelfs.bench.fleet.OrderCounts;
 import org.keelfs.bench.load.Load;
@@ -58,6 +61,23 @@ public final class LoadOptions {
             description = "The length of each measured interval. Default: ${DEFAULT-VALUE}.")
     private int intervalSeconds;
 
+    @Option(
+            names = "--client-set",
+            paramLabel = "KEY=VALUE",
+            description = "Overrides an entry of the generated Hadoop client configuration.")
+    private Map<String, String> clientOverrides = new LinkedHashMap<>();
+
+    /** Returns {@code generatedSettings} with the entries of {@code --client-set}. */
+    public Map<String, String> overrideClientSettings(Map<String, String> generatedSettings) {
+        Map<String, String> settings = new HashMap<>(generatedSettings);
+        settings.putAll(clientOverrides);
+        return settings;
+    }
+
+    public ClientProfile getClientProfile() {
+        return clientProfile;
+    }
+
     public Mix getMix() {
         return mix;
     }
@@ -79,7 +99,7 @@ public final class LoadOptions {
         return new LoadSpec(
                 name,
                 deployment.getFleet().getSpec(),
-                clientProfile.selectSettings(deployment.getClientSettings()),
+                clientProfile.selectSettings(overrideClientSettings(deployment.getClientSettings())),
                 clientCount,
                 Math.clamp(hadoopClientCount, 1, clientCount),
                 checksLocations);
@@ -110,6 +130,7 @@ public final class LoadOptions {
     public static long verifyRun(Load load, Deployment deployment, Results results) throws IOException {
         LongSet liveBlockIds = load.verifyChanges();
         takeSummary(load, "verified " + liveBlockIds.size() + " written files", results);
+        deployment.waitForReplicationScan();
         OrderCounts orders = deployment.getFleet().getOrderCounts();
         results.put("copyOrderCount", orders.copyCount());
         results.put("deleteOrderCount", orders.deleteCount());

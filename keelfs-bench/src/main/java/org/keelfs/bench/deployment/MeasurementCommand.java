@@ -1,6 +1,7 @@
 package org.keelfs.bench.deployment;
 
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
@@ -18,10 +19,14 @@ public abstract class MeasurementCommand implements Callable<Integer> {
     /** Runs the benchmark, and stops every process that it started. */
     protected abstract void runBenchmark(Path runDirectory, Results results) throws IOException;
 
+    protected final PrintWriter getOutput() {
+        return command.commandLine().getOut();
+    }
+
     @Override
     public final Integer call() throws IOException {
         Results results = new Results(command.name(), options);
         options.runInDirectory(results, runDirectory -> runBenchmark(runDirectory, results));
-        return results.print(command.commandLine().getOut());
+        return results.print(getOutput());
     }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine.Option;
 
@@ -38,7 +39,7 @@ public class RunOptions {
             description = "Holds datasets, which later runs reuse, and each run's files. Default: ${DEFAULT-VALUE}.")
     private Path workDirectory;
 
-    @Option(names = "--keep", description = "Keeps the run's data and logs. Those of a failed run are always kept.")
+    @Option(names = "--keep", description = "Keeps the run's data and logs. The logs of a failed run are always kept.")
     private boolean keepsRunDirectory;
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of the system under test.")
@@ -68,6 +69,19 @@ public class RunOptions {
                 PathUtils.deleteDirectory(runDirectory);
             } else {
                 Progress.print("the data and logs are in " + runDirectory);
+            }
+        }
+    }
+
+    /** Deletes all files below {@code directory} but the logs, unless {@code --keep} was given. */
+    public void deleteNodeData(Path directory) throws IOException {
+        if (!keepsRunDirectory) {
+            try (Stream<Path> files = Files.walk(directory)) {
+                for (Path file : files.filter(Files::isRegularFile).toList()) {
+                    if (!file.toString().endsWith(".log")) {
+                        Files.delete(file);
+                    }
+                }
             }
         }
     }

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.bench.deployment.BenchOptions;
+import org.keelfs.bench.process.CorePartition;
 import org.keelfs.reference.ChildProcess;
 import org.keelfs.reference.HdfsInstallation;
 
@@ -30,9 +31,15 @@ final class HdfsDaemons implements AutoCloseable {
     private final Path runDirectory;
     private final List<ChildProcess> journalNodes = new ArrayList<>();
     private final Map<Integer, ChildProcess> nameNodesByIndex = new HashMap<>();
+    private final CorePartition cores;
+    private final List<String> jdkOptions;
+    private final Map<Integer, Path> logsByIndex = new HashMap<>();
     private int startCount;
 
-    HdfsDaemons(HdfsSettings settings, BenchOptions options, Path runDirectory) throws IOException {
+    HdfsDaemons(HdfsSettings settings, BenchOptions options, CorePartition cores, Path runDirectory)
+            throws IOException {
+        this.cores = cores;
+        jdkOptions = options.copyJdk(runDirectory);
         this.settings = settings;
         this.options = options;
         this.runDirectory = runDirectory;
@@ -46,9 +53,13 @@ final class HdfsDaemons implements AutoCloseable {
         }
     }
 
-    /** The young generation is 4 GB from 10 million blocks on. */
+    /** The young generation is 4 GB from 10 million blocks on, which makes HDFS faster but is not memory that it needs. */
+    static long getYoungMegabytes(DatasetSpec dataset) {
+        return Math.clamp(dataset.blockCount() / 2_400, 256, 4_096);
+    }
+
     static List<String> getNameNodeJvmOptions(DatasetSpec dataset) {
-        long youngMegabytes = Math.clamp(dataset.blockCount() / 2_400, 256, 4_096);
+        long youngMegabytes = getYoungMegabytes(dataset);
         long heapMegabytes = youngMegabytes + 1_024 + HEAP_BYTES_PER_BLOCK * dataset.blockCount() / (1 << 20);
         return List.of(
                 "-Xms" + heapMegabytes + "m",
@@ -95,8 +106,15 @@ final class HdfsDaemons implements AutoCloseable {
         } else {
             nameNodeSettings.put("dfs.namenode.safemode.extension", "0");
         }
-        nameNodesByIndex.put(index, startDaemon(nameNodeSettings, jvmOptions, HdfsInstallation.NAME_NODE));
-        return getDaemonDirectory().resolve("daemon.log");
+        jvmOptions.addAll(jdkOptions);
+        cores.startOnServerCores(() ->
+                nameNodesByIndex.put(index, startDaemon(nameNodeSettings, jvmOptions, HdfsInstallation.NAME_NODE)));
+        logsByIndex.put(index, getDaemonDirectory().resolve("daemon.log"));
+        return getNameNodeLog(index);
+    }
+
+    Path getNameNodeLog(int index) {
+        return Objects.requireNonNull(logsByIndex.get(index));
     }
 
     void killNameNode(int index) {
@@ -107,8 +125,8 @@ final class HdfsDaemons implements AutoCloseable {
         return getNameNode(index).getProcess().isAlive();
     }
 
-    long getNameNodePid(int index) {
-        return getNameNode(index).getProcess().pid();
+    ProcessHandle getNameNodeProcess(int index) {
+        return getNameNode(index).getProcess().toHandle();
     }
 
     @Override

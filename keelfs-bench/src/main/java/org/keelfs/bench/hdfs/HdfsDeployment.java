@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,11 +26,14 @@ import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.bench.deployment.BenchOptions;
 import org.keelfs.bench.deployment.Deployment;
 import org.keelfs.bench.deployment.Fault;
+import org.keelfs.bench.deployment.LoadOptions;
 import org.keelfs.bench.deployment.Progress;
 import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.fleet.StorageFleet;
 import org.keelfs.bench.process.ChildJvm;
+import org.keelfs.bench.process.CorePartition;
 import org.keelfs.bench.process.Machine;
+import org.keelfs.bench.process.Signals;
 import org.keelfs.cli.cluster.PortRange;
 import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.support.Polling;
@@ -43,6 +47,10 @@ import org.keelfs.core.config.ConfigurationException;
 public final class HdfsDeployment implements Deployment {
     private static final Duration TIMEOUT = Duration.ofMinutes(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    /** One round of the redundancy monitor and one heartbeat. */
+    private static final Duration ORDER_DELIVERY_TIME = Duration.ofSeconds(6);
+
     private static final long BACKLOG_RECORD_COUNT = 100_000;
     private static final StateChangeRequestInfo REQUEST = new StateChangeRequestInfo(RequestSource.REQUEST_BY_USER);
 
@@ -52,8 +60,11 @@ public final class HdfsDeployment implements Deployment {
     private final HdfsDaemons daemons;
     private final StorageFleet<HdfsStorageHost> fleet;
     private final Configuration clientConfiguration = new Configuration();
+    private final CorePartition cores;
     private int activeIndex;
     private long promotionCount;
+    private boolean fencingPending;
+    private Instant promotionTime = Instant.MIN;
 
     /** Builds the dataset if necessary, and returns with an active NameNode and a ready standby. */
     public HdfsDeployment(BenchOptions options, Path runDirectory) throws IOException {
@@ -64,7 +75,8 @@ public final class HdfsDeployment implements Deployment {
         settings = new HdfsSettings(ports.getFirstPort());
         clientConfiguration.setInt("ipc.client.connect.max.retries", 0);
         Progress.print("starting the cluster in " + runDirectory);
-        daemons = new HdfsDaemons(settings, options, runDirectory);
+        cores = options.partitionCores();
+        daemons = new HdfsDaemons(settings, options, cores, runDirectory);
         daemons.initialize(datasetDirectory.resolve(ImageWriter.NAME_DIRECTORY));
         long startNanos = System.nanoTime();
         daemons.startNameNode(0, false);
@@ -107,17 +119,25 @@ public final class HdfsDeployment implements Deployment {
         return fleet;
     }
 
-    /** KeelFS's client settings, except for an RPC timeout that outlasts a NameNode's lock waits and collections. */
+    /**
+     * KeelFS's client settings, except where they harm HDFS: its RPC timeout must outlast a NameNode's lock waits and
+     * collections, retries every 10 to 50 ms would slow its block reports, and it needs the locations of only ten blocks.
+     */
     @Override
     public Map<String, String> getClientSettings() {
-        return ClientConfiguration.createProperties(org.keelfs.core.config.Configuration.of(Map.of(
-                ClusterSettings.CLUSTER_ID.name(),
-                HdfsSettings.NAME_SERVICE,
-                ClusterSettings.METADATA_SERVERS.name(),
-                HdfsSettings.formatAddress(settings.getClientPort(0)) + ","
-                        + HdfsSettings.formatAddress(settings.getClientPort(1)),
-                "client.rpc-timeout",
-                "60s")));
+        Map<String, String> properties =
+                new HashMap<>(ClientConfiguration.createProperties(org.keelfs.core.config.Configuration.of(Map.of(
+                        ClusterSettings.CLUSTER_ID.name(),
+                        HdfsSettings.NAME_SERVICE,
+                        ClusterSettings.METADATA_SERVERS.name(),
+                        HdfsSettings.formatAddress(settings.getClientPort(0)) + ","
+                                + HdfsSettings.formatAddress(settings.getClientPort(1))))));
+        properties.put("ipc.client.rpc-timeout.ms", "60000");
+        properties.put("ipc.client.connect.timeout", "20000");
+        properties.put("dfs.client.failover.sleep.base.millis", "100");
+        properties.put("dfs.client.failover.sleep.max.millis", "2000");
+        properties.remove("dfs.client.read.prefetch.size");
+        return properties;
     }
 
     @Override
@@ -140,6 +160,7 @@ public final class HdfsDeployment implements Deployment {
         Machine.dropPageCache(runDirectory);
         daemons.killNameNode(0);
         daemons.killNameNode(1);
+        Machine.evictFiles(runDirectory.resolve("jdk"));
         long startNanos = System.nanoTime();
         Instant start = Instant.now();
         Path log = daemons.startNameNode(0, true);
@@ -154,10 +175,17 @@ public final class HdfsDeployment implements Deployment {
         return secondsByMilestone;
     }
 
+    /** The driver stands in for the failover controller, so the fault includes the promotion. */
+    @Override
+    public void injectFault(Fault fault) throws IOException {
+        failOver(fault);
+    }
+
     @Override
     public void failOver(Fault fault) throws IOException {
         switch (fault) {
             case KILL -> daemons.killNameNode(activeIndex);
+            case PAUSE -> Signals.stopProcess(daemons.getNameNodeProcess(activeIndex));
             case PLANNED -> {
                 try (HAServiceProtocolClientSideTranslatorPB nameNode = connect(activeIndex)) {
                     nameNode.transitionToStandby(REQUEST);
@@ -166,11 +194,17 @@ public final class HdfsDeployment implements Deployment {
             default ->
                 throw new ConfigurationException("without ZooKeeper, HDFS cannot be measured with the fault " + fault);
         }
+        fencingPending = fault == Fault.PAUSE;
         promote(1 - activeIndex);
     }
 
     @Override
     public void restoreStandby() throws IOException {
+        // A deposed NameNode exits when it resumes.
+        if (fencingPending) {
+            daemons.killNameNode(1 - activeIndex);
+            fencingPending = false;
+        }
         if (!daemons.isNameNodeAlive(1 - activeIndex)) {
             long startNanos = System.nanoTime();
             daemons.startNameNode(1 - activeIndex, false);
@@ -179,8 +213,27 @@ public final class HdfsDeployment implements Deployment {
     }
 
     @Override
+    public void waitForReplicationScan() throws IOException {
+        waitFor(activeIndex, "finish a replication scan", POLL_INTERVAL, () -> {
+            try (Stream<String> lines = Files.lines(daemons.getNameNodeLog(activeIndex))) {
+                return lines.anyMatch(line -> line.contains("Total number of blocks")
+                        && !parseTime(line).isBefore(promotionTime));
+            }
+        });
+        LoadOptions.sleep(ORDER_DELIVERY_TIME);
+    }
+
+    @Override
+    public List<ProcessHandle> isolateActive() {
+        cores.moveToLoadCores(daemons.getNameNodeProcess(1 - activeIndex).pid());
+        return List.of(daemons.getNameNodeProcess(activeIndex));
+    }
+
+    @Override
     public long getResidentBytes() throws IOException {
-        return Machine.getPeakResidentBytes(daemons.getNameNodePid(activeIndex));
+        return Machine.getPeakResidentBytes(
+                        daemons.getNameNodeProcess(activeIndex).pid())
+                - (HdfsDaemons.getYoungMegabytes(fleet.getSpec().dataset()) << 20);
     }
 
     @Override
@@ -195,6 +248,7 @@ public final class HdfsDeployment implements Deployment {
         fleet.close();
         daemons.close();
         ports.close();
+        cores.close();
     }
 
     /** Returns the options that add HDFS's server jars to a child JVM. */
@@ -214,6 +268,7 @@ public final class HdfsDeployment implements Deployment {
     }
 
     private void promote(int nameNodeIndex) throws IOException {
+        promotionTime = Instant.now();
         waitFor(nameNodeIndex, "become active", Duration.ofMillis(20), () -> {
             try (HAServiceProtocolClientSideTranslatorPB nameNode = connect(nameNodeIndex)) {
                 nameNode.transitionToActive(REQUEST);
@@ -243,7 +298,10 @@ public final class HdfsDeployment implements Deployment {
                 "log '" + text + "'",
                 POLL_INTERVAL,
                 () -> findLogLine(log, text).isPresent());
-        String line = findLogLine(log, text).orElseThrow();
+        return parseTime(findLogLine(log, text).orElseThrow());
+    }
+
+    private static Instant parseTime(String line) {
         return Instant.parse(line.substring(0, line.indexOf(' ')));
     }
 

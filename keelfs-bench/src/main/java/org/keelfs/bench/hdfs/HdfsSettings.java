@@ -20,6 +20,7 @@ record HdfsSettings(int firstPort) {
 
     /** The settings that differ from Hadoop's defaults. All but the last three make HDFS faster. */
     static final Map<String, String> TUNING = Map.ofEntries(
+            entry("dfs.namenode.safemode.extension", "200"),
             entry("dfs.namenode.handler.count", "64"),
             entry("dfs.namenode.service.handler.count", "32"),
             entry("ipc.server.read.threadpool.size", "4"),

@@ -7,20 +7,28 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.bench.deployment.BenchOptions;
 import org.keelfs.bench.deployment.Deployment;
 import org.keelfs.bench.deployment.Fault;
+import org.keelfs.bench.deployment.LoadOptions;
 import org.keelfs.bench.deployment.Progress;
 import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.fleet.StorageFleet;
+import org.keelfs.bench.process.CorePartition;
 import org.keelfs.bench.process.Machine;
+import org.keelfs.bench.process.Signals;
+import org.keelfs.bench.process.StuckThread;
+import org.keelfs.bench.relay.Relay;
 import org.keelfs.bench.relay.ServerRelays;
 import org.keelfs.bench.synthetic.KeelfsStorageHost;
 import org.keelfs.bench.synthetic.SyntheticStorageHost;
@@ -50,7 +58,8 @@ import org.keelfs.storage.node.StorageNodeSettings;
 public final class KeelfsDeployment implements Deployment {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-    private static final int MIN_WARMED_UP_BLOCK_COUNT = 1_000_000;
+    private static final Duration NETWORK_DELAY = Duration.ofMillis(400);
+    private static final Duration ORDER_DELIVERY_TIME = Duration.ofSeconds(2);
     private static final String WARM_UP_KEY = NodeSettings.WARM_UP_ROUNDS.name();
     private static final String INTERVAL_KEY = CheckpointSettings.INTERVAL_RECORDS.name();
 
@@ -73,7 +82,10 @@ public final class KeelfsDeployment implements Deployment {
     private final LocalCluster cluster;
     private final PortRange ports;
     private final StorageFleet<KeelfsStorageHost> fleet;
+    private final CorePartition cores;
     private @Nullable ServerRelays relays;
+    private @Nullable StuckThread stuckThread;
+    private long restartsUntilCheckpoints;
 
     /**
      * Builds the dataset if necessary and starts the journal nodes. The metadata servers and the storage nodes stay
@@ -91,7 +103,7 @@ public final class KeelfsDeployment implements Deployment {
         // On one machine, the scrubbers of all nodes would only burn the processors that the servers need.
         allSettings.put(StorageNodeSettings.SCRUB_BANDWIDTH.name(), "1KB");
         // A local cluster skips the warm-up. A dataset of a test's size has no figures to gain from it.
-        if (dataset.blockCount() >= MIN_WARMED_UP_BLOCK_COUNT) {
+        if (options.isMeasurementScale()) {
             allSettings.put(
                     WARM_UP_KEY,
                     Configuration.of(Map.of()).get(NodeSettings.WARM_UP_ROUNDS).toString());
@@ -104,6 +116,11 @@ public final class KeelfsDeployment implements Deployment {
                 ClusterSpec.DEFAULT.withStorageNodes(0, 1).withSettings(allSettings));
         checkpointIntervalRecords = cluster.getConfiguration().get(CheckpointSettings.INTERVAL_RECORDS);
         warmsUp = cluster.getConfiguration().get(NodeSettings.WARM_UP_ROUNDS) > 0;
+        cluster.setJvmOptions(NodeKind.METADATA_SERVER, options.copyJdk(cluster.getDirectory()));
+        cores = options.partitionCores();
+        for (String name : getRouterNames()) {
+            startNode(name);
+        }
         KeelfsDataset.install(datasetDirectory, cluster);
         FleetSpec spec = new FleetSpec(
                 dataset,
@@ -128,7 +145,7 @@ public final class KeelfsDeployment implements Deployment {
     public void startAll(int activeIndex) throws IOException {
         Progress.print("starting the cluster in " + cluster.getDirectory());
         fleet.startNodes(_ -> true);
-        cluster.restart(getServerName(activeIndex));
+        startNode(getServerName(activeIndex));
         waitForServer(activeIndex, "be active", status -> status.getRole() == Role.ACTIVE);
         restoreStandby();
         int firstPort = fleet.getSpec().firstPort();
@@ -139,14 +156,34 @@ public final class KeelfsDeployment implements Deployment {
                 () -> getActiveStatus(true).getNodesList().stream().allMatch(node -> node.getPort() >= firstPort));
     }
 
-    /** Stops checkpoints until {@link #restartCold}, so that the backlog can grow. Call it before {@link #startAll}. */
-    public void suspendCheckpoints() throws IOException {
-        cluster.updateSettings(Map.of(INTERVAL_KEY, "1000000000"));
+    /** Stops automatic checkpoints until the last of {@code restartCount} cold restarts. Call it before {@link #startAll}. */
+    public void suspendCheckpoints(long restartCount) throws IOException {
+        restartsUntilCheckpoints = restartCount;
+        if (restartCount > 0) {
+            cluster.updateSettings(Map.of(INTERVAL_KEY, "1000000000"));
+        }
     }
 
-    /** Routes the metadata servers' traffic through relays, which {@link Fault#CUT_OFF} needs. Call it before {@link #startAll}. */
+    /** Routes the metadata servers' traffic through relays, which network faults need. Call it before {@link #startAll}. */
     public void startRelays(Path logDirectory) throws IOException {
-        relays = new ServerRelays(cluster, logDirectory);
+        cluster.kill(getRouterNames().toArray(String[]::new));
+        relays = new ServerRelays(cluster, this::getMachineNodeNames, logDirectory);
+        for (String name : getRouterNames()) {
+            startNode(name);
+        }
+    }
+
+    /** Starts or restarts a metadata server or a router, on the processors of the metadata machines. */
+    public void startNode(String name) throws IOException {
+        cores.startOnServerCores(() -> cluster.restart(name));
+    }
+
+    /** Returns the routers, in the order of the metadata servers whose machines they share. */
+    public List<String> getRouterNames() {
+        return cluster.getNodes().stream()
+                .map(NodeProcess::getName)
+                .filter(name -> name.startsWith("router-"))
+                .toList();
     }
 
     public LocalCluster getCluster() {
@@ -191,14 +228,22 @@ public final class KeelfsDeployment implements Deployment {
 
     @Override
     public Map<String, Double> restartCold() throws IOException {
-        cluster.updateSettings(Map.of(INTERVAL_KEY, Long.toString(checkpointIntervalRecords)));
+        if (--restartsUntilCheckpoints == 0) {
+            cluster.updateSettings(Map.of(INTERVAL_KEY, Long.toString(checkpointIntervalRecords)));
+        }
+        Duration restartDelay = OperatorActions.readRestartDelay();
         Machine.dropPageCache(cluster.getDirectory());
         long killNanos = System.nanoTime();
         cluster.kill(getServerName(0), getServerName(1));
+        long exitNanos = System.nanoTime();
+        Machine.evictFiles(AotCache.getFile(), cluster.getDirectory().resolve("jdk"));
+        LoadOptions.sleep(restartDelay.minusNanos(System.nanoTime() - exitNanos));
         Map<String, Double> secondsByMilestone = new LinkedHashMap<>();
         secondsByMilestone.put(
                 "killed", Duration.ofNanos(killNanos - System.nanoTime()).toMillis() / 1e3);
-        cluster.restart(getServerName(0));
+        secondsByMilestone.put(
+                "exited", Duration.ofNanos(exitNanos - System.nanoTime()).toMillis() / 1e3);
+        startNode(getServerName(0));
         waitForServer(0, "be writable", status -> status.getRole() == Role.ACTIVE && isReady(status));
         getActiveStatus(false)
                 .getTimelineList()
@@ -209,10 +254,29 @@ public final class KeelfsDeployment implements Deployment {
     @Override
     public void failOver(Fault fault) throws IOException {
         int activeIndex = getActiveIndex();
+        injectFault(fault);
+        waitForServer(1 - activeIndex, "be active", status -> status.getRole() == Role.ACTIVE);
+    }
+
+    @Override
+    public void injectFault(Fault fault) throws IOException {
+        int activeIndex = getActiveIndex();
         switch (fault) {
             case KILL -> cluster.kill(getServerName(activeIndex));
             case PAUSE -> cluster.pause(getServerName(activeIndex));
-            case CUT_OFF -> requireNonNull(relays).getRelay(activeIndex).suspendForwarding();
+            case STUCK_THREAD ->
+                stuckThread = new StuckThread(OperatorActions.getProcess(cluster, getServerName(activeIndex)), "apply");
+            case DEAD_MACHINE -> {
+                for (String name : getMachineNodeNames(activeIndex)) {
+                    Signals.stopProcess(OperatorActions.getProcess(cluster, name));
+                }
+            }
+            case ROUTER_KILL -> cluster.kill(getRouterNames().getFirst());
+            case ROLLING_RESTART -> restartNodesInTurn(activeIndex);
+            case CUT_OFF -> getRelay(activeIndex).suspendForwarding(EnumSet.allOf(Relay.Peer.class));
+            case CLIENT_CUT -> getRelay(activeIndex).suspendForwarding(EnumSet.of(Relay.Peer.CLIENT));
+            case STORAGE_CUT -> getRelay(activeIndex).suspendForwarding(EnumSet.of(Relay.Peer.STORAGE_NODE));
+            case DELAY -> getRelay(activeIndex).delayForwarding(NETWORK_DELAY);
             case PLANNED ->
                 cluster.getAdminClient()
                         .call(
@@ -221,23 +285,51 @@ public final class KeelfsDeployment implements Deployment {
                                         .setSuccessor(getServerName(1 - activeIndex))
                                         .build(),
                                 "benchmark");
+            default -> throw new IllegalArgumentException(fault + " is not a fault of one metadata machine");
         }
-        waitForServer(1 - activeIndex, "be active", status -> status.getRole() == Role.ACTIVE);
     }
 
     @Override
     public void restoreStandby() throws IOException {
-        int activeIndex = getActiveIndex();
-        String standbyName = getServerName(1 - activeIndex);
-        switch (cluster.getNode(standbyName).getState()) {
-            case STOPPED -> cluster.restart(standbyName);
-            case PAUSED -> cluster.resume(standbyName);
-            case RUNNING -> {
-                if (relays != null) {
-                    relays.getRelay(1 - activeIndex).resumeForwarding();
+        if (stuckThread != null) {
+            stuckThread.close();
+        }
+        if (relays != null) {
+            getRelay(0).resumeForwarding();
+            getRelay(1).resumeForwarding();
+        }
+        for (int serverIndex = 0; serverIndex < 2; serverIndex++) {
+            for (String name : getMachineNodeNames(serverIndex).reversed()) {
+                switch (cluster.getNode(name).getState()) {
+                    case STOPPED -> startNode(name);
+                    case PAUSED -> cluster.resume(name);
+                    case RUNNING -> {}
                 }
             }
         }
+        // A deposed server that has just resumed may still answer as the active one.
+        Polling.waitUntil(TIMEOUT, POLL_INTERVAL, "one active server and one standby", () -> {
+            try {
+                return EnumSet.of(
+                                cluster.getAdminClient()
+                                        .getServerStatus(0, false)
+                                        .getRole(),
+                                cluster.getAdminClient()
+                                        .getServerStatus(1, false)
+                                        .getRole())
+                        .equals(EnumSet.of(Role.ACTIVE, Role.STANDBY));
+            } catch (AdminException _) {
+                // The service manager restarts a server that exits after its fault.
+                for (String name : cluster.getNodeNames(NodeKind.METADATA_SERVER)) {
+                    if (cluster.getNode(name).getState() == NodeProcess.State.STOPPED) {
+                        Progress.print(name + " has exited, and is started again");
+                        startNode(name);
+                    }
+                }
+                return false;
+            }
+        });
+        int activeIndex = getActiveIndex();
         waitForServer(activeIndex, "be ready", KeelfsDeployment::isReady);
         long transactionId = getActiveStatus(false).getAppliedTransactionId();
         waitForServer(
@@ -247,6 +339,28 @@ public final class KeelfsDeployment implements Deployment {
                         && isReady(status)
                         && (!warmsUp || Milestone.WARMED_UP.isReachedIn(status))
                         && status.getAppliedTransactionId() >= transactionId);
+    }
+
+    @Override
+    public void waitForReplicationScan() throws IOException {
+        waitForServer(
+                getActiveIndex(),
+                "finish a replication scan",
+                status -> !status.getSafeMode() && !status.getRepair().getCensusOutdated());
+        LoadOptions.sleep(ORDER_DELIVERY_TIME);
+    }
+
+    @Override
+    public List<ProcessHandle> isolateActive() throws IOException {
+        int activeIndex = getActiveIndex();
+        cores.moveToLoadCores(OperatorActions.getProcess(cluster, getServerName(1 - activeIndex))
+                .pid());
+        List<ProcessHandle> processes =
+                new ArrayList<>(List.of(OperatorActions.getProcess(cluster, getServerName(activeIndex))));
+        for (String name : getRouterNames()) {
+            processes.add(OperatorActions.getProcess(cluster, name));
+        }
+        return processes;
     }
 
     @Override
@@ -279,11 +393,42 @@ public final class KeelfsDeployment implements Deployment {
 
     @Override
     public void close() throws IOException {
-        try (ServerRelays _ = relays;
+        try (cores;
+                ServerRelays _ = relays;
                 ports;
                 cluster) {
             fleet.close();
         }
+    }
+
+    /** Follows the runbook for a rolling upgrade, up to the storage nodes. */
+    private void restartNodesInTurn(int activeIndex) throws IOException {
+        for (String name : cluster.getNodeNames(NodeKind.JOURNAL_NODE)) {
+            OperatorActions.terminateNode(cluster, name);
+            cluster.restart(name);
+            OperatorActions.waitUntilHealthy(cluster);
+        }
+        for (int serverIndex : List.of(1 - activeIndex, activeIndex)) {
+            if (serverIndex == activeIndex) {
+                failOver(Fault.PLANNED);
+            }
+            for (String name : getMachineNodeNames(serverIndex)) {
+                OperatorActions.terminateNode(cluster, name);
+                startNode(name);
+                OperatorActions.waitUntilHealthy(cluster);
+            }
+        }
+    }
+
+    /** Returns the router, if there is one, and then the server of one metadata machine. */
+    private List<String> getMachineNodeNames(int serverIndex) {
+        return Stream.concat(
+                        getRouterNames().stream().skip(serverIndex).limit(1), Stream.of(getServerName(serverIndex)))
+                .toList();
+    }
+
+    private Relay getRelay(int serverIndex) {
+        return requireNonNull(relays).getRelay(serverIndex);
     }
 
     private static boolean isReady(ServerStatus status) {
@@ -294,7 +439,7 @@ public final class KeelfsDeployment implements Deployment {
         return cluster.getAdminClient().getServerStatus(getActiveIndex(), includeNodes);
     }
 
-    private int getActiveIndex() throws IOException {
+    public int getActiveIndex() throws IOException {
         return cluster.getActiveServerName().equals(getServerName(0)) ? 0 : 1;
     }
 

@@ -2,6 +2,8 @@ package org.keelfs.bench.keelfs;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Random;
 import java.util.SplittableRandom;
 import org.keelfs.bench.dataset.BlockCatalog;
 import org.keelfs.bench.dataset.Dataset;
@@ -24,15 +26,17 @@ import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.NodeRegistration;
 import org.keelfs.metadata.proto.RosterEdit;
 import org.keelfs.metadata.server.MetadataState;
+import org.keelfs.metadata.upgrade.FeatureState;
 
 /**
- * Builds the dataset by applying edit records to the production state, and ages it on the way: temporary files come and
- * go, so that slots are reused out of order, some pipelines are recovered, and the retry cache fills.
+ * Builds the dataset by applying edit records to the production state, and ages it on the way: more than half of
+ * the inode and block slots are reused in random order, some pipelines are recovered, and the retry cache fills.
  */
 final class StateBuilder {
     private static final int ROOT_INODE = 1;
-    private static final int TEMPORARY_FILE_PERCENT = 10;
-    private static final int TEMPORARY_FILE_BLOCK_COUNT = 2;
+    private static final int TEMPORARY_FILE_PERCENT = 55;
+    private static final int TEMPORARY_FILE_BLOCK_COUNT = 3;
+    private static final int TEMPORARY_DIRECTORY_FILE_COUNT = 100;
     private static final int RECOVERED_BLOCK_PERCENT = 2;
     private static final int CLIENT_COUNT = 3_000;
     private static final int FILE_MODE = 0644;
@@ -43,7 +47,7 @@ final class StateBuilder {
     private final DatasetSpec spec;
     private final BlockCatalog catalog;
     private final SplittableRandom random;
-    private final IntArrayList temporaryFiles = new IntArrayList();
+
     private long timeMillis;
     private boolean cachesCalls;
     private int callCount;
@@ -58,6 +62,7 @@ final class StateBuilder {
     }
 
     void build(int retryCacheCapacity) {
+        state.apply(FeatureState.createUpgradeRecord().build());
         registerNodes();
         applyEdit(NamespaceEdit.newBuilder()
                 .setFormat(FormatEdit.newBuilder()
@@ -67,6 +72,7 @@ final class StateBuilder {
         DirectoryTree directories = dataset.getDirectories();
         int[] inodes = new int[directories.getCount()];
         inodes[DirectoryTree.ROOT] = ROOT_INODE;
+        freeScatteredSlots();
         int incomingInode = createDirectory(ROOT_INODE, Dataset.OPEN_FILE_DIRECTORY);
         for (int directory = 1; directory < directories.getCount(); directory++) {
             inodes[directory] =
@@ -77,12 +83,9 @@ final class StateBuilder {
                 // Earlier calls would only be evicted again.
                 cachesCalls = spec.getFileCount() - file <= retryCacheCapacity;
                 writeFile(inodes[directory], file);
-                if (random.nextInt(100) < TEMPORARY_FILE_PERCENT) {
-                    replaceTemporaryFile(incomingInode, file);
-                }
             }
         }
-        temporaryFiles.forEach(this::deleteFile);
+
         for (int openFile = 0; openFile < spec.getOpenFileCount(); openFile++) {
             int inode =
                     createFile(incomingInode, dataset.getOpenFileName(openFile), DatasetSpec.MAX_REPLICATION, openFile);
@@ -139,18 +142,22 @@ final class StateBuilder {
         return edit.build();
     }
 
-    /** Writes a temporary file and, once there are a hundredth as many as dataset files, deletes a random one. */
-    private void replaceTemporaryFile(int parentInode, int nameIndex) {
-        int inode = createFile(parentInode, "temporary_shard_" + nameIndex, 1, 0);
-        for (int position = 0; position < TEMPORARY_FILE_BLOCK_COUNT; position++) {
-            applyEdit(NamespaceEdit.newBuilder().setAddBlock(createBlockEdit(inode, 0, 1)));
+    /** Writes temporary files and deletes them in random order, which leaves their slots for the dataset. */
+    private void freeScatteredSlots() {
+        int[] files = new int[(int) ((long) spec.getFileCount() * TEMPORARY_FILE_PERCENT / 100)];
+        IntArrayList directories = new IntArrayList();
+        for (int index = 0; index < files.length; index++) {
+            if (index % TEMPORARY_DIRECTORY_FILE_COUNT == 0) {
+                directories.add(createDirectory(ROOT_INODE, "temporary_" + index));
+            }
+            files[index] = createFile(directories.topInt(), dataset.getFileName(index), 1, 0);
+            for (int position = 0; position < TEMPORARY_FILE_BLOCK_COUNT; position++) {
+                applyEdit(NamespaceEdit.newBuilder().setAddBlock(createBlockEdit(files[index], index, 1)));
+            }
+            closeFile(files[index], spec.blockSize());
         }
-        closeFile(inode, spec.blockSize());
-        if (temporaryFiles.size() < spec.getFileCount() / 100) {
-            temporaryFiles.add(inode);
-        } else {
-            deleteFile(temporaryFiles.set(random.nextInt(temporaryFiles.size()), inode));
-        }
+        IntArrayList.wrap(IntArrays.shuffle(files, Random.from(random))).forEach(this::deleteFile);
+        directories.forEach(this::deleteFile);
     }
 
     private int createDirectory(int parentInode, String name) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import org.HdrHistogram.Histogram;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.keelfs.bench.dataset.SeededHash;
@@ -57,6 +58,18 @@ public final class HadoopGenerator implements LoadGenerator {
         return clientThreads.stream().allMatch(clientThread -> clientThread.dueNanos > dueNanos);
     }
 
+    /** Counts the oldest operation of each thread. */
+    @Override
+    public Histogram getUnfinishedAges() {
+        Histogram ages = new Histogram(3);
+        long nowNanos = System.nanoTime();
+        clientThreads.stream()
+                .mapToLong(clientThread -> clientThread.dueNanos)
+                .filter(dueNanos -> dueNanos <= nowNanos)
+                .forEach(dueNanos -> ages.recordValue(LoadRecorder.toMicros(nowNanos - dueNanos)));
+        return ages;
+    }
+
     @Override
     public LoadSummary takeSummary() {
         return recorder.takeSummary();
@@ -88,7 +101,7 @@ public final class HadoopGenerator implements LoadGenerator {
         public void run() {
             while (true) {
                 Rate current = rate;
-                if (current.operationsPerSecond() == 0) {
+                if (current.operationsPerSecond() * current.mix().getShare(makesChanges) == 0) {
                     dueNanos = IDLE;
                     LockSupport.park();
                 } else {
@@ -118,6 +131,7 @@ public final class HadoopGenerator implements LoadGenerator {
             try {
                 switch (kind) {
                     case OPEN -> client.openFile(workload.drawFile(), workload.getRandom());
+                    case OPEN_LARGE -> client.openFile(workload.drawLargeFile(), workload.getRandom());
                     case STAT -> client.statFile(workload.drawFile());
                     case LIST -> client.listDirectory(workload.drawListedDirectory());
                     default -> {

@@ -5,8 +5,10 @@ import static org.keelfs.bench.load.WrongAnswerException.checkEqual;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.HdrHistogram.Histogram;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.AddBlockResponseProto;
@@ -18,6 +20,7 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Create
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFileInfoResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetListingRequestProto;
@@ -30,9 +33,11 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.dataset.Dataset;
 import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.bench.fleet.FleetSpec;
@@ -57,7 +62,18 @@ final class LightClient {
             AnswerChecker checker,
             Workload workload,
             LoadRecorder recorder,
+            Queue<ChangedFile> changedFiles,
             ReplicaReceipts receipts) {}
+
+    /**
+     * A file whose change has just been acknowledged. The next open or stat of any client on the event loop goes to it, and
+     * until then its owner does not change it again.
+     */
+    record ChangedFile(ClientFiles owner, Entry entry) {
+        void returnToOwner() {
+            owner.getFiles().add(entry);
+        }
+    }
 
     private interface Step {
         /** Checks a response, and returns whether the operation has ended. */
@@ -67,6 +83,7 @@ final class LightClient {
     private final Context context;
     private final Dataset dataset;
     private final String clientName;
+    private final long prefetchBytes;
     private final ClientFiles files;
     private final RpcClient rpcClient;
     private final OperationQueue reads;
@@ -76,6 +93,11 @@ final class LightClient {
         this.context = context;
         dataset = context.checker().getDataset();
         clientName = "DFSClient_" + context.spec().name() + "_" + clientIndex;
+        prefetchBytes = Long.parseLong(context.spec()
+                .clientSettings()
+                .getOrDefault(
+                        "dfs.client.read.prefetch.size",
+                        Long.toString((long) PREFETCH_BLOCK_COUNT * DatasetSpec.DEFAULT_BLOCK_SIZE)));
         files = new ClientFiles(context.spec().name(), clientIndex);
         rpcClient = new RpcClient(context.eventLoop(), context.retryPolicy());
         reads = new OperationQueue(context.concurrency());
@@ -86,6 +108,7 @@ final class LightClient {
         Workload workload = context.workload();
         Consumer<Operation> starter = switch (kind) {
             case OPEN -> operation -> operation.openFile(workload.drawFile());
+            case OPEN_LARGE -> operation -> operation.locateBlocks(workload.drawLargeFile(), 0);
             case STAT -> operation -> operation.statFile(workload.drawFile());
             case LIST -> operation -> operation.listDirectory(workload.drawListedDirectory());
             default -> operation -> operation.applyChange(files.planChange(kind, workload));
@@ -95,15 +118,10 @@ final class LightClient {
 
     /** Starts to check every acknowledged change, and returns the block ids of the files that must exist. */
     List<Long> startVerification() {
+        context.changedFiles().forEach(ChangedFile::returnToOwner);
+        context.changedFiles().clear();
         for (Entry file : files.getFiles()) {
-            addVerification(file.path(), response -> {
-                checkEqual(
-                        "file length", ClientFiles.FILE_LENGTH, response.getFs().getLength());
-                checkEqual(
-                        "permission",
-                        file.permission(),
-                        response.getFs().getPermission().getPerm());
-            });
+            addVerification(file.path(), response -> checkWrittenFile(file, response));
         }
         files.getDirectoryPaths()
                 .forEach(path -> addVerification(path, response -> checkEqual("existence", true, response.hasFs())));
@@ -121,12 +139,25 @@ final class LightClient {
         return reads.hasCompleted(dueNanos) && changes.hasCompleted(dueNanos);
     }
 
+    void recordUnfinishedAges(Histogram ages) {
+        reads.recordAges(ages);
+        changes.recordAges(ages);
+    }
+
     void checkTimeout(long nowNanos) {
         rpcClient.checkTimeout(nowNanos);
     }
 
     private void addVerification(String path, Consumer<GetFileInfoResponseProto> check) {
         reads.add(new Operation(OperationKind.STAT, System.nanoTime(), operation -> operation.statPath(path, check)));
+    }
+
+    private static void checkWrittenFile(Entry file, GetFileInfoResponseProto response) {
+        checkEqual("file length", ClientFiles.FILE_LENGTH, response.getFs().getLength());
+        checkEqual(
+                "permission",
+                file.permission(),
+                response.getFs().getPermission().getPerm());
     }
 
     private OperationQueue getQueue(OperationKind kind) {
@@ -144,6 +175,7 @@ final class LightClient {
         private OperationKind kind;
         private long callDueNanos;
         private Step step = _ -> true;
+        private @Nullable ChangedFile borrowedFile;
 
         Operation(OperationKind kind, long dueNanos, Consumer<Operation> starter) {
             this.kind = kind;
@@ -174,18 +206,46 @@ final class LightClient {
             }
             if (ended) {
                 context.recorder().recordOperation(kind, nowNanos - dueNanos);
-                getQueue(kind).finish(this);
+                finishOperation();
             }
         }
 
         @Override
         public void onFailure(Exception failure) {
             context.recorder().recordProblem(kind.name(), failure);
+            finishOperation();
+        }
+
+        private void finishOperation() {
+            if (borrowedFile != null) {
+                borrowedFile.returnToOwner();
+            }
             getQueue(kind).finish(this);
         }
 
         void openFile(int file) {
-            locateBlocks(file, 0);
+            ChangedFile changed = context.changedFiles().poll();
+            if (changed == null) {
+                locateBlocks(file, 0);
+                return;
+            }
+            GetBlockLocationsRequestProto request = GetBlockLocationsRequestProto.newBuilder()
+                    .setSrc(changed.entry().path())
+                    .setOffset(0)
+                    .setLength(prefetchBytes)
+                    .build();
+            borrowedFile = changed;
+            sendCall("getBlockLocations", request, input -> {
+                LocatedBlocksProto locations =
+                        GetBlockLocationsResponseProto.parseFrom(input).getLocations();
+                checkEqual("length of a changed file", ClientFiles.FILE_LENGTH, locations.getFileLength());
+                checkEqual("block count of a changed file", 1, locations.getBlocksCount());
+                checkEqual(
+                        "block id of a changed file",
+                        changed.entry().contentKey(),
+                        locations.getBlocks(0).getB().getBlockId());
+                return true;
+            });
         }
 
         /** A client asks again from the first block for which a reply has no replica. */
@@ -194,7 +254,7 @@ final class LightClient {
             GetBlockLocationsRequestProto request = GetBlockLocationsRequestProto.newBuilder()
                     .setSrc(dataset.getFilePath(file))
                     .setOffset(firstPosition * blockSize)
-                    .setLength(PREFETCH_BLOCK_COUNT * blockSize)
+                    .setLength(prefetchBytes)
                     .build();
             sendCall("getBlockLocations", request, input -> {
                 int endPosition =
@@ -208,6 +268,12 @@ final class LightClient {
         }
 
         void statFile(int file) {
+            ChangedFile changed = context.changedFiles().poll();
+            if (changed != null) {
+                borrowedFile = changed;
+                statPath(changed.entry().path(), response -> checkWrittenFile(changed.entry(), response));
+                return;
+            }
             statPath(dataset.getFilePath(file), response -> {
                 HdfsFileStatusProto status = response.getFs();
                 context.checker()
@@ -353,6 +419,11 @@ final class LightClient {
         private boolean finishChange(Change change, boolean result) {
             checkEqual("result", true, result);
             files.recordSuccess(change);
+            boolean leavesFile = change.kind() != OperationKind.DELETE && change.kind() != OperationKind.MKDIR;
+            if (leavesFile && context.workload().getRandom().nextBoolean()) {
+                context.changedFiles()
+                        .add(new ChangedFile(files, files.getFiles().removeLast()));
+            }
             return true;
         }
 

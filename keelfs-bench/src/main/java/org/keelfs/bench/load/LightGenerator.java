@@ -5,12 +5,14 @@ import io.netty.channel.EventLoopGroup;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.HdrHistogram.Histogram;
 import org.keelfs.bench.dataset.SeededHash;
 import org.keelfs.bench.fleet.ReplicaReceipts;
 import org.keelfs.cli.support.Polling;
@@ -28,6 +30,7 @@ public final class LightGenerator implements LoadGenerator {
     private static final long TICK_MICROS = 250;
 
     private static final long TIMEOUT_CHECK_MILLIS = 20;
+    private static final int MAX_THREAD_COUNT = 12;
 
     /** Lets an event loop that has fallen behind read responses before it sends more. */
     private static final int MAX_OPERATIONS_PER_TICK = 256;
@@ -37,7 +40,10 @@ public final class LightGenerator implements LoadGenerator {
     @Override
     public void initialize(LoadSpec spec, int firstClient, int endClient) throws IOException {
         AnswerChecker checker = new AnswerChecker(spec);
-        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() * 3L / 8, 1, endClient - firstClient);
+        int threadCount = Math.clamp(
+                Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors() * 5L / 8),
+                1,
+                endClient - firstClient);
         EventLoopGroup eventLoops = NettyTransport.createGroup("light-client", threadCount);
         SplittableRandom random =
                 new SplittableRandom(new SeededHash(spec.fleet().dataset().seed(), spec.name()).getLong(firstClient));
@@ -51,6 +57,7 @@ public final class LightGenerator implements LoadGenerator {
                     checker,
                     new Workload(checker.getDataset(), random.split(), spec.sparesLargeDirectory()),
                     new LoadRecorder(),
+                    new ArrayDeque<>(),
                     new ReplicaReceipts(
                             eventLoop,
                             spec.fleet().firstPort(),
@@ -79,6 +86,26 @@ public final class LightGenerator implements LoadGenerator {
     }
 
     @Override
+    public void addBurst(int operationCount) {
+        long nowNanos = System.nanoTime();
+        for (int index = 0; index < operationCount; index++) {
+            Scheduler scheduler = schedulers.get(index % schedulers.size());
+            scheduler.context.eventLoop().execute(() -> scheduler.addOperation(nowNanos));
+        }
+    }
+
+    @Override
+    public Histogram getUnfinishedAges() {
+        Histogram ages = new Histogram(3);
+        schedulers.forEach(scheduler -> scheduler
+                .context
+                .eventLoop()
+                .submit(() -> scheduler.clients.forEach(client -> client.recordUnfinishedAges(ages)))
+                .syncUninterruptibly());
+        return ages;
+    }
+
+    @Override
     public LoadSummary takeSummary() {
         return schedulers.stream()
                 .map(scheduler -> scheduler.context.recorder().takeSummary())
@@ -102,6 +129,7 @@ public final class LightGenerator implements LoadGenerator {
         private final LightClient.Context context;
         private final List<LightClient> clients = new ArrayList<>();
         private Mix mix = Mix.PRODUCTION;
+        private double changeShare;
         private double operationsPerSecond;
         private long dueNanos;
 
@@ -115,6 +143,7 @@ public final class LightGenerator implements LoadGenerator {
 
         void setRate(Mix newMix, double clientOperationsPerSecond) {
             mix = newMix;
+            changeShare = newMix.getShare(true);
             operationsPerSecond = clientOperationsPerSecond * clients.size();
             dueNanos = System.nanoTime();
             clients.forEach(LightClient::discardWaitingOperations);
@@ -130,16 +159,19 @@ public final class LightGenerator implements LoadGenerator {
             clients.forEach(client -> client.checkTimeout(nowNanos));
         }
 
-        void runTick() {
+        void addOperation(long operationDueNanos) {
             RandomGenerator random = context.workload().getRandom();
-            double changeShare = mix.getShare(true);
+            clients.get(random.nextInt(clients.size()))
+                    .addOperation(mix.drawKind(random, random.nextDouble() < changeShare), operationDueNanos);
+        }
+
+        void runTick() {
             long nowNanos = System.nanoTime();
             int addedCount = 0;
             for (;
                     operationsPerSecond > 0 && dueNanos <= nowNanos && addedCount < MAX_OPERATIONS_PER_TICK;
                     addedCount++) {
-                clients.get(random.nextInt(clients.size()))
-                        .addOperation(mix.drawKind(random, random.nextDouble() < changeShare), dueNanos);
+                addOperation(dueNanos);
                 dueNanos += context.workload().drawIntervalNanos(operationsPerSecond);
             }
             context.receipts().flush();

@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.HdrHistogram.Histogram;
 import org.keelfs.bench.process.ChildGroup;
 import org.keelfs.cli.support.Polling;
+import org.keelfs.cli.support.WaitTimeoutException;
 
 /** The driver's handle on the clients of one load. */
 public final class Load implements AutoCloseable {
@@ -56,13 +58,30 @@ public final class Load implements AutoCloseable {
 
     /** Waits until every operation that is due by now has ended. */
     public void waitForBacklog() throws IOException {
+        waitForBacklog(COMPLETION_TIMEOUT);
+    }
+
+    /** The same, but throws {@link WaitTimeoutException} after {@code timeout}. */
+    public void waitForBacklog(Duration timeout) throws IOException {
         long nowNanos = System.nanoTime();
         Polling.waitUntil(
-                COMPLETION_TIMEOUT,
+                timeout,
                 Duration.ofMillis(50),
                 "the clients to complete their operations",
                 () -> !callGenerators((generator, _) -> generator.hasCompleted(nowNanos))
                         .contains(false));
+    }
+
+    /** Makes {@code operationCount} further operations due at once. All clients must be light. */
+    public void addBurst(int operationCount) {
+        groups.forEach(group -> group.runAll((generator, _) -> generator.addBurst(operationCount)));
+    }
+
+    /** Returns the time, in microseconds, since each unfinished operation was due. */
+    public Histogram getUnfinishedAges() {
+        Histogram ages = new Histogram(3);
+        callGenerators((generator, _) -> generator.getUnfinishedAges()).forEach(ages::add);
+        return ages;
     }
 
     /** Makes the clients idle, and waits for their outstanding operations. */

@@ -1,6 +1,7 @@
 package org.keelfs.bench.load;
 
 import java.io.IOException;
+import org.HdrHistogram.Histogram;
 
 /** A child JVM that runs some of a load's clients. Times are {@link System#nanoTime}, which Linux processes share. */
 public interface LoadGenerator {
@@ -12,6 +13,14 @@ public interface LoadGenerator {
 
     /** Returns whether every operation that was due before {@code dueNanos} has ended. */
     boolean hasCompleted(long dueNanos);
+
+    /** Makes {@code operationCount} further operations of the current mix due now. Only light clients can. */
+    default void addBurst(int operationCount) {
+        throw new UnsupportedOperationException("only light clients send bursts");
+    }
+
+    /** Returns the time, in microseconds, since each unfinished operation was due. */
+    Histogram getUnfinishedAges();
 
     /** Returns what ended since the previous call. */
     LoadSummary takeSummary();

@@ -20,7 +20,7 @@ final class LoadRecorder {
     synchronized void recordOperation(OperationKind kind, long latencyNanos) {
         if (kind == OperationKind.WRITE) {
             writeLatencies.recordValue(toMicros(latencyNanos));
-        } else if (kind == OperationKind.OPEN) {
+        } else if (kind == OperationKind.OPEN || kind == OperationKind.OPEN_LARGE) {
             readLatencies.recordValue(toMicros(latencyNanos));
         }
     }
@@ -49,7 +49,7 @@ final class LoadRecorder {
         return summary;
     }
 
-    private static long toMicros(long nanos) {
+    static long toMicros(long nanos) {
         return Math.max(0, nanos / 1_000);
     }
 }

@@ -28,4 +28,15 @@ public record LoadSpec(
     LoadSpec withoutHadoopClients() {
         return new LoadSpec(name, fleet, clientSettings, clientCount, 0, checksLocations);
     }
+
+    /** Returns a copy with at most {@code maxClientCount} clients. */
+    public LoadSpec withMaxClientCount(int maxClientCount) {
+        return new LoadSpec(
+                name,
+                fleet,
+                clientSettings,
+                Math.min(clientCount, maxClientCount),
+                Math.min(hadoopClientCount, maxClientCount),
+                checksLocations);
+    }
 }

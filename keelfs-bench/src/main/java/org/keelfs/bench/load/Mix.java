@@ -5,9 +5,11 @@ import java.util.random.RandomGenerator;
 /** The relative frequencies of the operations, in the order of {@link OperationKind}. */
 public enum Mix {
     /** After Spotify's published HDFS trace. */
-    PRODUCTION(68.7, 17, 9, 2.7, 1.3, 0.75, 0.05, 0.5),
+    PRODUCTION(68.7, 0, 17, 9, 2.7, 1.3, 0.75, 0.05, 0.5),
     /** Half of all calls are changes. */
-    INGEST(36.3, 9, 4.7, 13, 6, 5, 0, 0);
+    INGEST(36.3, 0, 9, 4.7, 13, 6, 5, 0, 0),
+    /** Only opens of the largest hot files, for light clients. */
+    LARGE_OPENS(0, 1, 0, 0, 0, 0, 0, 0, 0);
 
     private static final OperationKind[] KINDS = OperationKind.values();
 

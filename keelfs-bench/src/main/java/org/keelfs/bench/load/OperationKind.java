@@ -3,6 +3,8 @@ package org.keelfs.bench.load;
 /** What a client does. Each kind is one call to the metadata server, except {@link #WRITE}, which is three. */
 enum OperationKind {
     OPEN,
+    /** An open of a file of 1,000 blocks. */
+    OPEN_LARGE,
     STAT,
     LIST,
     /** Create, write and close. */

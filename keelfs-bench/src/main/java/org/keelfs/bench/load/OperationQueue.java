@@ -3,6 +3,8 @@ package org.keelfs.bench.load;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
 
 /** Starts a light client's operations in order, and limits how many run at once. Not thread-safe. */
 final class OperationQueue {
@@ -43,5 +45,11 @@ final class OperationQueue {
 
     boolean hasCompleted(long dueNanos) {
         return runningTasks.isEmpty() || runningTasks.getFirst().getDueNanos() > dueNanos;
+    }
+
+    void recordAges(Histogram ages) {
+        long nowNanos = System.nanoTime();
+        Stream.concat(runningTasks.stream(), waitingTasks.stream())
+                .forEach(task -> ages.recordValue(LoadRecorder.toMicros(nowNanos - task.getDueNanos())));
     }
 }

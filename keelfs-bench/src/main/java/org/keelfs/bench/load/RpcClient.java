@@ -34,8 +34,8 @@ import org.keelfs.core.netty.NettyTransport;
 import org.keelfs.hdfs.rpc.RpcFrames;
 
 /**
- * An asynchronous Hadoop RPC client with one connection. It retries and fails over when and how Hadoop's HA client does,
- * with the same call id, but never gives up. Only its event loop may use it.
+ * An asynchronous Hadoop RPC client with one connection. It retries, fails over and gives up when and how Hadoop's HA client does,
+ * with the same call id. Only its event loop may use it.
  */
 final class RpcClient {
     private static final Map<String, RequestHeaderProto> METHOD_HEADERS = new ConcurrentHashMap<>();
@@ -90,7 +90,8 @@ final class RpcClient {
     void checkTimeout(long nowNanos) {
         if (connection != null
                 && !connection.callsById.isEmpty()
-                && nowNanos - connection.activityNanos > policy.timeoutNanos()) {
+                && nowNanos - connection.activityNanos
+                        > (connection.connected ? policy.timeoutNanos() : policy.connectTimeoutNanos())) {
             connection.failOver();
         }
     }
@@ -103,6 +104,13 @@ final class RpcClient {
     }
 
     private void scheduleRetry(Call call, boolean failsOver) {
+        if (call.failoverCount() >= policy.maxFailoverCount()
+                || call.retryCount() - call.failoverCount() > policy.maxRetryCount()) {
+            eventLoop.execute(() -> call.handler()
+                    .onFailure(new IOException(call.method().getMethodName() + " failed after " + call.retryCount()
+                            + " retries, of which " + call.failoverCount() + " were failovers")));
+            return;
+        }
         Call retry = new Call(
                 call.id(),
                 call.method(),

@@ -13,6 +13,9 @@ final class Workload {
     /** A prime above every count, so that multiplying by it permutes the ranks. */
     private static final long RANK_MULTIPLIER = 2_654_435_761L;
 
+    /** The large files have the ranks 20, 40 and so on: at full scale, 0.6% of the opens. */
+    private static final int LARGE_FILE_RANK_SPACING = 20;
+
     private final Dataset dataset;
     private final RandomGenerator random;
     private final DiscreteSampler fileRanks;
@@ -46,7 +49,16 @@ final class Workload {
     }
 
     int drawFile() {
-        return permuteRank(fileRanks.sample(), 0, fileCount);
+        int rank = fileRanks.sample();
+        int largeFileNumber = rank / LARGE_FILE_RANK_SPACING;
+        return rank % LARGE_FILE_RANK_SPACING == 0
+                        && largeFileNumber <= dataset.getSpec().getLargeFileCount()
+                ? dataset.getLargeFile(largeFileNumber - 1)
+                : permuteRank(rank, 0, fileCount);
+    }
+
+    int drawLargeFile() {
+        return dataset.getLargeFile(random.nextInt(dataset.getSpec().getLargeFileCount()));
     }
 
     int drawListedDirectory() {

@@ -6,8 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The processor time of this JVM's child processes since one moment. It shows who competes for the machine. */
 public final class CpuUsage {
@@ -19,19 +21,26 @@ public final class CpuUsage {
     private final Map<Long, Duration> startTimesByPid = new HashMap<>();
 
     public CpuUsage() {
-        ProcessHandle.current().children().forEach(child -> startTimesByPid.put(child.pid(), getCpuTime(child)));
+        ProcessHandle.current().descendants().forEach(child -> startTimesByPid.put(child.pid(), getCpuTime(child)));
     }
 
     /** Returns the mean number of busy cores for each kind of child that is still running. */
     public Map<String, Double> getCoresByKind() {
         double elapsedNanos = (double) (System.nanoTime() - startNanos);
         Map<String, Double> coresByKind = new TreeMap<>();
-        ProcessHandle.current().children().forEach(child -> {
-            Duration used = getCpuTime(child).minus(startTimesByPid.getOrDefault(child.pid(), Duration.ZERO));
+        ProcessHandle.current().descendants().forEach(child -> {
+            Duration used = getUsedTime(List.of(child));
             coresByKind.merge(getKind(child), used.toNanos() / elapsedNanos, Double::sum);
         });
         coresByKind.replaceAll((_, cores) -> Math.round(cores * 10) / 10.0);
         return coresByKind;
+    }
+
+    /** Returns the processor time that {@code processes} have used together. */
+    public Duration getUsedTime(List<ProcessHandle> processes) {
+        return processes.stream()
+                .map(process -> getCpuTime(process).minus(startTimesByPid.getOrDefault(process.pid(), Duration.ZERO)))
+                .reduce(Duration.ZERO, Duration::plus);
     }
 
     /** Returns the mean number of this machine's cores that were runnable while the hypervisor ran something else. */
@@ -52,12 +61,18 @@ public final class CpuUsage {
         return process.info().totalCpuDuration().orElse(Duration.ZERO);
     }
 
-    /** The last argument of each child is a node's name or a class name. {@link ProcessHandle} omits long command lines. */
+    /** Returns a node's name, or the class name that ends the command. {@link ProcessHandle} omits long command lines. */
     private static String getKind(ProcessHandle process) {
         try {
             String[] arguments = Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"))
                     .split("\0");
-            return arguments[arguments.length - 1].replaceAll(".*\\.", "").replaceAll("^journal-.*", "journal");
+            if (Stream.of(arguments).anyMatch(argument -> argument.startsWith("hdfs://") || argument.equals("rcd"))) {
+                return "probes";
+            }
+            int nameIndex = List.of(arguments).indexOf("--name");
+            return arguments[nameIndex < 0 ? arguments.length - 1 : nameIndex + 1]
+                    .replaceAll(".*\\.", "")
+                    .replaceAll("^journal-.*", "journal");
         } catch (IOException _) {
             return "exited";
         }

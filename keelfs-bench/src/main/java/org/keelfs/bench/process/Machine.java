@@ -13,6 +13,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.keelfs.core.libc.NativeFunctions;
 
@@ -37,6 +38,14 @@ public final class Machine {
         }
     }
 
+    /** Returns the kernel's ids of the threads of a process; none if it has exited. */
+    static List<Integer> listThreadIds(long pid) {
+        String[] names = new File("/proc/" + pid + "/task").list();
+        return names == null
+                ? List.of()
+                : Stream.of(names).map(Integer::valueOf).toList();
+    }
+
     /**
      * Evicts the files below {@code directory}, and the jars of the class path, from the page cache. Unlike
      * {@code drop_caches}, this needs no privileges and does not disturb other users of the machine.
@@ -45,6 +54,12 @@ public final class Machine {
         Stream<File> jars = Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
                 .map(File::new);
         Stream.concat(listFiles(directory.toFile()), jars).toList().parallelStream()
+                .forEach(Machine::evictFile);
+    }
+
+    /** Evicts the files below {@code paths}. Call it after a process that has mapped them exits, since mapped pages stay. */
+    public static void evictFiles(Path... paths) {
+        Stream.of(paths).flatMap(path -> listFiles(path.toFile())).toList().parallelStream()
                 .forEach(Machine::evictFile);
     }
 

@@ -3,14 +3,13 @@ package org.keelfs.bench.relay;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.keelfs.bench.process.ChildGroup;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.cluster.PortRange;
-import org.keelfs.cli.config.NodeKind;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.Port;
@@ -24,8 +23,9 @@ public final class ServerRelays implements AutoCloseable {
     private final PortRange ports;
     private final ChildGroup<Relay> relays;
 
-    /** Starts the relays. The metadata servers of {@code cluster} must not have started. */
-    public ServerRelays(LocalCluster cluster, Path logDirectory) throws IOException {
+    /** Starts the relays. The metadata servers of {@code cluster} must not have started. {@code machineNodeNames} gives the nodes that share a server's address. */
+    public ServerRelays(LocalCluster cluster, IntFunction<List<String>> machineNodeNames, Path logDirectory)
+            throws IOException {
         List<NodeAddress> servers = cluster.getConfiguration().get(ClusterSettings.METADATA_SERVERS);
         List<NodeAddress> journalNodes = cluster.getConfiguration().get(ClusterSettings.JOURNAL_NODES);
         int portsPerServer = Port.METADATA_SERVER_PORT_COUNT + journalNodes.size() * Port.NODE_PORT_COUNT;
@@ -37,24 +37,27 @@ public final class ServerRelays implements AutoCloseable {
                 List.of("-XX:+UseZGC", "-Xmx1g"),
                 logDirectory.resolve("relay"));
         relays.runAll((relay, serverIndex) -> {
-            Map<Integer, Integer> targetPortsByPort = new HashMap<>();
             NodeAddress configured = servers.get(serverIndex);
             NodeAddress bound = new NodeAddress(configured.host(), ports.getFirstPort() + serverIndex * portsPerServer);
-            addRoutes(targetPortsByPort, configured, bound, Port.METADATA_SERVER_PORT_COUNT);
+            for (int offset = 0; offset < Port.METADATA_SERVER_PORT_COUNT; offset++) {
+                relay.addRoute(getPeer(offset), configured.port() + offset, bound.port() + offset);
+            }
             List<NodeAddress> ownServers = new ArrayList<>(servers);
             ownServers.set(serverIndex, bound);
             List<NodeAddress> ownJournalNodes = new ArrayList<>();
             for (NodeAddress journalNode : journalNodes) {
-                NodeAddress relayed = new NodeAddress(bound.host(), bound.port() + targetPortsByPort.size());
-                addRoutes(targetPortsByPort, relayed, journalNode, Port.NODE_PORT_COUNT);
+                NodeAddress relayed = new NodeAddress(
+                        bound.host(),
+                        bound.port() + Port.METADATA_SERVER_PORT_COUNT + ownJournalNodes.size() * Port.NODE_PORT_COUNT);
+                for (int offset = 0; offset < Port.NODE_PORT_COUNT; offset++) {
+                    relay.addRoute(Relay.Peer.OTHER, relayed.port() + offset, journalNode.port() + offset);
+                }
                 ownJournalNodes.add(relayed);
             }
-            relay.listen(targetPortsByPort);
-            cluster.setNodeSettings(
-                    NodeKind.METADATA_SERVER.getNodeName(serverIndex),
-                    Map.of(
-                            ClusterSettings.METADATA_SERVERS.name(), formatAddresses(ownServers),
-                            ClusterSettings.JOURNAL_NODES.name(), formatAddresses(ownJournalNodes)));
+            Map<String, String> ownSettings = Map.of(
+                    ClusterSettings.METADATA_SERVERS.name(), formatAddresses(ownServers),
+                    ClusterSettings.JOURNAL_NODES.name(), formatAddresses(ownJournalNodes));
+            machineNodeNames.apply(serverIndex).forEach(name -> cluster.setNodeSettings(name, ownSettings));
         });
     }
 
@@ -68,11 +71,11 @@ public final class ServerRelays implements AutoCloseable {
         ports.close();
     }
 
-    private static void addRoutes(
-            Map<Integer, Integer> targetPortsByPort, NodeAddress listener, NodeAddress target, int portCount) {
-        for (int offset = 0; offset < portCount; offset++) {
-            targetPortsByPort.put(listener.port() + offset, target.port() + offset);
+    private static Relay.Peer getPeer(int portOffset) {
+        if (portOffset == Port.HEARTBEAT.getOffset() || portOffset == Port.REPORT.getOffset()) {
+            return Relay.Peer.STORAGE_NODE;
         }
+        return portOffset == Port.MAIN.getOffset() ? Relay.Peer.CLIENT : Relay.Peer.OTHER;
     }
 
     private static String formatAddresses(List<NodeAddress> addresses) {

@@ -44,7 +44,7 @@ public final class ReportStormCommand extends BenchCommand {
                     Load.startHadoopClients(loadOptions.createSpec("hadoop", deployment, true), runDirectory)) {
                 loadOptions.warmUp(load, results);
                 scenario.killServers();
-                scenario.getCluster().restart(SERVER_NAME);
+                deployment.startNode(SERVER_NAME);
                 observeStorm(scenario, load, "restart");
                 pauseServerAndRestartNodes(scenario);
                 observeStorm(scenario, load, "pause");

@@ -40,7 +40,7 @@ record Scenario(KeelfsDeployment deployment, Results results) {
 
     /** Starts a metadata server, and returns when it has {@code role} and the reports of all but some nodes. */
     void startServer(int serverIndex, Role role, int awaitedNodeCount) throws IOException {
-        getCluster().restart(NodeKind.METADATA_SERVER.getNodeName(serverIndex));
+        deployment.startNode(NodeKind.METADATA_SERVER.getNodeName(serverIndex));
         deployment.waitForServer(
                 serverIndex,
                 "be " + role + " and await " + awaitedNodeCount + " nodes",

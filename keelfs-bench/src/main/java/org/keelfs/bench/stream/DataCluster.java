@@ -17,7 +17,7 @@ import org.keelfs.cli.config.NodeKind;
 import org.keelfs.reference.HdfsCluster;
 
 /** A running cluster of either system, in which closing a file syncs it on every replica. */
-record DataCluster(Configuration clientConfiguration, List<ProcessHandle> storageProcesses, Closeable stopAction)
+public record DataCluster(Configuration clientConfiguration, List<ProcessHandle> storageProcesses, Closeable stopAction)
         implements Closeable {
     private static final List<String> HDFS_JVM_OPTIONS =
             List.of("-Xmx1g", "-Xmn256m", "-XX:+UseParallelGC", "-XX:ParallelGCThreads=4");
@@ -25,11 +25,16 @@ record DataCluster(Configuration clientConfiguration, List<ProcessHandle> storag
     /** Describes a cluster that someone else runs. */
     static DataCluster connect(Path clientConfDirectory) throws IOException {
         Configuration configuration = new Configuration();
+        addSiteFiles(configuration, clientConfDirectory);
+        return new DataCluster(configuration, List.of(), () -> {});
+    }
+
+    /** Adds {@code core-site.xml} and {@code hdfs-site.xml}, which must exist. */
+    public static void addSiteFiles(Configuration configuration, Path clientConfDirectory) throws IOException {
         for (String fileName : List.of("core-site.xml", "hdfs-site.xml")) {
             configuration.addResource(
                     clientConfDirectory.resolve(fileName).toRealPath().toUri().toURL());
         }
-        return new DataCluster(configuration, List.of(), () -> {});
     }
 
     static DataCluster startKeelfs(Path directory, int nodeCount, Map<String, String> settings) throws IOException {
@@ -48,7 +53,8 @@ record DataCluster(Configuration clientConfiguration, List<ProcessHandle> storag
     }
 
     /** One NameNode with a local edit log, which spares HDFS the journal quorum that KeelFS pays for. */
-    static DataCluster startHdfs(Path directory, int nodeCount, Map<String, String> overrides) throws IOException {
+    public static DataCluster startHdfs(Path directory, int nodeCount, Map<String, String> overrides)
+            throws IOException {
         Map<String, String> settings = new HashMap<>(Map.of(
                 "dfs.datanode.synconclose", "true",
                 "dfs.namenode.handler.count", "64",

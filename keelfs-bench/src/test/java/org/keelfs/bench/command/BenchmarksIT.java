@@ -41,6 +41,14 @@ class BenchmarksIT {
     }
 
     @Test
+    void outageMatrixHasARowForEachFaultAndNamesTheWorstCell() {
+        assertThat(runBenchmark("outage --fault kill,open-burst --client generated --sessions 1 --period 200ms"))
+                .containsPattern("(?m)^kill +\\d")
+                .containsPattern("(?m)^open-burst +\\d")
+                .contains("\"client\":\"generated\",\"failed\":false");
+    }
+
+    @Test
     void lightClientsGetRightAnswersUnderTheIngestMix() {
         assertThat(runBenchmark("throughput --mix ingest --no-search")).contains("callsPerSecond");
     }

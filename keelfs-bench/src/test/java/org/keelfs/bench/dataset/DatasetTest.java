@@ -33,6 +33,15 @@ class DatasetTest {
     }
 
     @Test
+    void hotLargeFilesHaveAThousandBlocksOutsideTheLargeDirectory() {
+        assertThat(IntStream.range(0, SPEC.getLargeFileCount()).map(dataset::getLargeFile))
+                .hasSize(5)
+                .doesNotHaveDuplicates()
+                .allMatch(file -> dataset.getBlockCount(file) == 1_000
+                        && file < dataset.getFirstFile(dataset.getLargeDirectory()));
+    }
+
+    @Test
     void replicasAreInDistinctRacks() {
         ReplicaPlacement placement = dataset.getPlacement();
         assertThat(IntStream.range(0, SPEC.blockCount()))

@@ -12,7 +12,7 @@ import org.keelfs.bench.load.LoadSummary;
 import org.keelfs.bench.process.CpuUsage;
 
 /** Measures outages with unmodified Hadoop clients: a control interval, then the faults, then the verification. */
-abstract class OutageCommand extends BenchCommand {
+abstract class FaultCommand extends BenchCommand {
     /** Covers operations that the drain of the backlog delays. */
     private static final Duration SETTLING_TIME = Duration.ofSeconds(2);
 

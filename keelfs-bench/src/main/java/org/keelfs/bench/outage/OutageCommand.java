@@ -1,0 +1,254 @@
+package org.keelfs.bench.outage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.bench.deployment.BenchCommand;
+import org.keelfs.bench.deployment.ClientProfile;
+import org.keelfs.bench.deployment.Fault;
+import org.keelfs.bench.deployment.LoadOptions;
+import org.keelfs.bench.deployment.Progress;
+import org.keelfs.bench.deployment.Results;
+import org.keelfs.bench.deployment.RunOptions;
+import org.keelfs.bench.stream.DataCluster;
+import org.keelfs.cli.support.Polling;
+import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.reference.client.ClientKind;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "outage",
+        description =
+                "Measures the longest operation of each kind of client in each fault. Prints one JSON line for each"
+                        + " fault, then the table, and then the worst cell.")
+public final class OutageCommand extends BenchCommand {
+    /** A cluster that runs elsewhere, and whose faults someone else injects. */
+    static final class ExistingCluster {
+        @Option(
+                names = "--cluster-conf",
+                paramLabel = "DIR",
+                required = true,
+                description =
+                        "Runs only the clients, against the cluster of the core-site.xml and hdfs-site.xml in DIR.")
+        private Path configurationDirectory;
+
+        @Option(
+                names = "--duration",
+                required = true,
+                description = "How long they run, such as 5m. Each --interval is one row, named by its Unix time.")
+        private Duration duration;
+
+        @Option(
+                names = "--directory",
+                defaultValue = "/",
+                description = "Where they create a directory for their files, which stay. Default: ${DEFAULT-VALUE}.")
+        private String directory;
+    }
+
+    @Option(
+            names = "--fault",
+            split = ",",
+            description = "Any of ${COMPLETION-CANDIDATES}. Default: all that apply to the system.")
+    private List<Fault> faults = List.of();
+
+    @Option(names = "--client", split = ",", description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
+    private List<ClientKind> clients = List.of(ClientKind.values());
+
+    @Option(
+            names = "--count",
+            paramLabel = "N",
+            defaultValue = "1",
+            description = "Rows for each fault. Default: ${DEFAULT-VALUE}.")
+    private int repeatCount;
+
+    @Option(
+            names = "--timeout",
+            defaultValue = "30s",
+            description = "When an operation is reported as unfinished. Default: ${DEFAULT-VALUE}.")
+    private Duration timeout;
+
+    @Option(
+            names = "--sessions",
+            paramLabel = "N",
+            description = "Writing clients, and reading clients, of each kind. Default: 4, or 9 on real storage nodes.")
+    private @Nullable Integer sessionCount;
+
+    @Option(
+            names = "--period",
+            description = "The time between the operations of each. Default: 50ms, or 500ms on real storage nodes.")
+    private @Nullable Duration period;
+
+    @CommandLine.ArgGroup(exclusive = false)
+    private @Nullable ExistingCluster existingCluster;
+
+    @Override
+    protected void runBenchmark(Path runDirectory, Results results) throws IOException {
+        ProbeSpec spec = ProbeSpec.REAL_STORAGE.withOverrides(sessionCount, period);
+        if (repeatCount < 1
+                || spec.sessionCount() < 1
+                || !spec.period().isPositive()
+                || !timeout.isPositive()
+                || !loadOptions.getInterval().isPositive()) {
+            throw new ConfigurationException(
+                    "--count, --sessions, --period, --timeout and --interval must be positive, got "
+                            + List.of(
+                                    repeatCount,
+                                    spec.sessionCount(),
+                                    spec.period(),
+                                    timeout,
+                                    loadOptions.getInterval()));
+        }
+        clients = clients.stream().distinct().toList();
+        OutageMatrix matrix = new OutageMatrix(clients, results, getOutput());
+        if (existingCluster != null) {
+            observeCluster(existingCluster, spec, runDirectory, matrix, results);
+        } else {
+            Queue<Fault> remainingFaults = selectFaults();
+            for (int index = 0; !remainingFaults.isEmpty(); index++) {
+                runCluster(
+                        remainingFaults,
+                        Files.createDirectory(runDirectory.resolve("setup-" + index)),
+                        matrix,
+                        results);
+            }
+        }
+        matrix.printSummary();
+    }
+
+    private Queue<Fault> selectFaults() {
+        Predicate<Fault> applies =
+                fault -> options.getSystem() == RunOptions.SystemKind.KEELFS || fault.appliesToHdfs();
+        List<Fault> applicableFaults = Stream.of(Fault.values()).filter(applies).toList();
+        if (!applicableFaults.containsAll(faults)) {
+            throw new ConfigurationException("--fault must be among " + applicableFaults + " for HDFS, got " + faults);
+        }
+        return applicableFaults.stream()
+                .filter(fault -> faults.isEmpty() || faults.contains(fault))
+                .flatMap(fault -> Collections.nCopies(repeatCount, fault).stream())
+                .collect(Collectors.toCollection(ArrayDeque::new));
+    }
+
+    /**
+     * Runs and removes the first of {@code remainingFaults}, and the following ones that can share its cluster. A row
+     * from which the cluster does not recover is the last. So is a storage fault, since nodes stay suspect afterwards.
+     */
+    private void runCluster(Queue<Fault> remainingFaults, Path directory, OutageMatrix matrix, Results results)
+            throws IOException {
+        Fault.Setup setup = remainingFaults.element().getSetup();
+        List<Fault> rows = setup == Fault.Setup.REAL_STORAGE
+                ? List.of(remainingFaults.element())
+                : remainingFaults.stream()
+                        .filter(fault -> fault.getSetup() == setup)
+                        .toList();
+        try (Testbed testbed = setup == Fault.Setup.REAL_STORAGE
+                        ? new StorageTestbed(options, loadOptions, directory)
+                        : new DatasetTestbed(options, loadOptions, rows, directory, timeout, results);
+                ProbeClients probeClients = new ProbeClients(
+                        clients,
+                        testbed.getClientSettings(),
+                        testbed.getUserName(),
+                        testbed.getWritableDirectory(),
+                        directory)) {
+            ProbeSpec spec = testbed.getProbeSpec().withOverrides(sessionCount, period);
+            Fault fault = rows.getFirst();
+            try {
+                for (int index = 0; index < rows.size(); index++) {
+                    fault = remainingFaults.remove();
+                    if (index == 0) {
+                        warmUpClients(probeClients, spec, results);
+                    }
+                    if (testbed.prepareFault(fault)) {
+                        runRow(fault, testbed, probeClients.startProbes(spec, timeout), matrix, results);
+                    } else {
+                        Progress.print(fault + " does not apply to this cluster");
+                    }
+                }
+                testbed.verifyRun();
+                probeClients.verifyOutputs(results);
+            } catch (IOException e) {
+                matrix.addError(fault, e);
+            }
+        }
+        options.deleteNodeData(directory);
+    }
+
+    private void runRow(Fault fault, Testbed testbed, ProbeGroup probes, OutageMatrix matrix, Results results)
+            throws IOException {
+        Map<String, Object> details = new LinkedHashMap<>();
+        Map<ClientKind, Observation> observations = new EnumMap<>(ClientKind.class);
+        try {
+            probes.startMeasuring(Polling.NO_TIMEOUT);
+            try {
+                testbed.injectFault(fault, details);
+                LoadOptions.sleep(loadOptions.getInterval());
+                probes.requestStop();
+                Observation load = testbed.observeLoad(details);
+                ClientKind loadKind = loadOptions.getClientProfile() == ClientProfile.GENERATED
+                        ? ClientKind.GENERATED
+                        : ClientKind.JAVA;
+                if (clients.contains(loadKind)) {
+                    observations.put(loadKind, load);
+                } else {
+                    results.addViolations(load.getProblemCount(), fault + ", background load: " + load.problem());
+                }
+            } finally {
+                probes.finishMeasuring()
+                        .values()
+                        .forEach(window ->
+                                window.forEach((kind, each) -> observations.merge(kind, each, Observation::add)));
+            }
+            testbed.restoreCluster(fault, details);
+        } finally {
+            matrix.addRow(fault, observations, details);
+        }
+    }
+
+    /** Runs the probes once unmeasured, because a new JVM takes seconds for its first operations. */
+    private void warmUpClients(ProbeClients probeClients, ProbeSpec spec, Results results) throws IOException {
+        results.addViolations(
+                probeClients.startProbes(spec, timeout).finishMeasuring().size(),
+                "a wrong answer during the clients' warm-up");
+    }
+
+    private void observeCluster(
+            ExistingCluster cluster, ProbeSpec spec, Path runDirectory, OutageMatrix matrix, Results results)
+            throws IOException {
+        Configuration configuration = new Configuration(false);
+        DataCluster.addSiteFiles(configuration, cluster.configurationDirectory);
+        Map<String, String> settings = loadOptions.overrideClientSettings(configuration.getPropsWithPrefix(""));
+        try (ProbeClients probeClients = new ProbeClients(
+                clients,
+                settings,
+                UserGroupInformation.getCurrentUser().getShortUserName(),
+                cluster.directory,
+                runDirectory)) {
+            warmUpClients(probeClients, spec, results);
+            ProbeGroup probes = probeClients.startProbes(spec, timeout);
+            probes.startMeasuring(loadOptions.getInterval());
+            Instant start = Instant.now();
+            Progress.print("measuring from Unix time " + start.getEpochSecond());
+            LoadOptions.sleep(cluster.duration);
+            probes.finishMeasuring()
+                    .forEach((index, observations) -> matrix.addWindow(
+                            start.plus(loadOptions.getInterval().multipliedBy(index)), observations));
+            probeClients.verifyOutputs(results);
+        }
+    }
+}

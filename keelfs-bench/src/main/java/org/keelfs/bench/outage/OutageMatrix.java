@@ -1,0 +1,177 @@
+package org.keelfs.bench.outage;
+
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.keelfs.bench.deployment.Fault;
+import org.keelfs.bench.deployment.Progress;
+import org.keelfs.bench.deployment.Results;
+import org.keelfs.cli.support.Output;
+import org.keelfs.reference.client.ClientKind;
+
+/** Collects the rows, compares their cells with the targets, and prints them. */
+final class OutageMatrix {
+    private static final double MIN_INGEST_SHARE = 0.8;
+
+    /** Limits in seconds. An infinite one only requires that no operation fails. */
+    private record Target(double writeSeconds, double readSeconds) {
+        Target(double seconds) {
+            this(seconds, seconds);
+        }
+    }
+
+    private record Cell(String rowName, ClientKind client, Observation observation, double ratio) {
+        boolean hasFailed() {
+            return observation.getProblemCount() > 0;
+        }
+    }
+
+    private final List<ClientKind> clients;
+    private final Results results;
+    private final PrintWriter output;
+    private final List<List<String>> table = new ArrayList<>();
+    private final List<Cell> targetedCells = new ArrayList<>();
+    private final Map<Fault, Map<ClientKind, Observation>> observationsByFault = new EnumMap<>(Fault.class);
+
+    OutageMatrix(List<ClientKind> clients, Results results, PrintWriter output) {
+        this.clients = clients;
+        this.results = results;
+        this.output = output;
+        table.add(
+                Stream.concat(Stream.of("seconds (* missed)"), clients.stream().map(ClientKind::toString))
+                        .toList());
+    }
+
+    /** Adds the row of a fault, and prints it as one line of JSON. */
+    void addRow(Fault fault, Map<ClientKind, Observation> observations, Map<String, Object> details) {
+        observationsByFault.put(fault, observations);
+        addRow(fault.toString(), observations, details, client -> findTarget(fault, client));
+    }
+
+    /** Adds a row for an interval with unknown faults. */
+    void addWindow(Instant start, Map<ClientKind, Observation> observations) {
+        addRow(
+                Long.toString(start.getEpochSecond()),
+                observations,
+                Map.of(),
+                _ -> Optional.of(new Target(Double.POSITIVE_INFINITY)));
+    }
+
+    /** Records that the cluster did not reach a state that the row needs, which is worse than any measured cell. */
+    void addError(Fault fault, Exception error) {
+        results.addViolations(1, "the row " + fault + " did not finish: " + error);
+        targetedCells.add(new Cell(
+                fault.toString(),
+                clients.getFirst(),
+                new Observation(0, 0, 0, 0, 1, 0, error.toString()),
+                Double.MAX_VALUE));
+        table.add(List.of(fault.toString(), "error*"));
+        output.println(Output.formatJson(Map.of("fault", fault.toString(), "error", error.toString())));
+    }
+
+    /** Prints the table, and puts the worst cell into the results. A failed cell is worse than every slow one. */
+    void printSummary() {
+        int[] widths = new int[clients.size() + 1];
+        table.forEach(row -> IntStream.range(0, row.size())
+                .forEach(column -> widths[column] =
+                        Math.max(widths[column], row.get(column).length())));
+        table.forEach(row -> output.println(IntStream.range(0, row.size())
+                .mapToObj(column -> row.get(column)
+                        + " ".repeat(widths[column] - row.get(column).length()))
+                .collect(Collectors.joining("  "))
+                .stripTrailing()));
+        targetedCells.stream()
+                .max(Comparator.comparing(Cell::hasFailed)
+                        .thenComparingDouble(Cell::ratio)
+                        .thenComparingDouble(cell -> cell.observation().getLongestSeconds()))
+                .ifPresent(worst -> {
+                    results.put("fault", worst.rowName());
+                    results.put("client", worst.client().toString());
+                    results.put("failed", worst.hasFailed());
+                    results.put("writeOutageSeconds", worst.observation().writeSeconds());
+                    results.put("readOutageSeconds", worst.observation().readSeconds());
+                    if (!worst.hasFailed() && !observationsByFault.isEmpty()) {
+                        results.put("targetRatio", worst.ratio());
+                    }
+                });
+    }
+
+    private void addRow(
+            String name,
+            Map<ClientKind, Observation> observations,
+            Map<String, Object> details,
+            Function<ClientKind, Optional<Target>> targets) {
+        List<String> row = new ArrayList<>(List.of(name));
+        for (ClientKind client : clients) {
+            Observation observation = observations.getOrDefault(client, Observation.NONE);
+            Optional<Cell> cell = targets.apply(client)
+                    .map(target -> new Cell(name, client, observation, computeRatio(observation, target, details)));
+            cell.ifPresent(targetedCells::add);
+            results.addViolations(
+                    cell.isPresent() ? observation.getProblemCount() : observation.wrongAnswerCount(),
+                    name + ", " + client + ": " + observation.problem());
+            row.add(observation.formatCell()
+                    + (cell.filter(each -> each.hasFailed() || each.ratio() > 1).isPresent() ? "*" : ""));
+        }
+        table.add(row);
+        Map<String, Object> json = new LinkedHashMap<>(Map.of("fault", name));
+        json.put("cells", observations);
+        json.putAll(details);
+        output.println(Output.formatJson(json));
+        Progress.print(String.join("  ", row));
+    }
+
+    private static double computeRatio(Observation observation, Target target, Map<String, Object> details) {
+        return details.get(StorageTestbed.INGEST_SHARE_KEY) instanceof Double share
+                ? MIN_INGEST_SHARE / Math.max(share, 0.001)
+                : Math.max(
+                        observation.writeSeconds() / target.writeSeconds(),
+                        observation.readSeconds() / target.readSeconds());
+    }
+
+    /** Returns empty for a cell that is published without a target, because the client's own limits decide it. */
+    private Optional<Target> findTarget(Fault fault, ClientKind client) {
+        boolean applies = switch (fault) {
+            case DEAD_MACHINE, CUT_OFF, CLIENT_CUT, STORAGE_CUT, DELAY, STORAGE_DEAD, RACK_DEAD, STORAGE_SLOW ->
+                client == ClientKind.GENERATED;
+            case ROUTER_KILL ->
+                EnumSet.of(ClientKind.GENERATED, ClientKind.JAVA, ClientKind.JAVA_3_3)
+                        .contains(client);
+            case STORAGE_RESTART, STORAGE_PAUSE -> client != ClientKind.GO;
+            default -> true;
+        };
+        Target target = switch (fault) {
+            case CONTROL, STORAGE_SLOW -> new Target(Double.POSITIVE_INFINITY);
+            case COLD_RESTART -> new Target(4, 3.5);
+            case RESTART_LARGE_OPENS -> addOneSecond(Fault.COLD_RESTART, client, new Target(4, 3.5));
+            case OPEN_BURST -> addOneSecond(Fault.CONTROL, client, new Target(0));
+            case PLANNED -> new Target(0.1);
+            case KILL -> new Target(0.25);
+            case PAUSE, STUCK_THREAD, DEAD_MACHINE, CUT_OFF, ROUTER_KILL -> new Target(0.5);
+            case ROLLING_RESTART, STORAGE_RESTART -> new Target(1);
+            case CLIENT_CUT, STORAGE_CUT, DELAY, STORAGE_PAUSE -> new Target(3);
+            // A probe does not know its pipelines' order, so every write has the limit of an established first member.
+            case STORAGE_DEAD, RACK_DEAD -> new Target(20, 5);
+        };
+        return applies ? Optional.of(target) : Optional.empty();
+    }
+
+    /** Returns one second more than the row {@code baseFault} took or, if it has not run, than {@code fallback}. */
+    private Target addOneSecond(Fault baseFault, ClientKind client, Target fallback) {
+        Observation measured =
+                observationsByFault.getOrDefault(baseFault, Map.of()).get(client);
+        Target base = measured == null ? fallback : new Target(measured.writeSeconds(), measured.readSeconds());
+        return new Target(base.writeSeconds() + 1, base.readSeconds() + 1);
+    }
+}
