@@ -62,7 +62,7 @@ public final class CallsCommand extends MeasurementCommand {
         }
     }
 
-    private static DFSClient createClient(Deployment deployment) {
+    private static DFSClient createClient(Deployment deployment) throws IOException {
         Configuration configuration = new Configuration();
         deployment.getClientSettings().forEach(configuration::set);
         // A call that outlasts the generated timeout would be retried forever instead of measured.

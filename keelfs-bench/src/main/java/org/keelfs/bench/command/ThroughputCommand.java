@@ -45,6 +45,7 @@ public final class ThroughputCommand extends BenchCommand {
     private static final double STEP_FACTOR = 1.5;
     private static final int MAX_STEP_COUNT = 14;
 
+    private static final long MIN_REPAIR_BYTES_PER_SECOND = 100_000;
     private static final Duration MIN_STEP_TIME = Duration.ofSeconds(10);
 
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(5);
@@ -107,7 +108,10 @@ public final class ThroughputCommand extends BenchCommand {
             long defaultBytesPerSecond = Configuration.of(Map.of()).get(OrderSettings.REPAIR_BANDWIDTH);
             long bytesPerSecond =
                     defaultBytesPerSecond * options.getDatasetSpec().blockSize() / DatasetSpec.DEFAULT_BLOCK_SIZE;
-            options.getSettings().putIfAbsent(OrderSettings.REPAIR_BANDWIDTH.name(), bytesPerSecond + "B");
+            options.getSettings()
+                    .putIfAbsent(
+                            OrderSettings.REPAIR_BANDWIDTH.name(),
+                            Math.max(MIN_REPAIR_BYTES_PER_SECOND, bytesPerSecond) + "B");
         }
         try (Deployment deployment = Deployments.start(options, runDirectory);
                 Load load =

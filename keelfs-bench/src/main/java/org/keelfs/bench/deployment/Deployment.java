@@ -13,7 +13,7 @@ public interface Deployment extends AutoCloseable {
     StorageFleet<?> getFleet();
 
     /** Returns the Hadoop client settings of {@link ClientProfile#GENERATED}. */
-    Map<String, String> getClientSettings();
+    Map<String, String> getClientSettings() throws IOException;
 
     /** Returns a number that grows with each election. */
     long getEpoch() throws IOException;

@@ -136,6 +136,7 @@ public final class HdfsDeployment implements Deployment {
         properties.put("ipc.client.connect.timeout", "20000");
         properties.put("dfs.client.failover.sleep.base.millis", "100");
         properties.put("dfs.client.failover.sleep.max.millis", "2000");
+        properties.remove("ipc.ping.interval");
         properties.remove("dfs.client.read.prefetch.size");
         return properties;
     }

@@ -37,7 +37,6 @@ import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.cluster.NodeProcess;
 import org.keelfs.cli.cluster.PortRange;
-import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.demo.TrainCommand;
@@ -52,6 +51,7 @@ import org.keelfs.metadata.admin.proto.ServerStatus.Role;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus.State;
 import org.keelfs.metadata.checkpoint.CheckpointSettings;
 import org.keelfs.metadata.server.StartTimeline.Milestone;
+import org.keelfs.reference.client.ClientSettings;
 import org.keelfs.storage.node.StorageNodeSettings;
 
 /** KeelFS on the dataset: a local cluster of metadata servers and journal nodes, and synthetic storage nodes. */
@@ -85,6 +85,7 @@ public final class KeelfsDeployment implements Deployment {
     private final CorePartition cores;
     private @Nullable ServerRelays relays;
     private @Nullable StuckThread stuckThread;
+    private @Nullable ClientRouter clientRouter;
     private long restartsUntilCheckpoints;
 
     /**
@@ -196,8 +197,14 @@ public final class KeelfsDeployment implements Deployment {
     }
 
     @Override
-    public Map<String, String> getClientSettings() {
-        return ClientConfiguration.createProperties(cluster.getConfiguration());
+    public Map<String, String> getClientSettings() throws IOException {
+        return ClientSettings.readSiteFiles(cluster.getDirectory().resolve("client-conf"));
+    }
+
+    /** Starts a router on the load's processors, and returns the client settings that use it. */
+    public Map<String, String> startClientRouter() throws IOException {
+        clientRouter = new ClientRouter(cluster);
+        return clientRouter.getClientSettings();
     }
 
     /** Returns the client RPC port of the active server. */
@@ -395,6 +402,7 @@ public final class KeelfsDeployment implements Deployment {
     public void close() throws IOException {
         try (cores;
                 ServerRelays _ = relays;
+                ClientRouter _ = clientRouter;
                 ports;
                 cluster) {
             fleet.close();

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.keelfs.bench.deployment.LoadOptions;
 import org.keelfs.cli.Keelfs;
 import org.keelfs.cli.cluster.LocalCluster;
@@ -47,31 +48,42 @@ public final class OperatorActions {
     /** Runs {@code keelfs admin wait-healthy}. */
     public static void waitUntilHealthy(LocalCluster cluster) throws IOException {
         LoadOptions.sleep(START_TIME);
+        runCommand(cluster, "admin", "wait-healthy", "--timeout=5m");
+    }
+
+    /** Runs a {@code keelfs} command on {@code cluster}, and throws its last line of output if it fails. */
+    static void runCommand(LocalCluster cluster, String... arguments) throws IOException {
         StringWriter text = new StringWriter();
         PrintWriter output = new PrintWriter(text);
-        if (Keelfs.run(output, output, "admin", "wait-healthy", "--timeout=5m", "--dir=" + cluster.getDirectory())
-                != 0) {
-            throw new IOException("the cluster did not become healthy: "
+        String[] allArguments = Stream.concat(Stream.of(arguments), Stream.of("--dir=" + cluster.getDirectory()))
+                .toArray(String[]::new);
+        if (Keelfs.run(output, output, allArguments) != 0) {
+            throw new IOException("keelfs " + String.join(" ", arguments) + " failed: "
                     + text.toString().lines().toList().getLast());
         }
     }
 
     /** Returns the time for which the shipped systemd unit waits before it restarts a metadata server. */
     static Duration readRestartDelay() throws IOException {
+        Matcher delay = RESTART_DELAY.matcher(Files.readString(findShippedFile(UNIT_FILE)));
+        return delay.find()
+                ? Duration.ofMillis(
+                        Math.round(Double.parseDouble(delay.group(1)) * ("ms".equals(delay.group(2)) ? 1 : 1_000)))
+                : SYSTEMD_DEFAULT_RESTART_DELAY;
+    }
+
+    /** Returns a file of the checkout from which this code runs. */
+    static Path findShippedFile(String relativePath) throws IOException {
         Path codeLocation = Path.of(URI.create(OperatorActions.class
                 .getProtectionDomain()
                 .getCodeSource()
                 .getLocation()
                 .toString()));
         for (Path directory = codeLocation; directory != null; directory = directory.getParent()) {
-            if (Files.exists(directory.resolve(UNIT_FILE))) {
-                Matcher delay = RESTART_DELAY.matcher(Files.readString(directory.resolve(UNIT_FILE)));
-                return delay.find()
-                        ? Duration.ofMillis(Math.round(
-                                Double.parseDouble(delay.group(1)) * ("ms".equals(delay.group(2)) ? 1 : 1_000)))
-                        : SYSTEMD_DEFAULT_RESTART_DELAY;
+            if (Files.exists(directory.resolve(relativePath))) {
+                return directory.resolve(relativePath);
             }
         }
-        throw new FileNotFoundException("no directory above " + codeLocation + " has " + UNIT_FILE);
+        throw new FileNotFoundException("no directory above " + codeLocation + " has " + relativePath);
     }
 }

@@ -3,6 +3,7 @@ package org.keelfs.bench.load;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.apache.hadoop.conf.Configuration;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.reference.client.ClientSettings;
 
@@ -15,6 +16,7 @@ record RetryPolicy(
         List<NodeAddress> servers,
         long timeoutNanos,
         long connectTimeoutNanos,
+        long pingIntervalNanos,
         long baseDelayMillis,
         long maxDelayMillis,
         int maxFailoverCount,
@@ -23,14 +25,18 @@ record RetryPolicy(
         List<NodeAddress> servers = ClientSettings.getAddresses(settings).stream()
                 .map(NodeAddress::parse)
                 .toList();
+        // Hadoop expands variables in the values.
+        Configuration configuration = new Configuration(false);
+        settings.forEach(configuration::set);
         return new RetryPolicy(
                 servers,
-                Long.parseLong(settings.getOrDefault("ipc.client.rpc-timeout.ms", "120000")) * 1_000_000,
-                Long.parseLong(settings.getOrDefault("ipc.client.connect.timeout", "20000")) * 1_000_000,
-                Long.parseLong(settings.getOrDefault("dfs.client.failover.sleep.base.millis", "500")),
-                Long.parseLong(settings.getOrDefault("dfs.client.failover.sleep.max.millis", "15000")),
-                Integer.parseInt(settings.getOrDefault("dfs.client.failover.max.attempts", "15")),
-                Integer.parseInt(settings.getOrDefault("dfs.client.retry.max.attempts", "10")));
+                configuration.getLong("ipc.client.rpc-timeout.ms", 120_000) * 1_000_000,
+                configuration.getLong("ipc.client.connect.timeout", 20_000) * 1_000_000,
+                configuration.getLong("ipc.ping.interval", 60_000) * 1_000_000,
+                configuration.getLong("dfs.client.failover.sleep.base.millis", 500),
+                configuration.getLong("dfs.client.failover.sleep.max.millis", 15_000),
+                configuration.getInt("dfs.client.failover.max.attempts", 15),
+                configuration.getInt("dfs.client.retry.max.attempts", 10));
     }
 
     /** Returns the delay before a retry that follows {@code earlierCount} others. The first is immediate. */

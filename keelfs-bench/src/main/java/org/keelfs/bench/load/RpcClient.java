@@ -34,7 +34,7 @@ import org.keelfs.core.netty.NettyTransport;
 import org.keelfs.hdfs.rpc.RpcFrames;
 
 /**
- * An asynchronous Hadoop RPC client with one connection. It retries, fails over and gives up when and how Hadoop's HA client does,
+ * An asynchronous Hadoop RPC client with one connection. It pings, retries, fails over and gives up when and how Hadoop's HA client does,
  * with the same call id. Only its event loop may use it.
  */
 final class RpcClient {
@@ -88,11 +88,8 @@ final class RpcClient {
     }
 
     void checkTimeout(long nowNanos) {
-        if (connection != null
-                && !connection.callsById.isEmpty()
-                && nowNanos - connection.activityNanos
-                        > (connection.connected ? policy.timeoutNanos() : policy.connectTimeoutNanos())) {
-            connection.failOver();
+        if (connection != null && !connection.callsById.isEmpty()) {
+            connection.checkSilence(nowNanos);
         }
     }
 
@@ -128,6 +125,7 @@ final class RpcClient {
         private final Channel channel;
         private boolean connected;
         private long activityNanos;
+        private long pingNanos = System.nanoTime();
 
         Connection() {
             ChannelFuture attempt = new Bootstrap()
@@ -148,6 +146,18 @@ final class RpcClient {
             callsById.put(call.id(), call);
             if (connected) {
                 channel.writeAndFlush(encodeCall(call), channel.voidPromise());
+            }
+        }
+
+        void checkSilence(long nowNanos) {
+            if (nowNanos - activityNanos > (connected ? policy.timeoutNanos() : policy.connectTimeoutNanos())) {
+                failOver();
+            } else if (connected && nowNanos - Math.max(activityNanos, pingNanos) > policy.pingIntervalNanos()) {
+                pingNanos = nowNanos;
+                channel.writeAndFlush(
+                        RpcFrames.encodeFrame(
+                                channel.alloc(), RpcFrames.createRequestHeader(clientId, RpcFrames.PING_CALL_ID, -1)),
+                        channel.voidPromise());
             }
         }
 

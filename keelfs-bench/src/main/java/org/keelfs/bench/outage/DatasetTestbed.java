@@ -45,6 +45,7 @@ final class DatasetTestbed implements Testbed {
     private final Results results;
     private final Deployment deployment;
     private final boolean restartsCold;
+    private final Map<String, String> clientSettings;
     private @Nullable Load load;
     private @Nullable Load largeOpens;
     private CpuUsage cpuUsage = new CpuUsage();
@@ -56,6 +57,7 @@ final class DatasetTestbed implements Testbed {
             BenchOptions options,
             LoadOptions loadOptions,
             List<Fault> faults,
+            boolean usesClientRouter,
             Path runDirectory,
             Duration timeout,
             Results results)
@@ -67,11 +69,14 @@ final class DatasetTestbed implements Testbed {
         this.results = results;
         restartsCold = faults.stream().anyMatch(Fault::isColdRestart);
         deployment = Deployments.startForFaults(options, runDirectory, faults);
+        clientSettings = usesClientRouter && deployment instanceof KeelfsDeployment keelfs
+                ? keelfs.startClientRouter()
+                : deployment.getClientSettings();
     }
 
     @Override
     public Map<String, String> getClientSettings() {
-        return loadOptions.overrideClientSettings(deployment.getClientSettings());
+        return loadOptions.overrideClientSettings(clientSettings);
     }
 
     @Override

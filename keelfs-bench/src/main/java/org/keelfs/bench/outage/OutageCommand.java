@@ -15,7 +15,6 @@ import java.util.Queue;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.deployment.BenchCommand;
@@ -25,10 +24,10 @@ import org.keelfs.bench.deployment.LoadOptions;
 import org.keelfs.bench.deployment.Progress;
 import org.keelfs.bench.deployment.Results;
 import org.keelfs.bench.deployment.RunOptions;
-import org.keelfs.bench.stream.DataCluster;
 import org.keelfs.cli.support.Polling;
 import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.reference.client.ClientKind;
+import org.keelfs.reference.client.ClientSettings;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -95,6 +94,12 @@ public final class OutageCommand extends BenchCommand {
             description = "The time between the operations of each. Default: 50ms, or 500ms on real storage nodes.")
     private @Nullable Duration period;
 
+    @Option(
+            names = "--client-router",
+            description =
+                    "Gives these clients, but not the background load, a router on their own machine. The targets of a dead or cut-off metadata machine then apply to all of them.")
+    private boolean usesClientRouter;
+
     @CommandLine.ArgGroup(exclusive = false)
     private @Nullable ExistingCluster existingCluster;
 
@@ -115,8 +120,11 @@ public final class OutageCommand extends BenchCommand {
                                     timeout,
                                     loadOptions.getInterval()));
         }
+        if (usesClientRouter && (existingCluster != null || options.getSystem() == RunOptions.SystemKind.HDFS)) {
+            throw new ConfigurationException("--client-router cannot be combined with --cluster-conf or --system hdfs");
+        }
         clients = clients.stream().distinct().toList();
-        OutageMatrix matrix = new OutageMatrix(clients, results, getOutput());
+        OutageMatrix matrix = new OutageMatrix(clients, usesClientRouter, results, getOutput());
         if (existingCluster != null) {
             observeCluster(existingCluster, spec, runDirectory, matrix, results);
         } else {
@@ -159,7 +167,8 @@ public final class OutageCommand extends BenchCommand {
                         .toList();
         try (Testbed testbed = setup == Fault.Setup.REAL_STORAGE
                         ? new StorageTestbed(options, loadOptions, directory)
-                        : new DatasetTestbed(options, loadOptions, rows, directory, timeout, results);
+                        : new DatasetTestbed(
+                                options, loadOptions, rows, usesClientRouter, directory, timeout, results);
                 ProbeClients probeClients = new ProbeClients(
                         clients,
                         testbed.getClientSettings(),
@@ -230,9 +239,8 @@ public final class OutageCommand extends BenchCommand {
     private void observeCluster(
             ExistingCluster cluster, ProbeSpec spec, Path runDirectory, OutageMatrix matrix, Results results)
             throws IOException {
-        Configuration configuration = new Configuration(false);
-        DataCluster.addSiteFiles(configuration, cluster.configurationDirectory);
-        Map<String, String> settings = loadOptions.overrideClientSettings(configuration.getPropsWithPrefix(""));
+        Map<String, String> settings =
+                loadOptions.overrideClientSettings(ClientSettings.readSiteFiles(cluster.configurationDirectory));
         try (ProbeClients probeClients = new ProbeClients(
                 clients,
                 settings,

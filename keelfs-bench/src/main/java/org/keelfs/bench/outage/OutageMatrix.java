@@ -38,13 +38,15 @@ final class OutageMatrix {
     }
 
     private final List<ClientKind> clients;
+    private final boolean usesClientRouter;
     private final Results results;
     private final PrintWriter output;
     private final List<List<String>> table = new ArrayList<>();
     private final List<Cell> targetedCells = new ArrayList<>();
     private final Map<Fault, Map<ClientKind, Observation>> observationsByFault = new EnumMap<>(Fault.class);
 
-    OutageMatrix(List<ClientKind> clients, Results results, PrintWriter output) {
+    OutageMatrix(List<ClientKind> clients, boolean usesClientRouter, Results results, PrintWriter output) {
+        this.usesClientRouter = usesClientRouter;
         this.clients = clients;
         this.results = results;
         this.output = output;
@@ -143,8 +145,9 @@ final class OutageMatrix {
     /** Returns empty for a cell that is published without a target, because the client's own limits decide it. */
     private Optional<Target> findTarget(Fault fault, ClientKind client) {
         boolean applies = switch (fault) {
-            case DEAD_MACHINE, CUT_OFF, CLIENT_CUT, STORAGE_CUT, DELAY, STORAGE_DEAD, RACK_DEAD, STORAGE_SLOW ->
-                client == ClientKind.GENERATED;
+            case DEAD_MACHINE, CUT_OFF, CLIENT_CUT, STORAGE_CUT, DELAY ->
+                usesClientRouter || client == ClientKind.GENERATED;
+            case STORAGE_DEAD, RACK_DEAD, STORAGE_SLOW -> client == ClientKind.GENERATED;
             case ROUTER_KILL ->
                 EnumSet.of(ClientKind.GENERATED, ClientKind.JAVA, ClientKind.JAVA_3_3)
                         .contains(client);

@@ -22,8 +22,8 @@ import org.keelfs.bench.process.Signals;
 import org.keelfs.bench.stream.DataCluster;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
-import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.config.NodeKind;
+import org.keelfs.reference.client.ClientSettings;
 
 /** Nine storage node processes in three racks, which write to disk, for faults of storage nodes. */
 final class StorageTestbed implements Testbed {
@@ -56,7 +56,7 @@ final class StorageTestbed implements Testbed {
                     clusterDirectory,
                     ClusterSpec.DEFAULT.withStorageNodes(NODE_COUNT, RACK_COUNT).withSettings(options.getSettings()));
             cluster = new DataCluster(keelfs.createClientConfiguration(), List.of(), keelfs::close);
-            settings = ClientConfiguration.createProperties(keelfs.getConfiguration());
+            settings = ClientSettings.readSiteFiles(clusterDirectory.resolve("client-conf"));
         }
         clientSettings = loadOptions.overrideClientSettings(settings);
     }

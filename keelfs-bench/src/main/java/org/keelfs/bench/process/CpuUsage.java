@@ -69,6 +69,9 @@ public final class CpuUsage {
             if (Stream.of(arguments).anyMatch(argument -> argument.startsWith("hdfs://") || argument.equals("rcd"))) {
                 return "probes";
             }
+            if (List.of(arguments).contains("client-router")) {
+                return "client-router";
+            }
             int nameIndex = List.of(arguments).indexOf("--name");
             return arguments[nameIndex < 0 ? arguments.length - 1 : nameIndex + 1]
                     .replaceAll(".*\\.", "")

@@ -25,16 +25,11 @@ public record DataCluster(Configuration clientConfiguration, List<ProcessHandle>
     /** Describes a cluster that someone else runs. */
     static DataCluster connect(Path clientConfDirectory) throws IOException {
         Configuration configuration = new Configuration();
-        addSiteFiles(configuration, clientConfDirectory);
-        return new DataCluster(configuration, List.of(), () -> {});
-    }
-
-    /** Adds {@code core-site.xml} and {@code hdfs-site.xml}, which must exist. */
-    public static void addSiteFiles(Configuration configuration, Path clientConfDirectory) throws IOException {
         for (String fileName : List.of("core-site.xml", "hdfs-site.xml")) {
             configuration.addResource(
                     clientConfDirectory.resolve(fileName).toRealPath().toUri().toURL());
         }
+        return new DataCluster(configuration, List.of(), () -> {});
     }
 
     static DataCluster startKeelfs(Path directory, int nodeCount, Map<String, String> settings) throws IOException {

@@ -16,8 +16,10 @@ import picocli.CommandLine;
 class OutageMatrixTest {
     private final StringWriter text = new StringWriter();
     private final PrintWriter output = new PrintWriter(text);
-    private final Results results = new Results("outage", CommandLine.populateCommand(new RunOptions()));
-    private final OutageMatrix matrix = new OutageMatrix(List.of(ClientKind.GENERATED, ClientKind.GO), results, output);
+    private final Results results =
+            new Results("outage", CommandLine.populateCommand(new RunOptions(), "--system=KEELFS"));
+    private final OutageMatrix matrix =
+            new OutageMatrix(List.of(ClientKind.GENERATED, ClientKind.GO), false, results, output);
 
     @Test
     void worstCellHasTheHighestRatioToItsTarget() {

@@ -1,6 +1,7 @@
 package org.keelfs.reference.client;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.Writer;
 import java.net.URI;
 import java.nio.file.Files;
@@ -12,6 +13,12 @@ import java.util.stream.Stream;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
+import javax.xml.xpath.XPath;
+import javax.xml.xpath.XPathExpressionException;
+import javax.xml.xpath.XPathFactory;
+import javax.xml.xpath.XPathNodes;
+import org.w3c.dom.Node;
+import org.xml.sax.InputSource;
 
 /** Reads and writes the Hadoop settings of a client. */
 public final class ClientSettings {
@@ -47,6 +54,23 @@ public final class ClientSettings {
 
     static URI getDefaultUri(Map<String, String> settings) {
         return URI.create(getRequired(settings, DEFAULT_URI_KEY));
+    }
+
+    /** Reads {@code core-site.xml} and {@code hdfs-site.xml}. Variables stay unexpanded, since clients differ in that. */
+    public static Map<String, String> readSiteFiles(Path directory) throws IOException {
+        Map<String, String> settings = new HashMap<>();
+        XPath xpath = XPathFactory.newDefaultInstance().newXPath();
+        for (Path file : List.of(directory.resolve("core-site.xml"), directory.resolve("hdfs-site.xml"))) {
+            try (InputStream input = Files.newInputStream(file)) {
+                for (Node property :
+                        xpath.evaluateExpression("/configuration/property", new InputSource(input), XPathNodes.class)) {
+                    settings.put(xpath.evaluate("name", property).strip(), xpath.evaluate("value", property));
+                }
+            } catch (XPathExpressionException error) {
+                throw new IOException("cannot parse " + file + ": " + error.getMessage(), error);
+            }
+        }
+        return settings;
     }
 
     /** Writes a Hadoop configuration file. */
