@@ -15,6 +15,8 @@ import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
 
 /** {@code keelfs admin fsck}. */
 @Command(
@@ -30,11 +32,17 @@ final class FsckCommand extends AdminSubcommand {
             description = "Show this block's replicas, and why it is or is not being copied or deleted.")
     private @Nullable Long blockId;
 
+    @Parameters(arity = "0..1", paramLabel = "PATH", description = "Check only this file or directory. Default: /.")
+    private String path = "/";
+
     @Option(names = "--limit", paramLabel = "N", description = "List at most N unreadable blocks. Default: 100.")
     private int maxListedBlockCount = 100;
 
     @Override
     int run(AdminClient client) throws IOException {
+        if (blockId != null && !path.equals("/")) {
+            throw new ParameterException(spec.commandLine(), "give PATH or --block, not both");
+        }
         if (blockId != null) {
             BlockReportRequest request =
                     BlockReportRequest.newBuilder().setBlockId(blockId).build();
@@ -43,8 +51,10 @@ final class FsckCommand extends AdminSubcommand {
         }
         FsckRequest request = FsckRequest.newBuilder()
                 .setMaxListedBlockCount(maxListedBlockCount)
+                .setPath(path)
                 .build();
-        FsckReport report = client.call(RepairOperations.FSCK, request, "");
+        FsckReport report =
+                client.call(path.equals("/") ? RepairOperations.FSCK : RepairOperations.FSCK_PATH, request, "");
         output.print(report, FsckCommand::formatReport);
         return report.getWaitingBlocks() + report.getLostBlocks() == 0 ? ExitCode.SUCCESS : ExitCode.FAILURE;
     }

@@ -33,7 +33,11 @@ final class WaitOptions {
 
     /** Waits until {@code finder} finds no reason to wait. An unreachable server is one. */
     void waitUntilClear(String description, WaitReasonFinder finder) throws IOException {
-        Polling.waitUntil(timeout, POLL_INTERVAL, description, () -> {
+        waitUntilClear(description, POLL_INTERVAL, finder);
+    }
+
+    void waitUntilClear(String description, Duration pollInterval, WaitReasonFinder finder) throws IOException {
+        Polling.waitUntil(timeout, pollInterval, description, () -> {
             Optional<String> waitReason;
             try {
                 waitReason = finder.findWaitReason();

@@ -39,6 +39,14 @@ public final class RepairOperations {
     public static final AdminOperation<FsckRequest, FsckReport> FSCK =
             new AdminOperation<>("fsck", FsckRequest.parser(), FsckReport.parser());
 
+    /** Has its own name, because a server of an earlier release would ignore the path. */
+    public static final AdminOperation<FsckRequest, FsckReport> FSCK_PATH =
+            new AdminOperation<>("fsck-path", FsckRequest.parser(), FsckReport.parser());
+
+    /** Like {@link #FSCK}, with every node in maintenance counted as absent. */
+    public static final AdminOperation<FsckRequest, FsckReport> FSCK_MAINTENANCE =
+            new AdminOperation<>("fsck-maintenance", FsckRequest.parser(), FsckReport.parser());
+
     public static final AdminOperation<BlockReportRequest, BlockReport> EXPLAIN_BLOCK =
             new AdminOperation<>("explain-block", BlockReportRequest.parser(), BlockReport.parser());
 
@@ -64,6 +72,8 @@ public final class RepairOperations {
                         (operator, _, reply) ->
                                 new AppendedBlockRestore(cluster, editLog, replacer, reply).start(operator))
                 .add(FSCK, (_, request, reply) -> reports.checkBlocks(request, reply))
+                .add(FSCK_PATH, (_, request, reply) -> reports.checkPath(request, reply))
+                .add(FSCK_MAINTENANCE, (_, request, reply) -> reports.checkMaintenance(request, reply))
                 .add(EXPLAIN_BLOCK, (_, request, reply) -> reply.succeed(reports.explainBlock(request.getBlockId())));
     }
 

@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -19,10 +18,14 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.AbsencePolicy;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
+import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.order.OrderDispatcher;
+import org.keelfs.metadata.proto.ServiceState;
+import org.keelfs.metadata.replication.BlockCounter;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.replication.RepairManager;
 import org.keelfs.metadata.replication.ReplicationScan;
@@ -35,19 +38,22 @@ public final class RepairReports {
     private final RepairManager repair;
     private final OrderDispatcher orders;
     private final Supplier<AbsencePolicy> absencePolicy;
-    private final IntFunction<String> pathByInode;
+    private final NamespaceState namespace;
+    private final SubtreeWalker walker;
 
     public RepairReports(
             ClusterView cluster,
             RepairManager repair,
             OrderDispatcher orders,
             Supplier<AbsencePolicy> absencePolicy,
-            IntFunction<String> pathByInode) {
+            NamespaceState namespace,
+            EditLog editLog) {
         this.cluster = cluster;
         this.repair = repair;
         this.orders = orders;
         this.absencePolicy = absencePolicy;
-        this.pathByInode = pathByInode;
+        this.namespace = namespace;
+        walker = new SubtreeWalker(cluster, editLog, namespace);
     }
 
     /** Sets the fields about repair and orders, from the latest scan. */
@@ -82,6 +88,39 @@ public final class RepairReports {
     }
 
     void checkBlocks(FsckRequest request, Reply<FsckReport> reply) throws ClientException {
+        scanBlocks(request, findAwaitedVolumes(), reply);
+    }
+
+    /** Checks the blocks as if every node in maintenance were stopped. */
+    void checkMaintenance(FsckRequest request, Reply<FsckReport> reply) throws ClientException {
+        List<RosterNode> nodes = cluster.roster().getNodes().stream()
+                .filter(node -> node.serviceState() == ServiceState.MAINTENANCE)
+                .toList();
+        if (nodes.isEmpty()) {
+            throw new ClientException(
+                    ErrorKind.INVALID_ARGUMENT,
+                    "no storage node is in maintenance; see 'keelfs admin maintenance start'");
+        }
+        BitSet absentVolumes = findAwaitedVolumes();
+        nodes.forEach(node -> node.volumeIndexes().forEach(absentVolumes::set));
+        scanBlocks(request, absentVolumes, reply);
+    }
+
+    void checkPath(FsckRequest request, Reply<FsckReport> reply) throws ClientException {
+        BitSet awaitedVolumes = findAwaitedVolumes();
+        BlockCounter counter = repair.createBlockCounter(awaitedVolumes, getMaxListedCount(request));
+        walker.visitBlocks(
+                request.getPath(),
+                counter::addBlock,
+                () -> reply.succeed(createReport(counter.getTotals(), awaitedVolumes)));
+    }
+
+    private void scanBlocks(FsckRequest request, BitSet absentVolumes, Reply<FsckReport> reply) throws ClientException {
+        repair.scanBlocks(
+                absentVolumes, getMaxListedCount(request), scan -> reply.succeed(createReport(scan, absentVolumes)));
+    }
+
+    private static int getMaxListedCount(FsckRequest request) throws ClientException {
         int maxListedCount = request.getMaxListedBlockCount();
         if (maxListedCount < 0 || maxListedCount > MAX_LISTED_BLOCK_COUNT) {
             throw new ClientException(
@@ -89,9 +128,13 @@ public final class RepairReports {
                     "the number of listed blocks must be from 0 to " + MAX_LISTED_BLOCK_COUNT + ", got "
                             + maxListedCount);
         }
+        return maxListedCount;
+    }
+
+    private BitSet findAwaitedVolumes() {
         BitSet awaitedVolumes = new BitSet();
         streamAwaitedVolumes().forEach(volume -> awaitedVolumes.set(volume.index()));
-        repair.scanBlocks(awaitedVolumes, maxListedCount, scan -> reply.succeed(createReport(scan, awaitedVolumes)));
+        return awaitedVolumes;
     }
 
     BlockReport explainBlock(long blockId) {
@@ -128,6 +171,7 @@ public final class RepairReports {
                 .setDegradedOpenBlocks(scan.getDegradedOpenBlockCount())
                 .setCleanupBlocks(scan.getCleanupBlockCount())
                 .setWaitingBlocks(scan.getUnreadableBlockCount() - scan.getLostBlockCount())
+                .setWaitingSingleReplicaBlocks(scan.getWaitingSingleReplicaCount())
                 .setLostBlocks(scan.getLostBlockCount());
         awaitedVolumes.stream()
                 .map(cluster.roster()::getNodeIndexOfVolume)
@@ -149,7 +193,7 @@ public final class RepairReports {
     }
 
     private String getPath(long blockId) {
-        return pathByInode.apply(cluster.blocks().getOwner(blockId));
+        return namespace.getTree().getPath(cluster.blocks().getOwner(blockId));
     }
 
     /** Returns the volumes that are not lost, and are absent, unreported or on a node that does not respond. */

@@ -1,7 +1,7 @@
 package org.keelfs.metadata.replication;
 
-/** Bounds one task of repair work on the apply thread, behind which client calls wait. */
-final class SliceBudget {
+/** Bounds one task of background work on the apply thread, behind which client calls wait. */
+public final class SliceBudget {
     private static final long MAX_NANOS = 150_000;
 
     /** A slice makes this much progress even if its thread was preempted. */
@@ -13,13 +13,13 @@ final class SliceBudget {
     private final long startNanos;
     private int blockCount;
 
-    SliceBudget(ClusterView cluster) {
+    public SliceBudget(ClusterView cluster) {
         this.cluster = cluster;
         startNanos = cluster.nowNanos();
     }
 
     /** Returns whether the slice may handle one more block. */
-    boolean tryTakeBlock() {
+    public boolean tryTakeBlock() {
         return ++blockCount <= MIN_BLOCK_COUNT
                 || (blockCount <= MAX_BLOCK_COUNT && cluster.nowNanos() - startNanos < MAX_NANOS);
     }

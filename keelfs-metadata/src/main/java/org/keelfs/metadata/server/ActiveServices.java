@@ -89,12 +89,8 @@ public final class ActiveServices implements AutoCloseable {
                 orders,
                 new ReportBarrier(view, editLog.getEpoch(), reportServer::requestBarrier),
                 editLog);
-        repairReports = new RepairReports(
-                view,
-                repair,
-                orders,
-                rosterMonitor::evaluateAbsences,
-                state.namespace().getTree()::getPath);
+        repairReports =
+                new RepairReports(view, repair, orders, rosterMonitor::evaluateAbsences, state.namespace(), editLog);
         LiveStorageCluster cluster = new LiveStorageCluster(
                 state.roster(),
                 liveness,

@@ -1,0 +1,123 @@
+package org.keelfs.metadata.admin;
+
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.access.PathResolver;
+import org.keelfs.metadata.namespace.access.Permissions;
+import org.keelfs.metadata.namespace.access.User;
+import org.keelfs.metadata.replication.ClusterView;
+import org.keelfs.metadata.replication.SliceBudget;
+
+/**
+ * Visits the blocks below a path, in slices that keep the apply thread responsive. A file that is created, moved or deleted
+ * meanwhile may or may not be visited. Apply thread only.
+ */
+final class SubtreeWalker {
+    private static final int MAX_WALK_COUNT = 8;
+    private static final int PAGE_SIZE = 16;
+    private static final Duration SLICE_DELAY = Duration.ofNanos(400_000);
+    private static final User SUPERUSER = new User("", Set.of(), true);
+
+    /** An inode to visit. For a directory, only the children after {@code lastName} remain. */
+    private record Cursor(long fileId, ByteString lastName) {}
+
+    private final ClusterView cluster;
+    private final EditLog editLog;
+    private final NamespaceState namespace;
+    private final Queue<Walk> walks = new ArrayDeque<>();
+
+    SubtreeWalker(ClusterView cluster, EditLog editLog, NamespaceState namespace) {
+        this.cluster = cluster;
+        this.editLog = editLog;
+        this.namespace = namespace;
+    }
+
+    /** Calls {@code blockVisitor} with each block's id, and then {@code callback}, unless the epoch ends first. */
+    void visitBlocks(String path, LongConsumer blockVisitor, Runnable callback) throws ClientException {
+        int inode = new PathResolver(namespace.getTree(), new Permissions(namespace)).resolveInode(SUPERUSER, path, 0);
+        if (walks.size() == MAX_WALK_COUNT) {
+            throw new ClientException(ErrorKind.RETRIABLE, MAX_WALK_COUNT + " checks of a path are already running");
+        }
+        walks.add(new Walk(inode, blockVisitor, callback));
+        if (walks.size() == 1) {
+            cluster.applyLoop().execute(this::runSlice);
+        }
+    }
+
+    private void runSlice() {
+        if (!editLog.isOpen()) {
+            return;
+        }
+        Walk walk = walks.remove();
+        SliceBudget budget = new SliceBudget(cluster);
+        while (!walk.isFinished() && budget.tryTakeBlock()) {
+            walk.advance();
+        }
+        if (walk.isFinished()) {
+            walk.callback.run();
+        } else {
+            walks.add(walk);
+        }
+        if (!walks.isEmpty()) {
+            cluster.applyLoop().schedule(SLICE_DELAY, this::runSlice);
+        }
+    }
+
+    private final class Walk {
+        private final LongConsumer blockVisitor;
+        private final Runnable callback;
+        private final Deque<Cursor> cursors = new ArrayDeque<>();
+        private long nextBlockId = BlockTable.NO_BLOCK;
+
+        Walk(int inode, LongConsumer blockVisitor, Runnable callback) {
+            this.blockVisitor = blockVisitor;
+            this.callback = callback;
+            pushCursor(inode, ByteString.EMPTY);
+        }
+
+        boolean isFinished() {
+            return cursors.isEmpty() && !cluster.blocks().exists(nextBlockId);
+        }
+
+        void advance() {
+            if (cluster.blocks().exists(nextBlockId)) {
+                blockVisitor.accept(nextBlockId);
+                nextBlockId = cluster.blocks().getNext(nextBlockId);
+                return;
+            }
+            Cursor cursor = cursors.pop();
+            int inode = namespace.getTree().findLinkedInode(cursor.fileId());
+            if (inode != 0 && namespace.getInodes().isDirectory(inode)) {
+                pushChildren(inode, cursor.lastName());
+            } else if (inode != 0) {
+                nextBlockId = namespace.getFileBlocks().getFirstBlock(inode);
+            }
+        }
+
+        private void pushChildren(int directory, ByteString lastName) {
+            IntList children = namespace.getTree().listChildren(directory, lastName.toByteArray(), PAGE_SIZE);
+            if (children.size() == PAGE_SIZE) {
+                pushCursor(
+                        directory, ByteString.copyFrom(namespace.getInodes().getName(children.getInt(PAGE_SIZE - 1))));
+            }
+            for (int index = children.size() - 1; index >= 0; index--) {
+                pushCursor(children.getInt(index), ByteString.EMPTY);
+            }
+        }
+
+        private void pushCursor(int inode, ByteString lastName) {
+            cursors.push(new Cursor(namespace.getInodes().getFileId(inode), lastName));
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.FsckReport;
+import org.keelfs.metadata.admin.proto.FsckRequest;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+
+/** The checks of one path, and of the nodes in maintenance. */
+class FsckTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 6, Map.of());
+
+    @Test
+    void checksOnlyTheBlocksBelowAPath() throws IOException {
+        for (int index = 0; index < 150; index++) {
+            cluster.writeFile("/runs/" + index % 3 + "/file-" + index, 1, index == 77 ? 0 : 1);
+        }
+        cluster.writeFile("/runs-other", 1, 0);
+        cluster.createFile("/runs/open", 1, 1);
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(1);
+
+        FsckReport report = checkPath("/runs/");
+
+        assertThat(List.of(report.getBlockCount(), report.getOpenBlocks(), report.getLostBlocks()))
+                .containsExactly(150L, 1L, 1L);
+        assertThat(report.getUnreadableBlocks(0).getPath()).isEqualTo("/runs/2/file-77");
+        assertThat(checkPath("/runs/1").getLostBlocks()).isZero();
+        assertThat(checkPath("/runs-other").getLostBlocks()).isEqualTo(1);
+        assertThatThrownBy(() -> checkPath("/missing")).hasMessageContaining("/missing");
+        assertThatThrownBy(() -> checkPath("runs")).hasMessageContaining("runs");
+    }
+
+    @Test
+    void countsTheBlocksThatOnlyNodesInMaintenanceOrAbsentOnesHold() throws IOException {
+        cluster.writeFile("/three", 3, 0, 1, 2);
+        cluster.writeFile("/two", 2, 0, 1);
+        cluster.createFile("/open", 2, 0, 1);
+        cluster.writeFile("/one", 1, 0);
+        cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(0));
+        assertThat(checkMaintenance().getWaitingBlocks()).isEqualTo(1);
+
+        cluster.getStorageNode(1).crash();
+        cluster.runSeconds(1);
+
+        assertThat(checkMaintenance().getWaitingBlocks()).isEqualTo(3);
+        assertThat(checkMaintenance().getWaitingSingleReplicaBlocks()).isEqualTo(1);
+    }
+
+    private FsckReport checkPath(String path) {
+        return cluster.callAdmin(
+                RepairOperations.FSCK_PATH,
+                FsckRequest.newBuilder()
+                        .setPath(path)
+                        .setMaxListedBlockCount(10)
+                        .build());
+    }
+
+    private FsckReport checkMaintenance() {
+        return cluster.callAdmin(RepairOperations.FSCK_MAINTENANCE, FsckRequest.getDefaultInstance());
+    }
+}
