@@ -20,7 +20,8 @@ final class NodesCommand extends AdminSubcommand {
 
     private static String formatNodes(List<StorageNodeStatus> nodes) {
         List<List<String>> rows = new ArrayList<>();
-        rows.add(List.of("NODE", "RACK", "ADDRESS", "STATE", "REPLICAS", "USED", "AVAILABLE", "LAST HEARTBEAT"));
+        rows.add(List.of(
+                "NODE", "RACK", "ADDRESS", "STATE", "REPLICAS", "USED", "AVAILABLE", "LAST HEARTBEAT", "SUSPICION"));
         for (StorageNodeStatus node : nodes) {
             rows.add(List.of(
                     node.getName(),
@@ -30,7 +31,8 @@ final class NodesCommand extends AdminSubcommand {
                     Text.formatCount(node.getReplicaCount()),
                     Text.formatBytes(node.getUsedBytes()),
                     Text.formatBytes(node.getRemainingBytes()),
-                    Text.formatMillis(node.getSilenceMillis()) + " ago"));
+                    Text.formatMillis(node.getSilenceMillis()) + " ago",
+                    node.getSuspicion()));
         }
         List<List<String>> problemRows = new ArrayList<>(List.of(List.of("NODE", "VOLUME PROBLEM")));
         for (StorageNodeStatus node : nodes) {

@@ -27,7 +27,7 @@ public final class ClientConfiguration {
 
     static final ConfigKey<Duration> DATA_TIMEOUT = ConfigKey.ofPositiveDuration(
             "client.data-timeout",
-            "10s",
+            "2s",
             "How long a client waits for a silent storage node before it uses another. A write pipeline adds 5 s for each node.");
 
     static final ConfigKey<Duration> RECOVERY_TIMEOUT = ConfigKey.ofPositiveDuration(
@@ -132,6 +132,9 @@ public final class ClientConfiguration {
         properties.put("dfs.client.max.block.acquire.failures", "12");
         // Safe here, because the server refuses a pipeline with fewer than the minimum number of replicas.
         properties.put("dfs.client.block.write.replace-datanode-on-failure.best-effort", "true");
+        // By default a stream keeps a shrunken pipeline, and an idle one fails at its sixth lost member.
+        properties.put("dfs.client.block.write.replace-datanode-on-failure.policy", "ALWAYS");
+        properties.put("dfs.client.pipeline.recovery.max-retries", "50");
         properties.put("dfs.client.socket.send.buffer.size", SEND_BUFFER_BYTES);
         properties.put("dfs.client.socket-timeout", formatMillis(configuration.get(DATA_TIMEOUT)));
         properties.put(

@@ -139,6 +139,22 @@ public final class MetadataMonitor implements NodeMonitor {
                         "Storage nodes that are neither reported nor declared lost.",
                         status.getAwaitedNodesCount())
                 .addGauge(
+                        "suspected_nodes",
+                        "Storage nodes that clients are steered away from, by cause.",
+                        "cause",
+                        status.getNodesList().stream()
+                                .filter(node -> !node.getSuspicionCause().isEmpty())
+                                .collect(Collectors.groupingBy(
+                                        node -> node.getSuspicionCause().toLowerCase(Locale.ROOT),
+                                        Collectors.counting())))
+                .addGauge(
+                        "node_suspected",
+                        "1 for each storage node that clients are steered away from.",
+                        "node",
+                        status.getNodesList().stream()
+                                .filter(node -> !node.getSuspicionCause().isEmpty())
+                                .collect(Collectors.toMap(node -> node.getName(), _ -> 1)))
+                .addGauge(
                         "storage_nodes",
                         "Storage nodes by state.",
                         "state",

@@ -50,7 +50,7 @@ final class StatusPage {
                                 : "<p>Only the active server repairs.</p>"),
                 Map.entry("timeline", renderTimeline(status)),
                 Map.entry("journal", renderJournal(status)),
-                Map.entry("storage", renderFacts(StatusText.createStorageRows(status))),
+                Map.entry("storage", renderFacts(StatusText.createStorageRows(status)) + renderSuspicions(status)),
                 Map.entry("legend", renderLegend(status)),
                 Map.entry("racks", renderRacks(status)),
                 Map.entry("audit", renderAudit(audit)));
@@ -74,6 +74,13 @@ final class StatusPage {
     private static String renderFacts(List<List<String>> rows) {
         return "<table>" + join(rows, row -> "<tr><th>" + escape(row.get(0)) + "<td>" + escape(row.get(1)))
                 + "</table>";
+    }
+
+    private static String renderSuspicions(ServerStatus status) {
+        return renderFacts(status.getNodesList().stream()
+                .filter(node -> !node.getSuspicion().isEmpty())
+                .map(node -> List.of("Suspected: " + node.getName(), node.getSuspicion()))
+                .toList());
     }
 
     private static String renderTimeline(ServerStatus status) {

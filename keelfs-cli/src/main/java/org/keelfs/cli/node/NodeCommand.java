@@ -21,8 +21,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
 
 /**
- * A command that runs one node in the foreground. A node has no shutdown procedure: it is safe to kill at any moment, so
- * a signal simply ends the process.
+ * A command that runs one node in the foreground. It is safe to kill at any moment.
  */
 abstract class NodeCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);

@@ -11,6 +11,7 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.hdfs.datanode.DataServices;
+import org.keelfs.hdfs.transfer.DataTransferServer;
 import org.keelfs.hdfs.transfer.ReplicaAccess;
 import org.keelfs.storage.node.StorageNode;
 import org.keelfs.storage.report.NodeIdentity;
@@ -39,8 +40,10 @@ public final class StorageNodeCommand extends NodeCommand {
                 services::getWriteCount,
                 runtime.getEventLoop("control"));
         BlockTokens tokens = new BlockTokens(ClusterSecret.load(configuration), node.getTokenClock(), configuration);
-        services.listen(entry.address(), new ReplicaAccess(store, tokens, node.getReadGate()));
+        DataTransferServer.Listener dataPort =
+                services.listen(entry.address(), new ReplicaAccess(store, tokens, node.getReadGate()), node);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> services.drainWrites(node, dataPort), "drain-writes"));
         HeapTrimmer.start(runtime.getEventLoop("control"));
-        return new StorageMonitor(node, store);
+        return new StorageMonitor(node, store, dataPort);
     }
 }

@@ -1,6 +1,7 @@
 package org.keelfs.hdfs.datanode;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.NodeAddress;
@@ -11,14 +12,25 @@ import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.transfer.DataTransferServer;
 import org.keelfs.hdfs.transfer.ReplicaAccess;
+import org.keelfs.storage.node.StorageNode;
+import org.keelfs.storage.node.StorageNodeSettings;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The two ports on which one storage node serves Hadoop clients, until its process ends. */
 public final class DataServices {
+    private static final Logger LOG = LoggerFactory.getLogger(DataServices.class);
     private static final int RPC_WORKER_COUNT = 4;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final int MAX_POLL_COUNT = 8;
+
+    /** The time for the active server to stop choosing this node, and for the writers that it has sent here to arrive. */
+    private static final Duration ARRIVAL_DELAY = Duration.ofMillis(300);
 
     private final NodeRuntime runtime;
     private final Configuration configuration;
     private final DataTransferServer transferServer;
+    private volatile boolean stopping;
 
     public DataServices(NodeRuntime runtime, Configuration configuration) throws IOException {
         this.runtime = runtime;
@@ -31,9 +43,19 @@ public final class DataServices {
         return transferServer.getWriteCount();
     }
 
-    /** Binds the node's {@link Port#MAIN} and {@link Port#DATANODE_RPC}. */
-    public void listen(NodeAddress address, ReplicaAccess replicas) throws IOException {
-        transferServer.listen(address.resolve(Port.MAIN), replicas);
+    /** Binds the node's {@link Port#MAIN} and {@link Port#DATANODE_RPC}, and returns the former. */
+    public DataTransferServer.Listener listen(NodeAddress address, ReplicaAccess replicas, StorageNode node)
+            throws IOException {
+        DataTransferServer.Listener dataPort = transferServer.listen(address.resolve(Port.MAIN), replicas);
+        String ipAddress = dataPort.getAddress().getAddress().getHostAddress();
+        long intervalMillis =
+                configuration.get(StorageNodeSettings.HEARTBEAT_INTERVAL).toMillis();
+        node.setDataPathSource(() -> dataPort.describeDataPath()
+                .setIpAddress(ipAddress)
+                .setHeartbeatIntervalMillis(intervalMillis)
+                .setStopping(stopping)
+                .build());
+        node.sendHeartbeats();
         RpcProtocol protocol =
                 ClientDatanodeService.createProtocol(replicas, runtime.getWorkerPool("datanode-rpc", RPC_WORKER_COUNT));
         var _ = new RpcServer(
@@ -41,5 +63,28 @@ public final class DataServices {
                 address.resolve(Port.DATANODE_RPC),
                 configuration,
                 List.of(protocol));
+        return dataPort;
+    }
+
+    /**
+     * Prepares the process's exit, within 2 s: the node gets no more blocks, short writes finish, and the other writers learn
+     * that this is a restart. No saved data depends on it.
+     */
+    public void drainWrites(StorageNode node, DataTransferServer.Listener dataPort) {
+        stopping = true;
+        node.sendHeartbeats();
+        try {
+            Thread.sleep(ARRIVAL_DELAY);
+            for (int pollCount = 0; pollCount < 2 * MAX_POLL_COUNT && getWriteCount() > 0; pollCount++) {
+                if (pollCount >= MAX_POLL_COUNT) {
+                    dataPort.announceRestart();
+                }
+                Thread.sleep(POLL_INTERVAL);
+            }
+            // The incremental block reports of the last writes are still being sent.
+            Thread.sleep(POLL_INTERVAL);
+        } catch (IOException | InterruptedException e) {
+            LOG.warn("Stopping with {} writes in progress: {}", getWriteCount(), e.toString());
+        }
     }
 }

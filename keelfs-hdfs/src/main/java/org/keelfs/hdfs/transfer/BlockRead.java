@@ -19,9 +19,11 @@ final class BlockRead {
 
     private BlockRead() {}
 
-    static void serveRequest(TransferContext context, DataSocket socket, OpReadBlockProto request) throws IOException {
+    static void serveRequest(TransferContext context, DataSocket socket, DiskWatch disk, OpReadBlockProto request)
+            throws IOException {
         long requestedEnd = request.getOffset() + request.getLen();
-        try (ReplicaReader reader = openReader(context.replicas(), socket, request, requestedEnd)) {
+        disk.setStallHandler(socket::abort);
+        try (ReplicaReader reader = openReader(context.replicas(), socket, disk, request, requestedEnd)) {
             ChecksumFormat format = reader.getChecksumFormat();
             long startOffset = format.getChunkStart(request.getOffset());
             long endOffset = Math.min(
@@ -34,16 +36,19 @@ final class BlockRead {
                     .build();
             PacketSender.sendRange(
                     socket,
+                    disk,
                     DataSocket.encodeMessage(response),
                     reader,
                     startOffset,
                     endOffset,
                     PacketSender.countChunks(format, PACKET_DATA_BYTES));
+            context.counters().readBytes().add(endOffset - startOffset);
         }
     }
 
     private static ReplicaReader openReader(
-            ReplicaAccess replicas, DataSocket socket, OpReadBlockProto request, long requestedEnd) throws IOException {
+            ReplicaAccess replicas, DataSocket socket, DiskWatch disk, OpReadBlockProto request, long requestedEnd)
+            throws IOException {
         BaseHeaderProto header = request.getHeader().getBaseHeader();
         try {
             replicas.verifyToken(header);
@@ -51,7 +56,8 @@ final class BlockRead {
                 throw new ProtocolException(
                         "Cannot read " + request.getLen() + " bytes at offset " + request.getOffset());
             }
-            return replicas.openReader(header.getBlock(), requestedEnd);
+            return ReplicaAccess.retryUntilReady(
+                    () -> disk.runCall(() -> replicas.openReaderOnce(header.getBlock(), requestedEnd)));
         } catch (InvalidTokenException e) {
             // After ERROR_ACCESS_TOKEN, Hadoop's client asks for this block's locations, which is retryable while it is
             // unreported. After any other error it opens the file again, which compares the blocks and renews its

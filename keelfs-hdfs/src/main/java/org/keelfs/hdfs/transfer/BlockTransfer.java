@@ -104,10 +104,12 @@ final class BlockTransfer {
                 .setRequestedChecksum(WireFormat.encodeChecksumFormat(format))
                 .build();
         DatanodeIDProto targetId = request.getTargets(0).getId();
-        try (WriteTarget target = new WriteTarget(context, targetId, writeRequest)) {
+        try (WriteTarget target = new WriteTarget(context, targetId, writeRequest, true);
+                DiskWatch disk = context.disks().openWatch()) {
             requireSuccess(target, targetId);
             PacketSender.sendRange(
                     target.getSocket(),
+                    disk,
                     ByteBuffer.allocate(0),
                     reader,
                     0,

@@ -12,6 +12,7 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProt
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage;
 import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
+import org.keelfs.core.runtime.StallScope;
 import org.keelfs.storage.replica.ReplicaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,8 +25,10 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
     private static final Logger LOG = LoggerFactory.getLogger(DataConnection.class);
 
     void serveRequests() {
-        try (socket) {
-            while (serveRequest()) {
+        try (socket;
+                StallScope _ = StallScope.open(socket::reset);
+                DiskWatch disk = context.disks().openWatch()) {
+            while (serveRequest(disk)) {
                 socket.setTimeout(REQUEST_TIMEOUT);
             }
         } catch (RefusedRequestException | ReplicaException | ProtocolException | InvalidProtocolBufferException e) {
@@ -36,7 +39,7 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
     }
 
     /** Returns whether the connection can carry another request. */
-    private boolean serveRequest() throws IOException {
+    private boolean serveRequest(DiskWatch disk) throws IOException {
         int version = socket.readByte() << Byte.SIZE | socket.readByte();
         if (version != WireFormat.VERSION) {
             throw new ProtocolException(
@@ -45,7 +48,10 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
         int operation = socket.readByte();
         switch (operation) {
             case WireFormat.READ_BLOCK -> {
-                BlockRead.serveRequest(context, socket, readRequest(OpReadBlockProto.parser()));
+                OpReadBlockProto request = readRequest(OpReadBlockProto.parser());
+                try (var _ = context.limiter().awaitPermit(socket)) {
+                    BlockRead.serveRequest(context, socket, disk, request);
+                }
                 socket.readMessage(ClientReadStatusProto.parser());
             }
             case WireFormat.WRITE_BLOCK -> {
@@ -54,8 +60,15 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
                     BlockTransfer.receiveReplica(context, socket, request);
                     return false;
                 }
-                return PipelineWrite.serveRequest(context, socket, request);
+                PipelineClient client = new PipelineClient(request, peer.getAddress(), socket.getLocalAddress());
+                try (var _ = request.hasSource() || client.isRecovering()
+                        ? context.limiter().takePermit()
+                        : context.limiter().awaitPermit(socket)) {
+                    return PipelineWrite.serveRequest(context, socket, disk, client);
+                }
             }
+            case WireFormat.PROBE ->
+                PeerMonitor.serveProbe(socket, context.disks().getPeakWaitMillis());
             case WireFormat.BLOCK_CHECKSUM ->
                 BlockChecksum.serveRequest(context, socket, readRequest(OpBlockChecksumProto.parser()));
             case WireFormat.TRANSFER_BLOCK ->

@@ -3,11 +3,15 @@ package org.keelfs.hdfs.transfer;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.apache.hadoop.thirdparty.protobuf.CodedOutputStream;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
@@ -21,6 +25,8 @@ final class DataSocket implements Closeable {
     private static final int MAX_MESSAGE_BYTES = 64 << 10;
     private static final long NOT_BLOCKED = Long.MAX_VALUE;
 
+    private static final long PROBE_DELAY_MILLIS = 200;
+
     private final SocketChannel channel;
     private final SocketWatchdog watchdog;
 
@@ -33,6 +39,10 @@ final class DataSocket implements Closeable {
     private volatile long writeStartMillis = NOT_BLOCKED;
     private volatile long resetDeadlineMillis = NOT_BLOCKED;
     private volatile boolean timedOut;
+    private volatile long silentMillis;
+    private volatile boolean idle;
+    private boolean usesSendfile;
+    private volatile BooleanSupplier silenceDetector = () -> false;
 
     DataSocket(SocketChannel channel, SocketWatchdog watchdog, Duration timeout) {
         this.channel = channel;
@@ -44,6 +54,33 @@ final class DataSocket implements Closeable {
     void setTimeout(Duration timeout) {
         timeoutSetMillis = watchdog.getNowMillis();
         timeoutMillis = timeout.toMillis();
+        idle = false;
+    }
+
+    /** Like {@link #setTimeout}, for a time in which the peer has nothing to answer. */
+    void setIdleTimeout(Duration timeout) {
+        setTimeout(timeout);
+        idle = true;
+    }
+
+    /** Sets what is polled while an answer is overdue. When it returns true, the socket times out at once. */
+    void setSilenceDetector(BooleanSupplier detector) {
+        silenceDetector = detector;
+    }
+
+    void connect(InetSocketAddress address) throws IOException {
+        writeStartMillis = watchdog.getNowMillis();
+        try {
+            channel.setOption(StandardSocketOptions.TCP_NODELAY, true).connect(address);
+        } catch (IOException e) {
+            throw explainFailure(e);
+        } finally {
+            writeStartMillis = NOT_BLOCKED;
+        }
+    }
+
+    InetAddress getLocalAddress() throws IOException {
+        return ((InetSocketAddress) channel.getLocalAddress()).getAddress();
     }
 
     /**
@@ -66,7 +103,10 @@ final class DataSocket implements Closeable {
         }
         long limitMillis = timeoutMillis;
         long startMillis = Math.max(timeoutSetMillis, Math.min(readStartMillis, writeStartMillis));
-        if (nowMillis - startMillis >= limitMillis) {
+        long blockedMillis = nowMillis - startMillis;
+        if (blockedMillis >= limitMillis
+                || (blockedMillis >= PROBE_DELAY_MILLIS && !idle && silenceDetector.getAsBoolean())) {
+            silentMillis = blockedMillis;
             timedOut = true;
             abort();
         }
@@ -138,6 +178,9 @@ final class DataSocket implements Closeable {
 
     /** Sends a range of a replica's data with {@code sendfile}. */
     void writeReplicaData(ReplicaReader reader, long offset, int byteCount) throws IOException {
+        synchronized (this) {
+            usesSendfile = true;
+        }
         writeStartMillis = watchdog.getNowMillis();
         try {
             reader.transferData(offset, byteCount, channel);
@@ -164,9 +207,25 @@ final class DataSocket implements Closeable {
     /** Makes blocked and later reads and writes fail. Unlike closing, it also ends a blocked {@code sendfile}. */
     void abort() {
         try {
-            channel.shutdownInput().shutdownOutput();
+            if (channel.isConnected()) {
+                channel.shutdownInput().shutdownOutput();
+            } else {
+                channel.close();
+            }
         } catch (IOException e) {
             LOG.trace("{} is already closed: {}", channel, e.toString());
+        }
+    }
+
+    /**
+     * Ends the connection while its thread is stuck in a disk call, and so releases the peer. A socket that {@code sendfile} may
+     * be using stays open, because its descriptor could otherwise be reused during that call.
+     */
+    synchronized void reset() {
+        if (usesSendfile) {
+            abort();
+        } else {
+            close();
         }
     }
 
@@ -196,6 +255,6 @@ final class DataSocket implements Closeable {
     }
 
     private IOException explainFailure(IOException error) {
-        return timedOut ? new SocketTimeoutException("The peer was silent for " + timeoutMillis + " ms") : error;
+        return timedOut ? new SocketTimeoutException("The peer was silent for " + silentMillis + " ms") : error;
     }
 }

@@ -19,6 +19,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.core.report.proto.DataPathStatus;
 import org.keelfs.hdfs.rpc.RpcSettings;
 import org.keelfs.hdfs.rpc.TrustedNetworks;
 import org.slf4j.Logger;
@@ -31,6 +32,9 @@ import org.slf4j.LoggerFactory;
 public final class DataTransferServer implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(DataTransferServer.class);
     private static final int ACCEPT_BACKLOG = 1024;
+
+    /** Connections beyond {@code transfer.max-connections}: idle and waiting ones, probes, and later pipeline members. */
+    private static final int MAX_EXTRA_CONNECTION_COUNT = 1024;
 
     private final Configuration configuration;
     private final TransferSettings settings;
@@ -70,7 +74,15 @@ public final class DataTransferServer implements Closeable {
         }
         Listener listener = new Listener(
                 channel,
-                new TransferContext(replicas, settings, trustedNetworks, watchdog, idleConnections, buffers, threads));
+                new TransferContext(
+                        replicas,
+                        settings,
+                        trustedNetworks,
+                        watchdog,
+                        idleConnections,
+                        buffers,
+                        threads,
+                        new PeerMonitor(watchdog, threads)));
         listeners.add(listener);
         channel.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT, listener);
         selector.wakeup();
@@ -98,14 +110,27 @@ public final class DataTransferServer implements Closeable {
                             TimeUnit.NANOSECONDS.toMillis(remainingNanos) + 1);
                 } else {
                     lastCheckNanos = System.nanoTime();
-                    watchdog.checkSockets();
-                    idleConnections.closeExpired(watchdog.getNowMillis());
+                    runChecks();
                 }
             }
         } catch (ClosedSelectorException e) {
             LOG.debug("The data transfer server has stopped");
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot wait for data connections", e);
+        }
+    }
+
+    private void runChecks() {
+        idleConnections.closeExpired(watchdog.getNowMillis());
+        try {
+            watchdog.checkSockets();
+            for (Listener listener : listeners) {
+                listener.context.peers().checkPeers();
+                listener.context.disks().checkCalls();
+            }
+        } catch (OutOfMemoryError e) {
+            // The JVM reports the operating system's thread limit so. This thread must outlive it.
+            LOG.warn("Cannot start a thread for a probe: {}", e.toString());
         }
     }
 
@@ -122,6 +147,34 @@ public final class DataTransferServer implements Closeable {
 
         public InetSocketAddress getAddress() throws IOException {
             return (InetSocketAddress) channel.getLocalAddress();
+        }
+
+        public TransferCounters getCounters() {
+            return context.counters();
+        }
+
+        /** Returns the number of reads and writes in progress. */
+        public int getRequestCount() {
+            return context.limiter().getActiveCount();
+        }
+
+        /** Returns what this node observes of its disks and of other nodes. Never blocks. */
+        public DataPathStatus.Builder describeDataPath() {
+            DataPathStatus.Builder status = DataPathStatus.newBuilder()
+                    .setDiskWaitMillis((int) context.disks().getMedianWaitMillis())
+                    .setSaturated(context.limiter().isSaturated());
+            context.peers().fillStatus(status);
+            return status;
+        }
+
+        /** Refuses new connections, and tells the writer of each pipeline that this node is stopping. Repeatable. */
+        public void announceRestart() throws IOException {
+            channel.close();
+            selector.wakeup();
+            for (PipelineAcks pipeline : context.openPipelines()) {
+                context.openPipelines().remove(pipeline);
+                threads.execute(pipeline::reportRestart);
+            }
         }
 
         @Override
@@ -148,7 +201,7 @@ public final class DataTransferServer implements Closeable {
         private void startConnection(SocketChannel accepted) throws IOException {
             InetSocketAddress peer = (InetSocketAddress) accepted.getRemoteAddress();
             boolean trusted = context.trustedNetworks().contains(peer);
-            if (!trusted || sockets.size() >= settings.maxConnections()) {
+            if (!trusted || sockets.size() >= settings.maxConnections() + MAX_EXTRA_CONNECTION_COUNT) {
                 String keyName = (trusted ? TransferSettings.MAX_CONNECTIONS : RpcSettings.TRUSTED_NETWORKS).name();
                 LOG.warn("Refused a data connection from {} because of {}", peer, keyName);
                 accepted.close();

@@ -30,6 +30,7 @@ final class PacketLoop {
     private final DataSocket upstream;
     private final @Nullable WriteTarget target;
     private final @Nullable DataSocket downstream;
+    private final DiskWatch disk;
     private final ReplicaWriter writer;
     private final ChecksumFormat format;
     private final PipelineAcks acks;
@@ -40,11 +41,14 @@ final class PacketLoop {
 
     PacketLoop(
             TransferContext context,
-            OpWriteBlockProto request,
+            PipelineClient client,
             DataSocket upstream,
             @Nullable WriteTarget target,
+            DiskWatch disk,
             ReplicaWriter writer,
             ChecksumFormat format) {
+        OpWriteBlockProto request = client.request();
+        this.disk = disk;
         this.context = context;
         this.blockId = request.getHeader().getBaseHeader().getBlock().getBlockId();
         this.firstMember = !request.hasSource();
@@ -53,13 +57,13 @@ final class PacketLoop {
         this.downstream = target == null ? null : target.getSocket();
         this.writer = writer;
         this.format = format;
-        this.acks =
-                new PipelineAcks(blockId, upstream, downstream, request.getTargetsCount(), context.settings(), writer);
+        this.acks = new PipelineAcks(client, upstream, downstream, context.settings(), writer);
         this.diskTimeout = context.settings().getDownstreamTimeout(request.getTargetsCount() + 1);
     }
 
     /** Returns when the connections can be closed, and whether the upstream one can carry another request instead. */
     boolean run() {
+        context.openPipelines().add(acks);
         try (PacketReceiver receiver = new PacketReceiver(upstream, format, context)) {
             try {
                 boolean expectingMore = true;
@@ -72,6 +76,9 @@ final class PacketLoop {
             writer.close();
             // The end of the input says nothing about the acks: a client may half-close after its last packet.
             boolean complete = acks.awaitEnd();
+            if (!complete) {
+                context.counters().pipelineFailures().increment();
+            }
             if (target != null && complete && !ackThreadStarted) {
                 target.markReusable();
             }
@@ -81,6 +88,8 @@ final class PacketLoop {
                 return false;
             }
             return true;
+        } finally {
+            context.openPipelines().remove(acks);
         }
     }
 
@@ -107,12 +116,12 @@ final class PacketLoop {
     }
 
     /** A client that is blocked on a member with a hung disk would fail its flush before it replaced that member. */
-    private void runDiskStep(DiskStep step) throws IOException {
+    private void runDiskStep(DiskWatch.DiskStep step) throws IOException {
         if (downstream != null) {
             upstream.scheduleReset(diskTimeout);
         }
         try {
-            step.run();
+            disk.runStep(step);
         } finally {
             upstream.cancelReset();
         }
@@ -121,6 +130,7 @@ final class PacketLoop {
     private void writePacket(Packet packet) throws IOException {
         if (!packet.isHeartbeat()) {
             writer.write(packet.header().getOffsetInBlock(), packet.data(), packet.checksums(), format);
+            context.counters().writtenBytes().add(packet.header().getDataLen());
             syncRequired |= packet.header().getSyncBlock() || context.settings().syncOnFlush();
         }
     }
@@ -166,9 +176,5 @@ final class PacketLoop {
                     + ", but the replica has " + writer.getLength() + " bytes");
         }
         writer.finalizeReplica();
-    }
-
-    private interface DiskStep {
-        void run() throws IOException;
     }
 }

@@ -16,6 +16,7 @@ final class PacketSender {
      */
     static void sendRange(
             DataSocket socket,
+            DiskWatch disk,
             ByteBuffer preamble,
             ReplicaReader reader,
             long startOffset,
@@ -32,7 +33,8 @@ final class PacketSender {
         for (long offset = startOffset; offset < endOffset; ) {
             int dataBytes = (int) Math.min(packetDataBytes - offset % packetDataBytes, endOffset - offset);
             Packet.putHeader(output, createHeader(sequenceNumber++, offset, dataBytes), format);
-            reader.readChecksums(offset, dataBytes, output);
+            long packetOffset = offset;
+            disk.runStep(() -> reader.readChecksums(packetOffset, dataBytes, output));
             socket.writeFully(output.flip());
             socket.writeReplicaData(reader, offset, dataBytes);
             output.clear();

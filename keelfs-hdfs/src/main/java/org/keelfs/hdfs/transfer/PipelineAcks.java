@@ -31,6 +31,7 @@ final class PipelineAcks {
 
     private record PendingPacket(long sequenceNumber, long endOffset, boolean last) {}
 
+    private final PipelineClient client;
     private final long blockId;
     private final DataSocket upstream;
     private final @Nullable DataSocket downstream;
@@ -45,20 +46,21 @@ final class PipelineAcks {
     /** How many packets at the head of {@link #unacknowledgedPackets} this member has stored. */
     private int storedCount;
 
+    private boolean hasReceivedData;
     private boolean ended;
     private boolean complete;
 
     PipelineAcks(
-            long blockId,
+            PipelineClient client,
             DataSocket upstream,
             @Nullable DataSocket downstream,
-            int downstreamCount,
             TransferSettings settings,
             ReplicaWriter writer) {
-        this.blockId = blockId;
+        this.client = client;
+        this.blockId = client.request().getHeader().getBaseHeader().getBlock().getBlockId();
         this.upstream = upstream;
         this.downstream = downstream;
-        this.downstreamCount = downstreamCount;
+        this.downstreamCount = client.request().getTargetsCount();
         this.ackTimeout = settings.getDownstreamTimeout(downstreamCount);
         // An idle writer is the first member's to time out; it then closes the connections.
         this.idleTimeout = settings.idleTimeout().plus(settings.idleTimeout());
@@ -79,6 +81,7 @@ final class PipelineAcks {
                         : packet.header().getOffsetInBlock() + packet.header().getDataLen(),
                 packet.header().getLastPacketInBlock());
         unacknowledgedPackets.add(pending);
+        hasReceivedData |= !packet.isHeartbeat();
         if (downstream != null) {
             forwardedPackets.add(pending);
             if (forwardedPackets.size() == 1) {
@@ -123,6 +126,18 @@ final class PipelineAcks {
             Thread.currentThread().interrupt();
         }
         return complete;
+    }
+
+    /** Ends the pipeline because this node's process is about to exit. */
+    void reportRestart() {
+        reportFailure(List.of(Status.OOB_RESTART), "this node is stopping");
+    }
+
+    /** Returns the ack that makes a client drop the member at {@code memberIndex}. */
+    static PipelineAckProto createFailureAck(int memberIndex) {
+        List<Status> replies = new ArrayList<>(Collections.nCopies(memberIndex, Status.SUCCESS));
+        replies.add(Status.ERROR);
+        return createAck(UNKNOWN_SEQUENCE_NUMBER, replies);
     }
 
     void reportLocalFailure(IOException error) {
@@ -178,16 +193,23 @@ final class PipelineAcks {
         ended = true;
         notifyAll();
         LOG.warn("The pipeline of block {} ended at length {}: {}", blockId, writer.getLength(), cause);
+        List<Status> sentReplies = new ArrayList<>(replies);
+        int restartIndex = replies.indexOf(Status.OOB_RESTART);
+        if (restartIndex >= 0) {
+            sentReplies.set(restartIndex, client.getRestartStatus(restartIndex, hasReceivedData));
+        }
         try {
-            upstream.writeMessage(createAck(UNKNOWN_SEQUENCE_NUMBER, replies));
+            upstream.writeMessage(createAck(UNKNOWN_SEQUENCE_NUMBER, sentReplies));
         } catch (IOException e) {
             LOG.debug("Cannot report the failure of block {} upstream: {}", blockId, e.toString());
         }
     }
 
     private void restartDownstreamTimeout() {
-        if (downstream != null) {
-            downstream.setTimeout(forwardedPackets.isEmpty() ? idleTimeout : ackTimeout);
+        if (downstream != null && forwardedPackets.isEmpty()) {
+            downstream.setIdleTimeout(idleTimeout);
+        } else if (downstream != null) {
+            downstream.setTimeout(ackTimeout);
         }
     }
 

@@ -2,6 +2,8 @@ package org.keelfs.hdfs.transfer;
 
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage;
@@ -14,29 +16,40 @@ import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.ReplicaWriter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * WRITE_BLOCK: one member of a client's pipeline. The request is forwarded before the replica is opened, so all
  * members do that at the same time.
  */
 final class PipelineWrite implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PipelineWrite.class);
+    private static final int DRAIN_BUFFER_BYTES = 8192;
+
+    private record Authorization(ChecksumFormat format, int minReplicaCount) {}
+
     private final TransferContext context;
     private final DataSocket upstream;
+    private final DiskWatch disk;
+    private final PipelineClient client;
     private final OpWriteBlockProto request;
     private final ExtendedBlockProto block;
     private @Nullable WriteTarget downstream;
 
-    private PipelineWrite(TransferContext context, DataSocket upstream, OpWriteBlockProto request) {
+    private PipelineWrite(TransferContext context, DataSocket upstream, DiskWatch disk, PipelineClient client) {
         this.context = context;
         this.upstream = upstream;
-        this.request = request;
+        this.disk = disk;
+        this.client = client;
+        this.request = client.request();
         this.block = request.getHeader().getBaseHeader().getBlock();
     }
 
     /** Returns whether {@code upstream} can carry another request. */
-    static boolean serveRequest(TransferContext context, DataSocket upstream, OpWriteBlockProto request)
+    static boolean serveRequest(TransferContext context, DataSocket upstream, DiskWatch disk, PipelineClient client)
             throws IOException {
-        try (PipelineWrite write = new PipelineWrite(context, upstream, request)) {
+        try (PipelineWrite write = new PipelineWrite(context, upstream, disk, client)) {
             return write.runPipeline();
         }
     }
@@ -49,21 +62,25 @@ final class PipelineWrite implements AutoCloseable {
     }
 
     private boolean runPipeline() throws IOException {
-        ChecksumFormat format = validateRequest();
+        Authorization authorization = validateRequest();
+        ChecksumFormat format = authorization.format();
+        boolean replaceable = client.canRecover() && request.getPipelineSize() > authorization.minReplicaCount();
         forwardRequest();
+        disk.setStallHandler(replaceable && !client.isRecovering() ? this::refuseForStalledDisk : null);
         try (ReplicaWriter writer = openWriter(format)) {
             awaitDownstreamSetup();
+            // Closing resets the connection, which also frees a client that is blocked while it sends.
+            disk.setStallHandler(replaceable ? upstream::close : null);
             upstream.writeMessage(WireFormat.SUCCESS);
             return request.getStage() != BlockConstructionStage.PIPELINE_CLOSE_RECOVERY
-                    && new PacketLoop(context, request, upstream, downstream, writer, format).run();
+                    && new PacketLoop(context, client, upstream, downstream, disk, writer, format).run();
         }
     }
 
-    private ChecksumFormat validateRequest() throws IOException {
+    private Authorization validateRequest() throws IOException {
         try {
-            long stamp = request.getStage() == BlockConstructionStage.PIPELINE_SETUP_CREATE
-                    ? block.getGenerationStamp()
-                    : request.getLatestGenerationStamp();
+            boolean creating = request.getStage() == BlockConstructionStage.PIPELINE_SETUP_CREATE;
+            long stamp = creating ? block.getGenerationStamp() : request.getLatestGenerationStamp();
             BlockToken token =
                     context.replicas().verifyWriteToken(request.getHeader().getBaseHeader(), stamp);
             // Only the first member, to which no member forwarded the request, sees the whole pipeline.
@@ -71,9 +88,20 @@ final class PipelineWrite implements AutoCloseable {
                 throw new IOException("Block " + block.getBlockId() + " needs " + token.minReplicaCount()
                         + " replicas, but its pipeline has " + (request.getTargetsCount() + 1));
             }
-            return WireFormat.decodeChecksumFormat(request.getRequestedChecksum());
+            return new Authorization(
+                    WireFormat.decodeChecksumFormat(request.getRequestedChecksum()), token.minReplicaCount());
         } catch (IOException e) {
             throw RefusedRequestException.sendRefusal(upstream, WireFormat.encodeError(e));
+        }
+    }
+
+    private void refuseForStalledDisk() {
+        try (upstream) {
+            upstream.writeMessage(
+                    WireFormat.encodeError(new IOException("The disk of block " + block.getBlockId() + " has stalled"))
+                            .build());
+        } catch (IOException e) {
+            LOG.debug("Cannot refuse block {}: {}", block.getBlockId(), e.toString());
         }
     }
 
@@ -86,7 +114,8 @@ final class PipelineWrite implements AutoCloseable {
             downstream = new WriteTarget(
                     context,
                     next.getId(),
-                    request.toBuilder().removeTargets(0).setSource(next).build());
+                    request.toBuilder().removeTargets(0).setSource(next).build(),
+                    client.canRecover());
         } catch (IOException e) {
             throw refuseForDownstream(WireFormat.encodeError(e));
         }
@@ -94,10 +123,10 @@ final class PipelineWrite implements AutoCloseable {
 
     private ReplicaWriter openWriter(ChecksumFormat format) throws IOException {
         try {
-            return switch (request.getStage()) {
+            return disk.runCall(() -> switch (request.getStage()) {
                 case PIPELINE_SETUP_CREATE -> createReplica(format);
-                case PIPELINE_SETUP_APPEND, PIPELINE_SETUP_APPEND_RECOVERY, PIPELINE_SETUP_STREAMING_RECOVERY ->
-                    resumeReplica(request.getMaxBytesRcvd());
+                case PIPELINE_SETUP_STREAMING_RECOVERY -> resumeOrCreateReplica(format);
+                case PIPELINE_SETUP_APPEND, PIPELINE_SETUP_APPEND_RECOVERY -> resumeReplica(request.getMaxBytesRcvd());
                 case PIPELINE_CLOSE_RECOVERY -> {
                     try (ReplicaWriter writer = resumeReplica(request.getMinBytesRcvd())) {
                         writer.finalizeReplica();
@@ -105,7 +134,7 @@ final class PipelineWrite implements AutoCloseable {
                     }
                 }
                 default -> throw new ProtocolException("A pipeline cannot start in stage " + request.getStage());
-            };
+            });
         } catch (IOException e) {
             throw RefusedRequestException.sendRefusal(upstream, WireFormat.encodeError(e));
         }
@@ -121,6 +150,20 @@ final class PipelineWrite implements AutoCloseable {
             }
             // A client can repeat a failed setup with a new stamp and without the failed member.
             return store.resumeReplica(block.getBlockId(), 0, block.getGenerationStamp(), 0, 0);
+        }
+    }
+
+    /** hdfs-native recovers from a failed setup as from a failed stream, although the request never reached some members. */
+    private ReplicaWriter resumeOrCreateReplica(ChecksumFormat format) throws IOException {
+        try {
+            return resumeReplica(request.getMaxBytesRcvd());
+        } catch (ReplicaException e) {
+            if (e.getReason() != ReplicaException.Reason.NOT_FOUND || request.getMinBytesRcvd() != 0) {
+                throw e;
+            }
+            return context.replicas()
+                    .store()
+                    .createReplica(block.getBlockId(), request.getLatestGenerationStamp(), format);
         }
     }
 
@@ -152,6 +195,24 @@ final class PipelineWrite implements AutoCloseable {
         if (response.getFirstBadLink().isEmpty()) {
             response.setFirstBadLink(WireFormat.getAddress(request.getTargets(0).getId()));
         }
-        return RefusedRequestException.sendRefusal(upstream, response);
+        RefusedRequestException refusal = RefusedRequestException.sendRefusal(upstream, response);
+        if (!request.hasSource()) {
+            repeatRefusalAsAck(response.getFirstBadLink());
+        }
+        return refusal;
+    }
+
+    /** hdfs-native ignores the response and sends its packets. Without an ack that names the member, it would drop this one. */
+    private void repeatRefusalAsAck(String failedAddress) {
+        List<String> addresses = request.getTargetsList().stream()
+                .map(target -> WireFormat.getAddress(target.getId()))
+                .toList();
+        try {
+            upstream.setTimeout(DataConnection.REQUEST_TIMEOUT);
+            upstream.writeMessage(PipelineAcks.createFailureAck(addresses.indexOf(failedAddress) + 1));
+            upstream.drainInput(ByteBuffer.allocate(DRAIN_BUFFER_BYTES));
+        } catch (IOException e) {
+            LOG.debug("The writer of block {} has left: {}", block.getBlockId(), e.toString());
+        }
     }
 }

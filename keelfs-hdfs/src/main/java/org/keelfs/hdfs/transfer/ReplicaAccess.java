@@ -40,14 +40,19 @@ public record ReplicaAccess(ReplicaStore store, TokenVerifier tokens, Predicate<
         return token;
     }
 
-    /**
-     * Opens a replica that has at least {@code minLength} bytes. A client can learn of a location, or of a length,
-     * just before this node is ready to serve it, so those refusals are retried for two seconds.
-     */
+    /** Opens a replica that has at least {@code minLength} bytes, through {@link #retryUntilReady}. */
     ReplicaReader openReader(ExtendedBlockProto block, long minLength) throws IOException {
+        return retryUntilReady(() -> openReaderOnce(block, minLength));
+    }
+
+    /**
+     * A client can learn of a location, or of a length, just before this node is ready to serve it, so those refusals are
+     * retried for two seconds.
+     */
+    static ReplicaReader retryUntilReady(DiskWatch.DiskCall<ReplicaReader> opener) throws IOException {
         for (int retryCount = 0; ; retryCount++) {
             try {
-                return openReaderOnce(block, minLength);
+                return opener.run();
             } catch (ReplicaException e) {
                 if (e.getReason() != Reason.NOT_READY || retryCount == MAX_RETRY_COUNT) {
                     throw e;
@@ -57,7 +62,7 @@ public record ReplicaAccess(ReplicaStore store, TokenVerifier tokens, Predicate<
                 Thread.sleep(RETRY_INTERVAL);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
-                throw new InterruptedIOException("Interrupted while waiting for block " + block.getBlockId());
+                throw new InterruptedIOException("Interrupted while waiting for a replica");
             }
         }
     }

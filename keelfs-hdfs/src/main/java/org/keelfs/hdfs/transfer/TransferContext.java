@@ -1,5 +1,7 @@
 package org.keelfs.hdfs.transfer;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.keelfs.hdfs.rpc.TrustedNetworks;
 
@@ -11,4 +13,33 @@ record TransferContext(
         SocketWatchdog watchdog,
         IdleConnections idleConnections,
         BufferPool buffers,
-        Executor threads) {}
+        Executor threads,
+        PeerMonitor peers,
+        DiskMonitor disks,
+        RequestLimiter limiter,
+        Set<PipelineAcks> openPipelines,
+        TransferCounters counters) {
+    TransferContext(
+            ReplicaAccess replicas,
+            TransferSettings settings,
+            TrustedNetworks trustedNetworks,
+            SocketWatchdog watchdog,
+            IdleConnections idleConnections,
+            BufferPool buffers,
+            Executor threads,
+            PeerMonitor peers) {
+        this(
+                replicas,
+                settings,
+                trustedNetworks,
+                watchdog,
+                idleConnections,
+                buffers,
+                threads,
+                peers,
+                new DiskMonitor(replicas, peers, threads),
+                new RequestLimiter(settings),
+                ConcurrentHashMap.newKeySet(),
+                new TransferCounters());
+    }
+}

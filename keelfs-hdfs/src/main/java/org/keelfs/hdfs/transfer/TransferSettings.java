@@ -13,7 +13,8 @@ public record TransferSettings(
             2048,
             1,
             65_536,
-            "Further data connections to a storage node are closed at once.");
+            "The reads and writes that a storage node serves at once. At this limit it gets new blocks and reads last, and"
+                    + " further requests wait for up to transfer.pipeline-timeout.");
     public static final ConfigKey<Long> MAX_PACKET_BYTES = ConfigKey.ofBytes(
             "transfer.max-packet-size",
             "2MiB",
@@ -22,8 +23,9 @@ public record TransferSettings(
     public static final ConfigKey<Duration> PIPELINE_TIMEOUT = ConfigKey.ofPositiveDuration(
             "transfer.pipeline-timeout",
             "5s",
-            "A pipeline member waits this long, and this long again for each member after it, for an answer from the"
-                    + " next member. Clients wait 5 s for each member on top of dfs.client.socket-timeout.");
+            "A pipeline member waits this long, and this long again for each member after it, for an answer from a"
+                    + " busy next member; a silent one is dropped after 2 s. Clients wait 5 s for each member on top of"
+                    + " dfs.client.socket-timeout.");
     public static final ConfigKey<Duration> IDLE_TIMEOUT = ConfigKey.ofPositiveDuration(
             "transfer.idle-timeout",
             "8m",

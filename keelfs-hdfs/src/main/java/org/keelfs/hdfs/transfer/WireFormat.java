@@ -22,6 +22,9 @@ final class WireFormat {
     static final int BLOCK_CHECKSUM = 85;
     static final int TRANSFER_BLOCK = 86;
 
+    /** KeelFS's own operation, without a message: see {@link PeerMonitor}. */
+    static final int PROBE = 127;
+
     /** The empty field makes it five bytes long; rclone reads that many before it decodes the length. */
     static final BlockOpResponseProto SUCCESS = BlockOpResponseProto.newBuilder()
             .setStatus(Status.SUCCESS)
@@ -36,6 +39,13 @@ final class WireFormat {
                 .putShort((short) VERSION)
                 .put((byte) operation)
                 .put(message)
+                .flip();
+    }
+
+    static ByteBuffer encodeProbe() {
+        return ByteBuffer.allocate(Short.BYTES + 1)
+                .putShort((short) VERSION)
+                .put((byte) PROBE)
                 .flip();
     }
 

@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
-import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
@@ -18,18 +18,27 @@ import org.keelfs.hdfs.rpc.RpcSettings;
  * again on a new connection if the node turns out to have closed that. Not thread-safe.
  */
 final class WriteTarget implements AutoCloseable {
+    /** The name can appear in heartbeats. */
+    private static final int MAX_NAME_LENGTH = 63;
+
     private final TransferContext context;
     private final InetSocketAddress address;
+    private final PeerMonitor.Peer peer;
     private final ByteBuffer encodedRequest;
     private final Duration timeout;
+    private final BooleanSupplier silenceDetector;
     private DataSocket socket;
     private boolean possiblyClosed;
     private boolean reusable;
 
-    /** Sends {@code request} to {@code target}, which a client chose. */
-    WriteTarget(TransferContext context, DatanodeIDProto target, OpWriteBlockProto request) throws IOException {
+    /** Sends {@code request} to {@code target}, which a client chose. With {@code probed}, a silent node times out early. */
+    WriteTarget(TransferContext context, DatanodeIDProto target, OpWriteBlockProto request, boolean probed)
+            throws IOException {
         if (target.getXferPort() < 1 || target.getXferPort() > 0xffff) {
             throw new ProtocolException("The pipeline target has the invalid port " + target.getXferPort());
+        }
+        if (target.getDatanodeUuid().length() > MAX_NAME_LENGTH) {
+            throw new ProtocolException("The pipeline target's name exceeds " + MAX_NAME_LENGTH + " characters");
         }
         this.context = context;
         this.address = new InetSocketAddress(target.getIpAddr(), target.getXferPort());
@@ -39,12 +48,16 @@ final class WriteTarget implements AutoCloseable {
         }
         this.encodedRequest = WireFormat.encodeRequest(WireFormat.WRITE_BLOCK, request);
         this.timeout = context.settings().getDownstreamTimeout(request.getTargetsCount() + 1);
+        this.peer = new PeerMonitor.Peer(target.getDatanodeUuid(), address);
+        context.peers().recordTarget(peer);
+        this.silenceDetector = () -> probed && context.peers().isSilent(peer);
         DataSocket idleSocket = context.idleConnections().takeSocket(address);
         this.possiblyClosed = idleSocket != null;
         this.socket = idleSocket == null ? connectAndSend() : idleSocket;
         if (possiblyClosed) {
             try {
                 socket.setTimeout(timeout);
+                socket.setSilenceDetector(silenceDetector);
                 socket.writeFully(encodedRequest.duplicate());
             } catch (IOException e) {
                 replaceIdleSocket(e);
@@ -94,18 +107,17 @@ final class WriteTarget implements AutoCloseable {
     }
 
     private DataSocket connectAndSend() throws IOException {
-        SocketChannel channel = SocketChannel.open();
-        DataSocket newSocket = context.watchdog().watchChannel(channel, timeout);
+        DataSocket newSocket = context.watchdog()
+                .watchChannel(SocketChannel.open(), context.settings().pipelineTimeout());
         try {
-            channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-            channel.socket()
-                    .connect(
-                            address,
-                            Math.clamp(context.settings().pipelineTimeout().toMillis(), 1, Integer.MAX_VALUE));
+            newSocket.setSilenceDetector(silenceDetector);
+            newSocket.connect(address);
+            newSocket.setTimeout(timeout);
             newSocket.writeFully(encodedRequest.duplicate());
             return newSocket;
         } catch (IOException e) {
             newSocket.close();
+            context.peers().recordFailure(peer);
             throw e;
         }
     }

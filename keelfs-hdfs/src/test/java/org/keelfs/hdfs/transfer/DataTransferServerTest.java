@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BaseHeaderProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.ClientOperationHeaderProto;
@@ -237,9 +238,11 @@ final class DataTransferServerTest {
                 .isEqualTo(failedIndex);
     }
 
-    @Test
-    void namesSilentMemberAndKeepsItsPacketInvisible() throws Exception {
-        replaceFirstNode(stores.getFirst());
+    /** With a timeout of an hour, only the probe can end the wait. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1s", "60m"})
+    void namesSilentMemberAndKeepsItsPacketInvisible(String pipelineTimeout) throws Exception {
+        replaceFirstNode(stores.getFirst(), Map.of(TransferSettings.PIPELINE_TIMEOUT.name(), pipelineTimeout));
         ServerSocket silentNode = closeLater(new ServerSocket(0, 1, LOOPBACK));
         addresses.set(1, (InetSocketAddress) silentNode.getLocalSocketAddress());
         FutureTask<Socket> setup = new FutureTask<>(() -> {
@@ -255,9 +258,11 @@ final class DataTransferServerTest {
         assertThat(stores.getFirst().getVisibleLength(BLOCK_ID, 1)).hasValue(0);
     }
 
-    @Test
+    /** With three members it can be spared, and gives way long before the pipeline timeout. */
+    @ParameterizedTest
+    @CsvSource({"1s, 2", "60m, 3"})
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void resetsBlockedClientWhileItsDiskHangs() throws IOException {
+    void resetsBlockedClientWhileItsDiskHangs(String pipelineTimeout, int memberCount) throws IOException {
         CountDownLatch diskRecovery = new CountDownLatch(1);
         ReplicaWriter hungWriter = createProxy(ReplicaWriter.class, (_, method, _) -> {
             if (method.getName().equals("write")) {
@@ -265,9 +270,12 @@ final class DataTransferServerTest {
             }
             return method.getReturnType() == long.class ? 0L : null;
         });
-        replaceFirstNode(createProxy(ReplicaStore.class, (_, _, _) -> hungWriter));
+        replaceFirstNode(
+                createProxy(ReplicaStore.class, (_, _, _) -> hungWriter),
+                Map.of(TransferSettings.PIPELINE_TIMEOUT.name(), pipelineTimeout));
         closeLater(diskRecovery::countDown);
-        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1);
+        WireClient pipeline = openPipeline(
+                PIPELINE_SETUP_CREATE, 0, 0, IntStream.range(0, memberCount).toArray());
         byte[] packet = pipeline.encodePacket(contents, 0, 65_536);
 
         assertThatIOException().isThrownBy(() -> {
@@ -275,6 +283,67 @@ final class DataTransferServerTest {
                 pipeline.sendBytes(packet);
             }
         });
+    }
+
+    @Test
+    void waitsForBusyMemberThatAnswersProbes() throws IOException {
+        ReplicaWriter slowWriter = createProxy(ReplicaWriter.class, (_, method, _) -> {
+            if (method.getName().equals("write")) {
+                Thread.sleep(Duration.ofSeconds(3));
+            }
+            return method.getReturnType() == long.class ? 0L : null;
+        });
+        replaceFirstNode(createProxy(ReplicaStore.class, (_, _, _) -> slowWriter), Map.of());
+
+        assertThat(openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 1, 0)
+                        .sendPacket(contents, 0, 700)
+                        .getReplyList())
+                .containsExactly(SUCCESS, SUCCESS);
+    }
+
+    @Test
+    void writerBeyondConnectionLimitWaitsForItsTurn() throws Exception {
+        DataTransferServer.Listener listener = replaceFirstNode(
+                stores.getFirst(),
+                Map.of(TransferSettings.MAX_CONNECTIONS.name(), "1", TransferSettings.PIPELINE_TIMEOUT.name(), "1m"));
+        WireClient firstWriter = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1);
+        firstWriter.sendPacket(contents, 0, 512);
+        firstWriter.sendPacket(contents, 512, 512);
+        FutureTask<WireClient> secondWriter =
+                new FutureTask<>(() -> openPipeline(BlockConstructionStage.PIPELINE_SETUP_APPEND, 2, 512, 0, 1));
+        Thread.ofPlatform().start(secondWriter);
+        await().during(Duration.ofMillis(300)).until(() -> !secondWriter.isDone());
+        assertThat(listener.describeDataPath().getSaturated()).isTrue();
+
+        firstWriter.close();
+
+        assertThat(secondWriter.get().sendPacket(contents, 512, 700).getReplyList())
+                .containsExactly(SUCCESS, SUCCESS);
+    }
+
+    /** hdfs-native ignores a refused setup, drops the member that an ack names, and recovers as from a failed stream. */
+    @Test
+    void recoversAsStreamAfterFailedSetup() throws IOException {
+        listeners.get(1).close();
+        WireClient client = connect(0);
+        client.sendRequest(WireFormat.WRITE_BLOCK, createWrite(PIPELINE_SETUP_CREATE, 0, 0, addresses.subList(1, 3)));
+        assertThat(client.sendPacket(contents, 0, 700).getReplyList()).containsExactly(SUCCESS, ERROR);
+
+        openPipeline(PIPELINE_SETUP_STREAMING_RECOVERY, 2, 0, 0, 2).sendPacket(contents, 0, 700);
+
+        assertThat(readRange(2, 2, 0, 700)).isEqualTo(Arrays.copyOf(contents, 700));
+    }
+
+    @Test
+    void reportsUnreachablePeerUntilItAnswers() throws IOException {
+        listeners.get(1).close();
+        connect(0)
+                .sendRequest(WireFormat.WRITE_BLOCK, createWrite(PIPELINE_SETUP_CREATE, 0, 0, addresses.subList(1, 2)));
+        await().until(() -> listeners.getFirst().describeDataPath().getUnreachablePeersCount() == 1);
+
+        sharedServer.listen(addresses.get(1), new ReplicaAccess(stores.get(1), tokens, _ -> true));
+
+        await().until(() -> listeners.getFirst().describeDataPath().getUnreachablePeersCount() == 0);
     }
 
     @Test
@@ -509,13 +578,13 @@ final class DataTransferServerTest {
                 .build();
     }
 
-    /** Serves {@code store} as node 0, with a pipeline timeout of 1 s. */
-    private void replaceFirstNode(ReplicaStore store) throws IOException {
-        DataTransferServer server =
-                closeLater(new DataTransferServer(CONFIGURATION.with(TransferSettings.PIPELINE_TIMEOUT, "1s")));
-        ReplicaAccess replicas = new ReplicaAccess(store, tokens, _ -> true);
-        addresses.set(
-                0, server.listen(new InetSocketAddress(LOOPBACK, 0), replicas).getAddress());
+    /** Serves {@code store} as node 0. */
+    private DataTransferServer.Listener replaceFirstNode(ReplicaStore store, Map<String, String> settings)
+            throws IOException {
+        DataTransferServer.Listener listener = closeLater(new DataTransferServer(CONFIGURATION.with(settings)))
+                .listen(new InetSocketAddress(LOOPBACK, 0), new ReplicaAccess(store, tokens, _ -> true));
+        addresses.set(0, listener.getAddress());
+        return listener;
     }
 
     private static <T> T createProxy(Class<T> type, InvocationHandler handler) {

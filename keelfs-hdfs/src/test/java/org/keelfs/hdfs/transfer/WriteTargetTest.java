@@ -47,7 +47,8 @@ final class WriteTargetTest {
                 watchdog,
                 idleConnections,
                 new BufferPool(),
-                Runnable::run);
+                Runnable::run,
+                new PeerMonitor(watchdog, Runnable::run));
         try (WriteTarget target = sendRequest()) {
             firstConnection = node.accept();
             answerRequest(firstConnection);
@@ -105,7 +106,7 @@ final class WriteTargetTest {
                 .setIpAddr(node.getInetAddress().getHostAddress())
                 .setXferPort(node.getLocalPort())
                 .buildPartial();
-        return new WriteTarget(context, nodeId, REQUEST);
+        return new WriteTarget(context, nodeId, REQUEST, true);
     }
 
     private static void answerRequest(Socket connection) throws IOException {

@@ -18,6 +18,8 @@ import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.placement.NodeHealth;
+import org.keelfs.metadata.placement.Suspicion;
 import org.keelfs.metadata.proto.ManualSafeModeChange;
 import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.safemode.SafeMode;
@@ -34,6 +36,7 @@ public final class ClusterStatus {
     private final Roster roster;
     private final Liveness liveness;
     private final VolumeAccounting accounting;
+    private final NodeHealth health;
     private final FutureReplicaCounter futureReplicas;
     private CoverageSample olderSample;
     private CoverageSample newerSample;
@@ -44,6 +47,7 @@ public final class ClusterStatus {
             Roster roster,
             Liveness liveness,
             VolumeAccounting accounting,
+            NodeHealth health,
             FutureReplicaCounter futureReplicas) {
         this.futureReplicas = futureReplicas;
         this.clock = clock;
@@ -51,6 +55,7 @@ public final class ClusterStatus {
         this.roster = roster;
         this.liveness = liveness;
         this.accounting = accounting;
+        this.health = health;
         olderSample = new CoverageSample(clock.nowNanos(), 0);
         newerSample = olderSample;
     }
@@ -191,6 +196,10 @@ public final class ClusterStatus {
                 .setLive(live)
                 .setAwaited(awaited);
         NodeHeartbeat heartbeat = liveness.findHeartbeat(node.index());
+        Suspicion suspicion = health.findSuspicion(node.index());
+        if (suspicion != null) {
+            status.setSuspicionCause(suspicion.cause().name()).setSuspicion(suspicion.detail());
+        }
         long lastContactNanos = heartbeat == null ? 0 : heartbeat.receivedNanos();
         status.setSilenceMillis(Math.max(0, liveness.getListeningNanos() - lastContactNanos) / 1_000_000);
         if (heartbeat != null) {

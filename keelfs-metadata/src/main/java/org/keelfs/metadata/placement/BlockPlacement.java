@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -23,12 +24,16 @@ import org.keelfs.metadata.proto.ServiceState;
 /**
  * Chooses nodes for new replicas. Each goes to a rack that has the fewest replicas of its block. Random probes find such
  * a node in constant time; a pass over the roster is the fallback. Active server only; called on the apply thread.
+ *
+ * <p>A suspected node is the last choice among equally well placed ones, so avoiding it never leaves a block to be copied to
+ * another rack. Only a node on which the write would fail is avoided at that cost.
  */
 public final class BlockPlacement implements AutoCloseable {
     /** The result of {@link #chooseRepairTarget} when no node can take the replica. */
     public static final int NO_NODE = -1;
 
     private static final int USUAL_REPLICATION = 3;
+    private static final int MIN_PIPELINE_SIZE = 2;
     private static final int MAX_PROBE_COUNT = 24;
     private static final int COMPARED_NODE_COUNT = 2;
     private static final long TOPOLOGY_MAX_AGE_NANOS = Duration.ofMillis(100).toNanos();
@@ -43,6 +48,7 @@ public final class BlockPlacement implements AutoCloseable {
     private final Roster roster;
     private final Liveness liveness;
     private final VolumeAccounting accounting;
+    private final NodeHealth health;
     private final Runnable changeListener = this::discardTopology;
     private @Nullable Topology topology;
 
@@ -50,7 +56,9 @@ public final class BlockPlacement implements AutoCloseable {
     private record Topology(
             long createdNanos, int nodeCount, int rackCount, int smallestRackSize, Map<String, IntList> nodesByHost) {}
 
-    public BlockPlacement(NodeRuntime runtime, Roster roster, Liveness liveness, VolumeAccounting accounting) {
+    public BlockPlacement(
+            NodeRuntime runtime, Roster roster, Liveness liveness, VolumeAccounting accounting, NodeHealth health) {
+        this.health = health;
         this.roster = roster;
         this.liveness = liveness;
         this.accounting = accounting;
@@ -71,24 +79,35 @@ public final class BlockPlacement implements AutoCloseable {
         IntList excluded = IntList.of(excludedNodes);
         IntPredicate isEligible = nodeIndex ->
                 !holders.contains(nodeIndex) && !excluded.contains(nodeIndex) && isWritable(nodeIndex, blockBytes);
+        IntPredicate isUsable = nodeIndex -> isEligible.test(nodeIndex) && !failsWrites(nodeIndex);
         IntList localNodes = getTopology().nodesByHost().get(clientHost);
         if (count > 0 && holders.isEmpty() && localNodes != null) {
             int nodeIndex = localNodes.getInt(random.nextInt(localNodes.size()));
-            if (isEligible.test(nodeIndex)) {
+            if (isUsable.test(nodeIndex) && !isSuspected(nodeIndex)) {
                 holders.add(nodeIndex);
             }
         }
-        while (holders.size() < existingNodes.length + count) {
-            int nodeIndex = probeNodes(holders, isEligible, this::getLoad);
-            if (nodeIndex == NO_NODE) {
-                nodeIndex = searchNodes(holders, isEligible, this::getLoad);
-            }
-            if (nodeIndex == NO_NODE) {
-                break;
-            }
-            holders.add(nodeIndex);
+        boolean hasFirstMember = !holders.isEmpty();
+        int pipelineSize = existingNodes.length + count;
+        addNodes(holders, pipelineSize, isUsable);
+        if (!hasFirstMember) {
+            moveLatestHeartbeatFirst(holders);
         }
+        // A suspicion can be wrong, so it is no reason to refuse a block.
+        addNodes(holders, Math.min(pipelineSize, MIN_PIPELINE_SIZE), isEligible);
         return Arrays.copyOfRange(holders.elements(), existingNodes.length, holders.size());
+    }
+
+    /**
+     * Returns up to {@code count} nodes to add to a pipeline. Hadoop's client excludes every member that its stream has ever lost,
+     * the latest one last, which after a rolling restart can be all other nodes. The earlier ones are then offered again.
+     */
+    public int[] chooseReplacements(int count, long blockBytes, int[] existingNodes, int[] excludedNodes) {
+        int[] nodes = chooseTargets(count, blockBytes, "", existingNodes, excludedNodes);
+        return nodes.length > 0 || excludedNodes.length < 2
+                ? nodes
+                : chooseTargets(
+                        count, blockBytes, "", existingNodes, new int[] {excludedNodes[excludedNodes.length - 1]});
     }
 
     /**
@@ -97,13 +116,20 @@ public final class BlockPlacement implements AutoCloseable {
      */
     public int chooseRepairTarget(
             long blockBytes, IntList holders, IntList excludedNodes, IntUnaryOperator loadByNode, int maxLoad) {
-        IntPredicate isEligible = nodeIndex ->
-                !holders.contains(nodeIndex) && !excludedNodes.contains(nodeIndex) && isWritable(nodeIndex, blockBytes);
+        IntPredicate isEligible = nodeIndex -> !holders.contains(nodeIndex)
+                && !excludedNodes.contains(nodeIndex)
+                && isWritable(nodeIndex, blockBytes)
+                && !failsWrites(nodeIndex);
         int nodeIndex = probeNodes(
                 holders,
                 candidate -> loadByNode.applyAsInt(candidate) < maxLoad && isEligible.test(candidate),
                 loadByNode);
         return nodeIndex != NO_NODE ? nodeIndex : searchNodes(holders, isEligible, loadByNode);
+    }
+
+    /** Returns whether the node should get work only if no other can do it. */
+    public boolean isSuspected(int nodeIndex) {
+        return health.findSuspicion(nodeIndex) != null;
     }
 
     /** Returns the number of nodes that accept new replicas. */
@@ -150,13 +176,50 @@ public final class BlockPlacement implements AutoCloseable {
         accounting.removeListener(changeListener);
     }
 
+    private void addNodes(IntList holders, int expectedCount, IntPredicate isEligible) {
+        while (holders.size() < expectedCount) {
+            int nodeIndex = probeNodes(holders, isEligible, this::getLoad);
+            if (nodeIndex == NO_NODE) {
+                nodeIndex = searchNodes(holders, isEligible, this::getLoad);
+            }
+            if (nodeIndex == NO_NODE) {
+                return;
+            }
+            holders.add(nodeIndex);
+        }
+    }
+
+    /** A stopping node exits before the next evaluation may have run, so its heartbeat is read directly. */
+    private boolean failsWrites(int nodeIndex) {
+        Suspicion suspicion = health.findSuspicion(nodeIndex);
+        NodeHeartbeat heartbeat = liveness.findHeartbeat(nodeIndex);
+        return (suspicion != null && suspicion.failsWrites())
+                || (heartbeat != null && heartbeat.message().getDataPath().getStopping());
+    }
+
+    /** A client takes longest to give up on a dead first member, and the latest heartbeat is the best sign of a live one. */
+    private void moveLatestHeartbeatFirst(IntList members) {
+        for (int position = 1; position < members.size(); position++) {
+            if (getHeartbeatNanos(members.getInt(position)) > getHeartbeatNanos(members.getInt(0))) {
+                Collections.swap(members, 0, position);
+            }
+        }
+    }
+
+    private long getHeartbeatNanos(int nodeIndex) {
+        NodeHeartbeat heartbeat = liveness.findHeartbeat(nodeIndex);
+        return heartbeat == null ? 0 : heartbeat.receivedNanos();
+    }
+
     private int probeNodes(IntList holders, IntPredicate isEligible, IntUnaryOperator loadByNode) {
         int rackCount = getTopology().rackCount();
         int bestNode = NO_NODE;
         int foundCount = 0;
         for (int probe = 0; rackCount > 0 && probe < MAX_PROBE_COUNT && foundCount < COMPARED_NODE_COUNT; probe++) {
             int nodeIndex = random.nextInt(roster.getNodeCount());
-            if (countInSameRack(holders, nodeIndex) <= holders.size() / rackCount && isEligible.test(nodeIndex)) {
+            if (countInSameRack(holders, nodeIndex) <= holders.size() / rackCount
+                    && !isSuspected(nodeIndex)
+                    && isEligible.test(nodeIndex)) {
                 foundCount++;
                 if (bestNode == NO_NODE
                         || rankNode(holders, nodeIndex, loadByNode) < rankNode(holders, bestNode, loadByNode)) {
@@ -187,7 +250,8 @@ public final class BlockPlacement implements AutoCloseable {
     }
 
     private long rankNode(IntList holders, int nodeIndex, IntUnaryOperator loadByNode) {
-        return ((long) countInSameRack(holders, nodeIndex) << Integer.SIZE) + loadByNode.applyAsInt(nodeIndex);
+        long placementRank = 2L * countInSameRack(holders, nodeIndex) + (isSuspected(nodeIndex) ? 1 : 0);
+        return (placementRank << Integer.SIZE) + loadByNode.applyAsInt(nodeIndex);
     }
 
     private long countRacks(IntList holders) {
@@ -231,7 +295,7 @@ public final class BlockPlacement implements AutoCloseable {
                     nodeCount++;
                     sizesByRack.addTo(node.rackIndex(), 1);
                     nodesByHost
-                            .computeIfAbsent(node.address().host(), _ -> new IntArrayList(1))
+                            .computeIfAbsent(health.getIpAddress(node.index()), _ -> new IntArrayList(1))
                             .add(node.index());
                 }
             }

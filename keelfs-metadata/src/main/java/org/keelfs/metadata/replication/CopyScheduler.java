@@ -179,6 +179,7 @@ final class CopyScheduler {
             if (!incoming.isFull(nodeIndex)
                     && !excludedNodes.contains(nodeIndex)
                     && placement.countInSameRack(holders, nodeIndex) == 0
+                    && !placement.isSuspected(nodeIndex)
                     && placement.isWritable(nodeIndex, length)) {
                 return nodeIndex;
             }
@@ -212,7 +213,8 @@ final class CopyScheduler {
                 && cluster.nowNanos() - failureNanosBySource.get(nodeIndex) < SOURCE_PENALTY_NANOS;
         return outgoing.isFull(nodeIndex)
                 ? Integer.MAX_VALUE
-                : outgoing.getUsedSlots(nodeIndex) + (failedRecently ? CopyWindows.SLOT_COUNT : 0);
+                : outgoing.getUsedSlots(nodeIndex)
+                        + (failedRecently || placement.isSuspected(nodeIndex) ? CopyWindows.SLOT_COUNT : 0);
     }
 
     /** Returns the nodes whose replica has a later stamp, which a copy must not replace. */

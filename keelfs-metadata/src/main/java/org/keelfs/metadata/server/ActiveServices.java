@@ -77,7 +77,7 @@ public final class ActiveServices implements AutoCloseable {
         adminHandlers.add(AdminOperation.SAFE_MODE, new SafeModeActions(editLog, state.safeMode(), rollbackDetector));
         orders = new OrderDispatcher(
                 runtime, applyLoop, context.configuration(), editLog, state.roster(), liveness, stamps);
-        placement = new BlockPlacement(runtime, state.roster(), liveness, accounting);
+        placement = new BlockPlacement(runtime, state.roster(), liveness, accounting, standing.getNodeHealth());
         recovery = new BlockRecovery(
                 applyLoop, orders, new MemberStates(state.roster()::isLost, accounting::isNodeReporting), placement);
         ClusterView view = standing.getClusterView();
@@ -98,6 +98,7 @@ public final class ActiveServices implements AutoCloseable {
                 state.safeMode(),
                 state.locations(),
                 placement,
+                standing.getNodeHealth(),
                 recovery,
                 new PrefixCopier(orders),
                 new ReplicaVerifier(orders));

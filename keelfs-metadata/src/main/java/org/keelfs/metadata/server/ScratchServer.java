@@ -28,6 +28,7 @@ import org.keelfs.metadata.namespace.location.LiveStorageCluster;
 import org.keelfs.metadata.namespace.service.NamespaceService;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
+import org.keelfs.metadata.placement.NodeHealth;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.NodeRegistration;
 import org.keelfs.metadata.proto.RosterEdit;
@@ -94,7 +95,9 @@ public final class ScratchServer implements AutoCloseable {
             addNode(nodeIndex, editLog, liveness, accounting);
         }
         state.safeMode().onCaughtUp();
-        BlockPlacement placement = new BlockPlacement(runtime, state.roster(), liveness, accounting);
+        NodeHealth health = new NodeHealth(loop, state.roster(), liveness);
+        health.evaluateNodes();
+        BlockPlacement placement = new BlockPlacement(runtime, state.roster(), liveness, accounting, health);
         OrderSender orders = new DiscardingOrderSender();
         MemberStates members = new MemberStates(state.roster()::isLost, accounting::isNodeAccounted);
         LiveStorageCluster cluster = new LiveStorageCluster(
@@ -104,6 +107,7 @@ public final class ScratchServer implements AutoCloseable {
                 state.safeMode(),
                 state.locations(),
                 placement,
+                health,
                 new BlockRecovery(loop, orders, members, placement),
                 new PrefixCopier(orders),
                 new ReplicaVerifier(orders));

@@ -80,6 +80,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
                 state.roster(),
                 standingServices.getLiveness(),
                 standingServices.getAccounting(),
+                standingServices.getNodeHealth(),
                 new FutureReplicaCounter(context.runtime(), context.getApplyLoop(), standingServices.getScanner()));
         journal = JournalClient.start(
                 context.runtime(),

@@ -6,6 +6,7 @@ import org.keelfs.metadata.block.ReplicaUpdater;
 import org.keelfs.metadata.membership.HeartbeatServer;
 import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.placement.NodeHealth;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.replication.RepairEvidence;
 import org.keelfs.metadata.report.ReportServer;
@@ -16,6 +17,7 @@ public final class StandingServices implements AutoCloseable {
     private final MetadataState state;
     private final Liveness liveness;
     private final VolumeAccounting accounting;
+    private final NodeHealth health;
     private final ReplicaUpdater updater;
     private final ReplicaScanner scanner;
     private final HeartbeatServer heartbeatServer;
@@ -27,6 +29,7 @@ public final class StandingServices implements AutoCloseable {
         this.state = state;
         liveness = new Liveness(context.configuration(), state.roster());
         accounting = new VolumeAccounting(state.roster());
+        health = new NodeHealth(context.getApplyLoop(), state.roster(), liveness);
         clusterView = new ClusterView(
                 context.runtime(),
                 context.getApplyLoop(),
@@ -68,6 +71,10 @@ public final class StandingServices implements AutoCloseable {
         return scanner;
     }
 
+    NodeHealth getNodeHealth() {
+        return health;
+    }
+
     ClusterView getClusterView() {
         return clusterView;
     }
@@ -95,6 +102,7 @@ public final class StandingServices implements AutoCloseable {
     }
 
     void onCaughtUp() {
+        health.start();
         state.safeMode().onCaughtUp();
     }
 
@@ -102,6 +110,7 @@ public final class StandingServices implements AutoCloseable {
     public void close() {
         reportServer.close();
         heartbeatServer.close();
+        health.close();
         repairEvidence.close();
         state.safeMode().close();
     }

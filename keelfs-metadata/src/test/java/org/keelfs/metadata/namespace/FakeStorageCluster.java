@@ -70,6 +70,22 @@ final class FakeStorageCluster implements StorageCluster {
     }
 
     @Override
+    public boolean isSuspected(int nodeIndex) {
+        return false;
+    }
+
+    @Override
+    public boolean isLocal(int nodeIndex, String clientHost) {
+        return getLocation(nodeIndex).host().equals(clientHost);
+    }
+
+    @Override
+    public void recordAbandonedPipeline(int[] members) {}
+
+    @Override
+    public void recordPipelineChange(int[] oldMembers, int[] newMembers) {}
+
+    @Override
     public boolean isSilent(int nodeIndex) {
         return silentNodes.contains(nodeIndex);
     }

@@ -9,12 +9,14 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.Listener;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.OrderSettings;
+import org.keelfs.core.report.proto.DataPathStatus;
 import org.keelfs.core.report.proto.HeartbeatReply;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
@@ -54,6 +56,7 @@ public final class StorageNode implements AutoCloseable {
     private final DuplicateRemover duplicateRemover;
     private final CopyService copies;
     private final Listener orderListener;
+    private volatile Supplier<DataPathStatus> dataPathSource = DataPathStatus::getDefaultInstance;
     private volatile LongConsumer heartbeatLatencyListener = _ -> {};
 
     private StorageNode(
@@ -100,6 +103,7 @@ public final class StorageNode implements AutoCloseable {
                 store,
                 positionStore,
                 () -> transferCount.getAsInt() + copies.getTransferCount(),
+                () -> dataPathSource.get(),
                 reports.getSessionId(),
                 new AtomicReference<>(""));
         for (int serverIndex = 0; serverIndex < servers.size(); serverIndex++) {
@@ -135,8 +139,7 @@ public final class StorageNode implements AutoCloseable {
         }
         controlLoop.execute(() -> {
             node.positionStore.start();
-            node.reports.start(
-                    () -> node.heartbeatLoop.execute(() -> node.heartbeatSenders.forEach(HeartbeatSender::sendEarly)));
+            node.reports.start(node::sendHeartbeats);
             node.scrubber.start();
             node.duplicateRemover.start();
         });
@@ -175,6 +178,16 @@ public final class StorageNode implements AutoCloseable {
     /** Returns the number of replicas named by the delete orders received since the start, including refused ones. */
     public long getDeleteOrderCount() {
         return orderLog.getDeleteCount();
+    }
+
+    /** Sets the source of what heartbeats say about the data path. It is called on the heartbeat loop, and must not block. */
+    public void setDataPathSource(Supplier<DataPathStatus> source) {
+        dataPathSource = source;
+    }
+
+    /** Sends a heartbeat to every server ahead of the interval. */
+    public void sendHeartbeats() {
+        heartbeatLoop.execute(() -> heartbeatSenders.forEach(HeartbeatSender::sendEarly));
     }
 
     /** Sets the consumer of each heartbeat's round-trip time in nanoseconds. It is called on the heartbeat loop. */

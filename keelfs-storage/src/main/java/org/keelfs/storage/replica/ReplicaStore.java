@@ -77,6 +77,9 @@ public interface ReplicaStore extends ReplicaInventory {
     /** Verifies {@code survivor} and, if it is still the listed replica, moves its block's other files to the trash. */
     void trashDuplicates(Replica survivor) throws IOException;
 
+    /** Makes a few synced test writes on a serving volume, for the caller to time. A store without disks does nothing. */
+    default void probeVolume(int volumeIndex) throws IOException {}
+
     /** Lists the replicas in the trash of every serving volume. */
     List<TrashedReplica> listTrash() throws IOException;
 

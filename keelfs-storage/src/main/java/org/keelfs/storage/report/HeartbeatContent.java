@@ -3,6 +3,8 @@ package org.keelfs.storage.report;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.keelfs.core.report.proto.DataPathStatus;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.storage.order.LogPositionStore;
@@ -19,6 +21,7 @@ public record HeartbeatContent(
         ReplicaInventory inventory,
         LogPositionStore positionStore,
         IntSupplier transferCount,
+        Supplier<DataPathStatus> dataPath,
         long sessionId,
         AtomicReference<String> permanentRefusal) {
 
@@ -35,6 +38,7 @@ public record HeartbeatContent(
                 .setPort(identity.address().port())
                 .setNamespaceId(positionStore.getNamespaceId())
                 .setHighestPosition(positionStore.getPosition())
+                .setDataPath(dataPath.get())
                 .setTransferCount(transferCount.getAsInt());
         for (VolumeStatus volume : inventory.getVolumes()) {
             if (volume.volumeId() != 0) {

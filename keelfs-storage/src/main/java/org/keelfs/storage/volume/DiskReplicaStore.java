@@ -32,6 +32,9 @@ import org.keelfs.storage.volume.ReplicaName.Kind;
 
 /** The replicas on a node's volumes. This class decides which operation is allowed on which replica. */
 public final class DiskReplicaStore implements ReplicaStore, Closeable {
+    /** About as many disk operations as one small replica takes. */
+    private static final int PROBE_WRITE_COUNT = 4;
+
     private final Inventory inventory;
     private final VolumeSet volumeSet;
     private final ReplicaCatalog catalog;
@@ -305,6 +308,13 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     @Override
     public void saveNodeState(byte[] state) throws IOException {
         nodeState.saveState(state);
+    }
+
+    @Override
+    public void probeVolume(int volumeIndex) throws IOException {
+        for (int count = 0; count < PROBE_WRITE_COUNT; count++) {
+            catalog.getVolume(volumeIndex).getMonitor().probeDisk();
+        }
     }
 
     /** Stops the timers and unlocks the volumes. */

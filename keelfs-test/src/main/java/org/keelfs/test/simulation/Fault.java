@@ -17,6 +17,8 @@ enum Fault {
     ISOLATION,
     ISOLATION_FROM_JOURNAL,
     ISOLATION_FROM_SERVERS,
+    /** A storage node heartbeats, but no client reaches it. */
+    DATA_PATH_CUT,
     ONE_WAY_PARTITION,
     /** The active cannot reach some storage nodes, and is then replaced. */
     DELAYED_ORDERS,

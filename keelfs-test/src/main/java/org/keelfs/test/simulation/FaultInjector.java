@@ -128,6 +128,7 @@ final class FaultInjector {
                     OLD_JOURNAL_DISK_WITH_LAGGING_PEER,
                     CORRUPT_JOURNAL_DISK -> cluster.journalMachines;
             case ISOLATION_FROM_SERVERS,
+                    DATA_PATH_CUT,
                     FAILED_VOLUME,
                     HUNG_VOLUME,
                     TRANSIENT_REPLICA_DAMAGE,
@@ -179,6 +180,7 @@ final class FaultInjector {
                                 .filter(_ -> random.nextInt(4) > 0)
                                 .toList());
             case ISOLATION_FROM_SERVERS -> cutLinks(node, cluster.serverMachines);
+            case DATA_PATH_CUT -> cutLinks(node, List.of(cluster.clientMachine));
             case ONE_WAY_PARTITION -> {
                 SimulatedNode target = choose(simulation.getNodes());
                 yield applyUntilEnd(() -> network.block(node, target), () -> network.unblock(node, target));

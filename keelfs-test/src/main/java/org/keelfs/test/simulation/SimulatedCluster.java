@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.core.report.proto.DataPathStatus;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.version.FeatureVersion;
@@ -199,6 +200,12 @@ final class SimulatedCluster {
             NodeIdentity identity = new NodeIdentity(machine.getName(), getRack(machine), machine.getAddress());
             StorageNode node = StorageNode.start(
                     runtime, configuration, identity, store, () -> 0, runtime.getEventLoop("control"));
+            DataPathStatus dataPath = DataPathStatus.newBuilder()
+                    .setHeartbeatIntervalMillis(configuration
+                            .get(StorageNodeSettings.HEARTBEAT_INTERVAL)
+                            .toMillis())
+                    .build();
+            node.setDataPathSource(() -> dataPath);
             storageProcesses.put(machine, new StorageProcess(runtime, store, node));
             remoteCalls.listen(machine);
         }

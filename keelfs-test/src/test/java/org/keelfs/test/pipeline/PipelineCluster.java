@@ -37,6 +37,7 @@ import org.apache.hadoop.hdfs.server.datanode.CachingStrategy;
 import org.awaitility.core.ConditionFactory;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
+import org.keelfs.cli.cluster.NodeProcess;
 import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.config.RackFile;
@@ -119,6 +120,28 @@ final class PipelineCluster implements AutoCloseable {
                         processes.getConfiguration().with(settings)),
                 null));
         return writers.getLast();
+    }
+
+    /** Returns a client with the generated configuration, or with only the addresses from it. */
+    DFSClient createClient(boolean generated) throws IOException {
+        Configuration clientConfiguration = new Configuration();
+        ClientConfiguration.createProperties(processes.getConfiguration()).forEach((key, value) -> {
+            if (generated
+                    || key.matches(
+                            "fs.defaultFS|dfs.(nameservices|ha.namenodes|namenode.rpc-address|client.failover.proxy).*")) {
+                clientConfiguration.set(key, value);
+            }
+        });
+        writers.add(new DFSClient(FileSystem.getDefaultUri(clientConfiguration), clientConfiguration));
+        return writers.getLast();
+    }
+
+    /** Sends SIGTERM, waits for the exit, and starts the node again. */
+    void restartGracefully(String nodeName) throws IOException {
+        NodeProcess node = processes.getNode(nodeName);
+        ProcessHandle.of(node.findPid().orElseThrow()).orElseThrow().destroy();
+        awaitCluster().until(() -> node.getState() == NodeProcess.State.STOPPED);
+        processes.startAll();
     }
 
     DFSOutputStream createFile(String path) throws IOException {

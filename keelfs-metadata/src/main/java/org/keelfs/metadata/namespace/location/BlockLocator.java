@@ -156,6 +156,7 @@ public final class BlockLocator {
         int[] nodes = cluster.getCurrentNodes(blockId);
         List<NodeLocation> locations = new ArrayList<>(nodes.length);
         int localCount = 0;
+        int healthyCount = 0;
         int responsiveCount = 0;
         int rotation = Long.hashCode(context.clientIdLow() + blockId) + context.callId();
         for (int index = 0; index < nodes.length; index++) {
@@ -163,8 +164,11 @@ public final class BlockLocator {
             NodeLocation location = cluster.getLocation(node);
             if (cluster.isSilent(node)) {
                 locations.add(location);
+            } else if (cluster.isSuspected(node)) {
+                locations.add(responsiveCount++, location);
             } else {
-                locations.add(location.host().equals(context.clientHost()) ? localCount++ : responsiveCount, location);
+                locations.add(cluster.isLocal(node, context.clientHost()) ? localCount++ : healthyCount, location);
+                healthyCount++;
                 responsiveCount++;
             }
         }

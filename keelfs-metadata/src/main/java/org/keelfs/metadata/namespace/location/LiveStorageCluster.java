@@ -16,6 +16,7 @@ import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.VolumeAccounting;
 import org.keelfs.metadata.placement.BlockPlacement;
+import org.keelfs.metadata.placement.NodeHealth;
 import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.recovery.PrefixCopier;
@@ -35,6 +36,7 @@ public final class LiveStorageCluster implements StorageCluster {
     private final SafeMode safeMode;
     private final ReplicaLocations locations;
     private final BlockPlacement placement;
+    private final NodeHealth health;
     private final BlockRecovery recovery;
     private final PrefixCopier prefixCopier;
     private final ReplicaVerifier verifier;
@@ -48,6 +50,7 @@ public final class LiveStorageCluster implements StorageCluster {
             SafeMode safeMode,
             ReplicaLocations locations,
             BlockPlacement placement,
+            NodeHealth health,
             BlockRecovery recovery,
             PrefixCopier prefixCopier,
             ReplicaVerifier verifier) {
@@ -57,6 +60,7 @@ public final class LiveStorageCluster implements StorageCluster {
         this.safeMode = safeMode;
         this.locations = locations;
         this.placement = placement;
+        this.health = health;
         this.recovery = recovery;
         this.prefixCopier = prefixCopier;
         this.verifier = verifier;
@@ -118,6 +122,26 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
+    public boolean isSuspected(int nodeIndex) {
+        return health.findSuspicion(nodeIndex) != null;
+    }
+
+    @Override
+    public boolean isLocal(int nodeIndex, String clientHost) {
+        return health.getIpAddress(nodeIndex).equals(clientHost);
+    }
+
+    @Override
+    public void recordAbandonedPipeline(int[] members) {
+        health.recordAbandonedPipeline(members);
+    }
+
+    @Override
+    public void recordPipelineChange(int[] oldMembers, int[] newMembers) {
+        health.recordPipelineChange(oldMembers, newMembers);
+    }
+
+    @Override
     public long getProcessStartNanos(int nodeIndex) {
         return liveness.getProcessStartNanos(nodeIndex);
     }
@@ -146,6 +170,10 @@ public final class LiveStorageCluster implements StorageCluster {
     @Override
     public int[] chooseTargets(
             int count, long blockBytes, int[] existingNodes, int[] excludedNodes, String clientHost) {
+        if (existingNodes.length > 0) {
+            return placement.chooseReplacements(count, blockBytes, existingNodes, excludedNodes);
+        }
+        health.recordExclusions(excludedNodes);
         return placement.chooseTargets(count, blockBytes, clientHost, existingNodes, excludedNodes);
     }
 

@@ -32,6 +32,18 @@ public interface StorageCluster {
 
     boolean isSilent(int nodeIndex);
 
+    /** Returns whether the node heartbeats but seems to serve clients badly. Thread-safe. */
+    boolean isSuspected(int nodeIndex);
+
+    /** Returns whether the node is on the machine with the IP address {@code clientHost}. Thread-safe. */
+    boolean isLocal(int nodeIndex, String clientHost);
+
+    /** Records that a client has given up a new block on {@code members}. */
+    void recordAbandonedPipeline(int[] members);
+
+    /** Records that a client has replaced a block's pipeline. */
+    void recordPipelineChange(int[] oldMembers, int[] newMembers);
+
     /** Returns when the node's process started, for comparison with other nodes. Thread-safe. */
     long getProcessStartNanos(int nodeIndex);
 

@@ -102,6 +102,7 @@ public final class PipelineCalls {
         Lease lease = leaseManager.requireLease(file, request.clientName());
         if (blocks.findWrittenFile(request.block().blockId()) == file) {
             checkBlockLength(blocks, lease, 0);
+            cluster.recordAbandonedPipeline(blocks.getMembers(request.block().blockId()));
             edits.appendCallEdit(
                     call,
                     NamespaceEdit.newBuilder()
@@ -176,6 +177,7 @@ public final class PipelineCalls {
                 members.length,
                 lease.getMinReplicaCount(),
                 Limits.MAX_REPLICATION);
+        cluster.recordPipelineChange(blocks.getMembers(blockId), members);
         UpdatePipelineEdit.Builder edit = UpdatePipelineEdit.newBuilder()
                 .setInode(lease.getInode())
                 .setGeneration(newBlock.generation())

@@ -1,0 +1,130 @@
+package org.keelfs.hdfs.transfer;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.keelfs.core.report.ReportProtocols;
+import org.keelfs.storage.replica.VolumeStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Samples how long clients wait for this node's disks, and ends a request whose disk call stalls while other nodes' disks are
+ * fast. When they are slow too, another node would serve it no sooner, and moving it would add load. Thread-safe.
+ */
+final class DiskMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
+    private static final long STALL_MILLIS = 2000;
+
+    /** An older call has timed its volume out, and says nothing about the volumes that still serve. */
+    private static final long MAX_SAMPLED_WAIT_MILLIS = 15_000;
+
+    private static final int PEER_SPEED_FACTOR = 4;
+    private static final int MEDIAN_SAMPLE_COUNT = 15;
+    private static final int PEAK_SAMPLE_COUNT = 50;
+
+    private final ReplicaAccess replicas;
+    private final PeerMonitor peers;
+    private final Executor threads;
+    private final Set<DiskWatch> watches = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean testing = new AtomicBoolean();
+
+    /** The age of the oldest call at each check, newest first. Only the checking thread uses it. */
+    private final long[] samplesMillis = new long[PEAK_SAMPLE_COUNT];
+
+    private volatile long medianWaitMillis;
+    private volatile long peakWaitMillis;
+
+    DiskMonitor(ReplicaAccess replicas, PeerMonitor peers, Executor threads) {
+        this.replicas = replicas;
+        this.peers = peers;
+        this.threads = threads;
+    }
+
+    DiskWatch openWatch() {
+        DiskWatch watch = new DiskWatch(watches::remove);
+        watches.add(watch);
+        return watch;
+    }
+
+    /** Returns the median sample of the last 3 s, which one slow call does not raise. */
+    long getMedianWaitMillis() {
+        return medianWaitMillis;
+    }
+
+    /** Returns the highest sample of the last 10 s. */
+    long getPeakWaitMillis() {
+        return peakWaitMillis;
+    }
+
+    /** One thread calls this every {@link SocketWatchdog#CHECK_INTERVAL}. */
+    void checkCalls() {
+        long oldestMillis = watches.stream()
+                .mapToLong(DiskWatch::getWaitMillis)
+                .filter(millis -> millis <= MAX_SAMPLED_WAIT_MILLIS)
+                .max()
+                .orElse(0);
+        // A faster increase means that this process was paused.
+        long waitMillis = Math.min(oldestMillis, samplesMillis[0] + 2 * SocketWatchdog.CHECK_INTERVAL.toMillis());
+        addSample(waitMillis);
+        // The peers are asked early, so that their answers are there in time.
+        if (waitMillis >= STALL_MILLIS / 2
+                && peers.arePeerDisksFaster(waitMillis / PEER_SPEED_FACTOR)
+                && waitMillis >= STALL_MILLIS) {
+            watches.forEach(this::endIfStalled);
+        }
+        if (waitMillis == 0 && needsTest() && testing.compareAndSet(false, true)) {
+            threads.execute(this::testVolumes);
+        }
+    }
+
+    private void addSample(long waitMillis) {
+        System.arraycopy(samplesMillis, 0, samplesMillis, 1, samplesMillis.length - 1);
+        samplesMillis[0] = waitMillis;
+        long[] recentMillis = Arrays.copyOf(samplesMillis, MEDIAN_SAMPLE_COUNT);
+        Arrays.sort(recentMillis);
+        medianWaitMillis = recentMillis[MEDIAN_SAMPLE_COUNT / 2];
+        peakWaitMillis = Arrays.stream(samplesMillis).max().orElseThrow();
+    }
+
+    private void endIfStalled(DiskWatch watch) {
+        Runnable handler = watch.takeStallHandler(STALL_MILLIS);
+        if (handler != null) {
+            threads.execute(() -> {
+                handler.run();
+                LOG.warn(
+                        "Ended a request whose disk call took more than {} ms while other nodes were fast",
+                        STALL_MILLIS);
+            });
+        }
+    }
+
+    private boolean needsTest() {
+        return medianWaitMillis >= ReportProtocols.MIN_SLOW_DISK_WAIT_MILLIS;
+    }
+
+    /** A slow node gets no requests, so only test writes show when it has recovered. They end then, or at a request. */
+    private void testVolumes() {
+        try (DiskWatch watch = openWatch()) {
+            boolean slow = true;
+            while (slow && needsTest() && watches.stream().allMatch(other -> other.getWaitMillis() == 0)) {
+                long startNanos = System.nanoTime();
+                for (VolumeStatus volume : replicas.store().getVolumes()) {
+                    if (volume.state().isServing()) {
+                        watch.runStep(() -> replicas.store().probeVolume(volume.volumeIndex()));
+                    }
+                }
+                slow = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
+                        >= ReportProtocols.MIN_SLOW_DISK_WAIT_MILLIS;
+            }
+        } catch (IOException e) {
+            LOG.debug("A test write failed: {}", e.toString());
+        } finally {
+            testing.set(false);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package org.keelfs.hdfs.transfer;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.concurrent.Executor;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
+import org.keelfs.core.report.proto.DataPathStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Probes the data ports of other storage nodes. A probe needs no disk, so it tells a silent node from a busy one long before
+ * {@code transfer.pipeline-timeout}. A node is probed while a caller asks about it, and then until it answers promptly.
+ * Thread-safe; no method blocks.
+ */
+final class PeerMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
+
+    /** Exceeds the 1 s after which TCP repeats a lost SYN. */
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1400);
+
+    private static final long PROBE_INTERVAL_MILLIS = 400;
+    private static final long SLOW_PROBE_NANOS = Duration.ofMillis(300).toNanos();
+    private static final int MIN_SLOW_PROBE_COUNT = 3;
+    private static final long RETENTION_MILLIS = Duration.ofMinutes(10).toMillis();
+    private static final int MAX_PEER_COUNT = 128;
+    private static final int COMPARED_PEER_COUNT = 3;
+
+    /** Another storage node's name and data port. */
+    record Peer(String name, InetSocketAddress address) {}
+
+    private enum Reachability {
+        REACHABLE,
+        REFUSING,
+        SILENT
+    }
+
+    private static final class PeerState {
+        Reachability reachability = Reachability.REACHABLE;
+        int slowProbeCount;
+        long peakDiskWaitMillis = Long.MAX_VALUE;
+        boolean probing;
+        long nextProbeMillis;
+        long lastUseMillis;
+    }
+
+    private final SocketWatchdog watchdog;
+    private final Executor threads;
+    private final Map<Peer, PeerState> statesByPeer = new HashMap<>();
+    private final SequencedSet<Peer> recentTargets = new LinkedHashSet<>();
+
+    PeerMonitor(SocketWatchdog watchdog, Executor threads) {
+        this.watchdog = watchdog;
+        this.threads = threads;
+    }
+
+    /** Answers another node's probe. The response's message is {@link DiskMonitor#getPeakWaitMillis} in decimal. */
+    static void serveProbe(DataSocket socket, long peakDiskWaitMillis) throws IOException {
+        socket.writeMessage(WireFormat.SUCCESS.toBuilder()
+                .setMessage(Long.toString(peakDiskWaitMillis))
+                .build());
+    }
+
+    /** Records a node that this one writes to, as a candidate for {@link #arePeerDisksFaster}. */
+    synchronized void recordTarget(Peer peer) {
+        recentTargets.addLast(peer);
+        if (recentTargets.size() > COMPARED_PEER_COUNT) {
+            recentTargets.removeFirst();
+        }
+    }
+
+    /** Starts to probe a node to which a connection has failed. */
+    synchronized void recordFailure(Peer peer) {
+        requestProbe(peer);
+    }
+
+    /** Returns whether the latest probe of {@code peer} timed out, and starts another. */
+    synchronized boolean isSilent(Peer peer) {
+        return requestProbe(peer).reachability == Reachability.SILENT;
+    }
+
+    /** Returns whether no recent disk call took {@code waitMillis} on most recent targets, and starts to probe them. */
+    synchronized boolean arePeerDisksFaster(long waitMillis) {
+        long fasterCount = recentTargets.stream()
+                .filter(peer -> requestProbe(peer).peakDiskWaitMillis < waitMillis)
+                .count();
+        return fasterCount * 2 > recentTargets.size();
+    }
+
+    /** Adds the unreachable and slow peers to {@code status}. */
+    synchronized void fillStatus(DataPathStatus.Builder status) {
+        statesByPeer.forEach((peer, state) -> {
+            if (state.reachability != Reachability.REACHABLE) {
+                status.addUnreachablePeers(peer.name());
+            } else if (state.slowProbeCount >= MIN_SLOW_PROBE_COUNT) {
+                status.addSlowPeers(peer.name());
+            }
+        });
+    }
+
+    /** Drops outdated results, and probes the unhealthy peers again. Called at each check of the watchdog. */
+    synchronized void checkPeers() {
+        long nowMillis = watchdog.getNowMillis();
+        statesByPeer
+                .values()
+                .removeIf(state -> !state.probing
+                        && nowMillis - state.lastUseMillis
+                                > (isHealthy(state) ? PROBE_INTERVAL_MILLIS : RETENTION_MILLIS));
+        statesByPeer.forEach((peer, state) -> {
+            if (!isHealthy(state)) {
+                startProbe(peer, state);
+            }
+        });
+    }
+
+    private static boolean isHealthy(PeerState state) {
+        return state.reachability == Reachability.REACHABLE && state.slowProbeCount == 0;
+    }
+
+    private PeerState requestProbe(Peer peer) {
+        if (statesByPeer.size() >= MAX_PEER_COUNT && !statesByPeer.containsKey(peer)) {
+            return new PeerState();
+        }
+        PeerState state = statesByPeer.computeIfAbsent(peer, _ -> new PeerState());
+        state.lastUseMillis = watchdog.getNowMillis();
+        startProbe(peer, state);
+        return state;
+    }
+
+    private void startProbe(Peer peer, PeerState state) {
+        if (!state.probing && watchdog.getNowMillis() >= state.nextProbeMillis) {
+            threads.execute(() -> runProbe(peer, state));
+            state.probing = true;
+            state.nextProbeMillis = watchdog.getNowMillis() + PROBE_INTERVAL_MILLIS;
+        }
+    }
+
+    private void runProbe(Peer peer, PeerState state) {
+        long startNanos = System.nanoTime();
+        Reachability reachability = Reachability.REACHABLE;
+        long peakDiskWaitMillis = Long.MAX_VALUE;
+        try (DataSocket socket = watchdog.watchChannel(SocketChannel.open(), PROBE_TIMEOUT)) {
+            socket.connect(peer.address());
+            socket.writeFully(WireFormat.encodeProbe());
+            // Version 0.1 answers with an error, which also shows that it is running.
+            String message = socket.readMessage(BlockOpResponseProto.parser()).getMessage();
+            if (message.matches("[0-9]{1,18}")) {
+                peakDiskWaitMillis = Long.parseLong(message);
+            }
+        } catch (IOException e) {
+            reachability = e instanceof SocketTimeoutException ? Reachability.SILENT : Reachability.REFUSING;
+        }
+        boolean changed;
+        synchronized (this) {
+            changed = reachability != state.reachability;
+            state.reachability = reachability;
+            state.peakDiskWaitMillis = peakDiskWaitMillis;
+            boolean slow = reachability == Reachability.REACHABLE && System.nanoTime() - startNanos >= SLOW_PROBE_NANOS;
+            state.slowProbeCount = slow ? state.slowProbeCount + 1 : 0;
+            state.probing = false;
+        }
+        if (changed) {
+            LOG.info("The data port at {} is {}", peer.address(), reachability);
+        }
+    }
+}
