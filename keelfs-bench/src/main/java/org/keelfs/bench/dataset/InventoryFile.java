@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
@@ -106,7 +107,9 @@ public final class InventoryFile {
         for (int word = 0; word < 2 * rowCount; word++) {
             columns[word % 2][word / 2] = rows.getAtIndex(JAVA_LONG, word);
         }
+        Arrays.setAll(columns[0], row -> VolumeInventory.getSortKey(columns[0][row]));
         LongArrays.radixSort(columns[0], columns[1]);
+        Arrays.setAll(columns[0], row -> VolumeInventory.getSortKey(columns[0][row]));
         for (int word = 0; word < 2 * rowCount; word++) {
             rows.setAtIndex(JAVA_LONG, word, columns[word % 2][word / 2]);
         }

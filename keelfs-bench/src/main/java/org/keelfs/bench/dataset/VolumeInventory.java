@@ -5,7 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.MemorySegment;
 
 /**
- * The dataset's replicas on one volume, in ascending block id order. A row is two 8-byte words: the block id, and
+ * The dataset's replicas on one volume, ordered by {@link #getSortKey}. A row is two 8-byte words: the block id, and
  * {@code stamp << 32 | open << 31 | length}.
  */
 public final class VolumeInventory {
@@ -17,6 +17,11 @@ public final class VolumeInventory {
 
     VolumeInventory(MemorySegment rows) {
         this.rows = rows;
+    }
+
+    /** Orders replicas by block slot, as a real volume lists them. Applying it twice gives the block id again. */
+    public static long getSortKey(long blockId) {
+        return Long.rotateLeft(blockId, Integer.SIZE);
     }
 
     static long encodeAttributes(long generationStamp, int length, boolean open) {
@@ -52,7 +57,7 @@ public final class VolumeInventory {
             long middleId = getBlockId(middle);
             if (middleId == blockId) {
                 return middle;
-            } else if (middleId < blockId) {
+            } else if (getSortKey(middleId) < getSortKey(blockId)) {
                 low = middle + 1;
             } else {
                 high = middle - 1;

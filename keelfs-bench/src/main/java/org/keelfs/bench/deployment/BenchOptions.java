@@ -87,7 +87,7 @@ public final class BenchOptions extends RunOptions {
 
     /** Returns the directory of the dataset, and calls {@code writer} first unless an earlier run has built it. */
     public Path prepareDataset(DatasetWriter writer) throws IOException {
-        String name = "dataset2-%s-%d-%d-%d-%d"
+        String name = "dataset3-%s-%d-%d-%d-%d"
                 .formatted(getSystem().name().toLowerCase(Locale.ROOT), blockCount, nodeCount, blockSize, getSeed());
         Path directory = getWorkDirectory().resolve(name);
         if (!Files.exists(directory)) {

@@ -1,6 +1,7 @@
 package org.keelfs.bench.outage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -191,7 +193,7 @@ public final class OutageCommand extends BenchCommand {
                 }
                 testbed.verifyRun();
                 probeClients.verifyOutputs(results);
-            } catch (IOException e) {
+            } catch (IOException | UncheckedIOException | IllegalStateException | CompletionException e) {
                 matrix.addError(fault, e);
             }
         }

@@ -2,6 +2,7 @@ package org.keelfs.bench.synthetic;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.LongComparator;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.dataset.VolumeInventory;
@@ -20,7 +21,8 @@ final class SyntheticVolume {
     private final VolumeInventory base;
 
     /** An empty value hides the base row of a deleted replica. */
-    private final Long2ObjectRBTreeMap<Optional<Replica>> changes = new Long2ObjectRBTreeMap<>();
+    private final Long2ObjectRBTreeMap<Optional<Replica>> changes =
+            new Long2ObjectRBTreeMap<>((LongComparator) SyntheticVolume::compareBlockIds);
 
     private int replicaCount;
     private long usedBytes;
@@ -76,6 +78,10 @@ final class SyntheticVolume {
 
     InventorySnapshot takeSnapshot(long changeNumber) {
         return new Snapshot(changeNumber);
+    }
+
+    private static int compareBlockIds(long first, long second) {
+        return Long.compare(VolumeInventory.getSortKey(first), VolumeInventory.getSortKey(second));
     }
 
     private ReplicaState getState(int row) {
@@ -134,11 +140,13 @@ final class SyntheticVolume {
         @Override
         public boolean advance() {
             while (nextChange < changedIds.length) {
-                long baseId = nextRow < base.getRowCount() ? base.getBlockId(nextRow) : Long.MAX_VALUE;
-                if (baseId < changedIds[nextChange]) {
+                int order = nextRow < base.getRowCount()
+                        ? compareBlockIds(base.getBlockId(nextRow), changedIds[nextChange])
+                        : 1;
+                if (order < 0) {
                     break;
                 }
-                if (baseId == changedIds[nextChange]) {
+                if (order == 0) {
                     nextRow++;
                 }
                 current = changedReplicas[nextChange++];
