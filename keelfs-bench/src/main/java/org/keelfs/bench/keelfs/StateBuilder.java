@@ -11,6 +11,7 @@ import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.bench.dataset.DirectoryTree;
 import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.synthetic.SyntheticReplicaStore;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.namespace.proto.AddBlockEdit;
 import org.keelfs.metadata.namespace.proto.CloseEdit;
 import org.keelfs.metadata.namespace.proto.CreateEdit;
@@ -62,7 +63,7 @@ final class StateBuilder {
     }
 
     void build(int retryCacheCapacity) {
-        state.apply(FeatureState.createUpgradeRecord().build());
+        state.apply(FeatureState.createUpgradeRecord(FeatureVersion.NEWEST).build());
         registerNodes();
         applyEdit(NamespaceEdit.newBuilder()
                 .setFormat(FormatEdit.newBuilder()
