@@ -18,6 +18,10 @@
       <artifactId>keelfs-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.keelfs</groupId>
       <artifactId>keelfs-journal</artifactId>
     </dependency>

@@ -5,8 +5,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.RecordFile;
 import org.keelfs.journal.checkpoint.CheckpointDirectory;
-import org.keelfs.journal.disk.Envelope;
 import org.keelfs.journal.proto.BackupLogFile;
 import org.keelfs.journal.proto.BackupManifest;
 import org.keelfs.journal.proto.Batch;
@@ -37,19 +37,20 @@ public final class BackupDirectory {
     public void writeLogFile(int fileIndex, List<Batch> batches) throws IOException {
         disk.replaceFile(
                 getLogFile(fileIndex),
-                Envelope.encode(
+                RecordFile.VERSIONED.encode(
                         BackupLogFile.newBuilder().addAllBatches(batches).build()));
     }
 
     public List<Batch> readLogFile(int fileIndex) throws IOException {
         Path file = getLogFile(fileIndex);
-        return Envelope.decode(file, disk.readAllBytes(file), BackupLogFile.parser())
+        return RecordFile.VERSIONED
+                .decode(file, disk.readAllBytes(file), BackupLogFile.parser())
                 .getBatchesList();
     }
 
     /** Completes the backup. */
     public void writeManifest(BackupManifest manifest) throws IOException {
-        disk.replaceFile(getManifestFile(), Envelope.encode(manifest));
+        disk.replaceFile(getManifestFile(), RecordFile.VERSIONED.encode(manifest));
     }
 
     public BackupManifest readManifest() throws IOException {
@@ -57,7 +58,7 @@ public final class BackupDirectory {
         if (!disk.exists(file)) {
             throw new IOException(path + " is not a complete backup: it has no file '" + file.getFileName() + "'");
         }
-        return Envelope.decode(file, disk.readAllBytes(file), BackupManifest.parser());
+        return RecordFile.VERSIONED.decode(file, disk.readAllBytes(file), BackupManifest.parser());
     }
 
     /** Reads every file that {@code manifest} needs, and throws if one is missing or damaged. */

@@ -15,10 +15,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import org.keelfs.core.disk.DamagedFileException;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
-import org.keelfs.journal.disk.DamagedFileException;
-import org.keelfs.journal.disk.Envelope;
+import org.keelfs.core.disk.RecordFile;
 import org.keelfs.journal.proto.Chunk;
 import org.keelfs.journal.proto.StoredCheckpoint;
 import org.slf4j.Logger;
@@ -144,7 +144,7 @@ public final class CheckpointDirectory {
         Path temporaryFile = directory.resolve(temporaryFileCount.incrementAndGet() + TEMPORARY_SUFFIX);
         try {
             try (DiskFile file = disk.open(temporaryFile, Disk.OpenMode.OVERWRITE)) {
-                file.write(ByteBuffer.wrap(Envelope.encode(chunk)), 0);
+                file.write(ByteBuffer.wrap(RecordFile.VERSIONED.encode(chunk)), 0);
                 file.sync();
             }
             publishChunk(temporaryFile, chunk.getKey());
@@ -158,7 +158,7 @@ public final class CheckpointDirectory {
         CheckpointProtocol.validateKey(key);
         Path file = getChunkFile(key);
         try {
-            Chunk chunk = Envelope.decode(file, disk.readAllBytes(file), Chunk.parser());
+            Chunk chunk = RecordFile.VERSIONED.decode(file, disk.readAllBytes(file), Chunk.parser());
             if (!chunk.getKey().equals(key)) {
                 throw new DamagedFileException(file, "it holds chunk '" + chunk.getKey() + "'");
             }
@@ -179,7 +179,7 @@ public final class CheckpointDirectory {
         }
         disk.syncDirectory(directory);
         if (!checkpoint.equals(checkpoints.get(checkpoint.getTransactionId()))) {
-            disk.replaceFile(getCheckpointFile(checkpoint.getTransactionId()), Envelope.encode(checkpoint));
+            disk.replaceFile(getCheckpointFile(checkpoint.getTransactionId()), RecordFile.VERSIONED.encode(checkpoint));
             checkpoints.put(checkpoint.getTransactionId(), checkpoint);
             LOG.info(
                     "Stored checkpoint {} with {} chunks",
@@ -219,7 +219,8 @@ public final class CheckpointDirectory {
             }
         } else if (name.endsWith(CHECKPOINT_SUFFIX)) {
             try {
-                StoredCheckpoint checkpoint = Envelope.decode(file, disk.readAllBytes(file), StoredCheckpoint.parser());
+                StoredCheckpoint checkpoint =
+                        RecordFile.VERSIONED.decode(file, disk.readAllBytes(file), StoredCheckpoint.parser());
                 checkpoints.put(checkpoint.getTransactionId(), checkpoint);
             } catch (DamagedFileException e) {
                 LOG.error("Ignoring a checkpoint: {}", e.getMessage());

@@ -6,9 +6,9 @@ import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
+import org.keelfs.core.disk.RecordFile;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
-import org.keelfs.journal.disk.Envelope;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.proto.Witness;
 import org.keelfs.journal.protocol.NodeLink;
@@ -159,7 +159,7 @@ final class WatermarkStore {
     private Witness read() {
         try {
             if (disk.exists(file)) {
-                return Envelope.decode(file, disk.readAllBytes(file), Witness.parser());
+                return RecordFile.VERSIONED.decode(file, disk.readAllBytes(file), Witness.parser());
             }
         } catch (IOException e) {
             LOG.warn("Cannot load {}; it is rebuilt from the journal nodes: {}", file, e.toString());
@@ -168,7 +168,7 @@ final class WatermarkStore {
     }
 
     private void write(Witness snapshot) throws IOException {
-        byte[] contents = Envelope.encode(snapshot);
+        byte[] contents = RecordFile.VERSIONED.encode(snapshot);
         boolean overwrites = initialized;
         initialized = false;
         if (overwrites) {

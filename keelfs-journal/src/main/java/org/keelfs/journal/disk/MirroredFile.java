@@ -7,8 +7,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.keelfs.core.disk.DamagedFileException;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
+import org.keelfs.core.disk.RecordFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +41,7 @@ public final class MirroredFile<M extends MessageLite> {
         for (Path copy : copies) {
             try {
                 if (disk.exists(copy)) {
-                    return Optional.of(Envelope.decode(copy, disk.readAllBytes(copy), parser));
+                    return Optional.of(RecordFile.VERSIONED.decode(copy, disk.readAllBytes(copy), parser));
                 }
             } catch (DamagedFileException e) {
                 LOG.warn("{}", e.getMessage());
@@ -55,13 +57,13 @@ public final class MirroredFile<M extends MessageLite> {
     /** Replaces each copy atomically. Use it for a process's first write, when only one copy may be intact. */
     public void initialize(M message) throws IOException {
         for (Path copy : copies) {
-            disk.replaceFile(copy, Envelope.encode(message));
+            disk.replaceFile(copy, RecordFile.VERSIONED.encode(message));
         }
     }
 
     /** Durably overwrites the copies, which {@link #initialize} has created. */
     public void save(M message) throws IOException {
-        byte[] contents = Envelope.encode(message);
+        byte[] contents = RecordFile.VERSIONED.encode(message);
         for (Path copy : copies) {
             try (DiskFile file = disk.open(copy, Disk.OpenMode.WRITE)) {
                 file.write(ByteBuffer.wrap(contents), 0);

@@ -43,7 +43,7 @@ final class NodeReportStream {
 
     private final ReportContext context;
     private final String nodeName;
-    private final SerialExecutor executor;
+    private final Executor executor;
     private final Map<String, VolumeReport> volumesById = new LinkedHashMap<>();
     private final Deque<NodeReportMessage> waitingMessages = new ArrayDeque<>();
 
@@ -60,13 +60,14 @@ final class NodeReportStream {
     private long appliedChunkCount;
     private long acknowledgedSequence;
 
-    NodeReportStream(ReportContext context, String nodeName, Executor pool) {
+    /** {@code executor} runs its tasks one at a time, in order. */
+    NodeReportStream(ReportContext context, String nodeName, Executor executor) {
         this.context = context;
         this.nodeName = nodeName;
-        executor = new SerialExecutor(pool);
+        this.executor = executor;
     }
 
-    SerialExecutor getExecutor() {
+    Executor getExecutor() {
         return executor;
     }
 

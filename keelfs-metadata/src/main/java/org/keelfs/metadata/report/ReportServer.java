@@ -1,5 +1,6 @@
 package org.keelfs.metadata.report;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,9 @@ import org.keelfs.metadata.membership.VolumeAccounting;
  * nodes' streams in parallel. Its public methods are called on the apply thread.
  */
 public final class ReportServer implements AutoCloseable {
+    /** The node whose stream, if idle, runs its next task on the calling thread. That saves waking another. */
+    private static final ScopedValue<String> DIRECT_STREAM_NAME = ScopedValue.newInstance();
+
     private final NodeRuntime runtime;
     private final Roster roster;
     private final Liveness liveness;
@@ -154,6 +158,24 @@ public final class ReportServer implements AutoCloseable {
         }
     }
 
+    private Executor createStreamExecutor(String nodeName) {
+        Executor sequential = MoreExecutors.newSequentialExecutor(task -> {
+            if (DIRECT_STREAM_NAME.orElse("").equals(nodeName)) {
+                task.run();
+            } else {
+                workerPool.execute(task);
+            }
+        });
+        // The sequential executor would only log an exception.
+        return task -> sequential.execute(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException e) {
+                throw runtime.halt("applying a report of " + nodeName + " failed", e);
+            }
+        });
+    }
+
     private Executor skipWhenClosed(Executor executor) {
         return task -> executor.execute(() -> {
             if (!closed) {
@@ -166,6 +188,7 @@ public final class ReportServer implements AutoCloseable {
     private final class Handler implements ConnectionHandler<NodeReportMessage> {
         private final Connection<ServerReportMessage> connection;
         private @Nullable NodeReportStream stream;
+        private String nodeName = "";
 
         Handler(Connection<ServerReportMessage> connection) {
             this.connection = connection;
@@ -178,7 +201,8 @@ public final class ReportServer implements AutoCloseable {
                 // The other nodes' chunks then wait in their sockets, and not on the heap, where each collection
                 // would copy them.
                 if (!closed) {
-                    target.getExecutor().executeDirectly(() -> target.receiveMessage(connection, message));
+                    ScopedValue.where(DIRECT_STREAM_NAME, nodeName)
+                            .run(() -> target.getExecutor().execute(() -> target.receiveMessage(connection, message)));
                 }
                 return;
             }
@@ -188,8 +212,9 @@ public final class ReportServer implements AutoCloseable {
                         "expected a HELLO with node_name and session_id, got " + message.getMessageCase());
             }
             NodeReportStream opened = streamsByName.computeIfAbsent(
-                    hello.getNodeName(), name -> new NodeReportStream(context, name, workerPool));
+                    hello.getNodeName(), name -> new NodeReportStream(context, name, createStreamExecutor(name)));
             stream = opened;
+            nodeName = hello.getNodeName();
             opened.getExecutor().execute(() -> opened.openConnection(connection, hello));
         }
 

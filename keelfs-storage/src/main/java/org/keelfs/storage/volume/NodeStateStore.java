@@ -11,6 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
+import org.keelfs.core.disk.RecordFile;
 import org.keelfs.core.runtime.StallScope;
 import org.keelfs.storage.order.proto.SavedLogPosition;
 import org.keelfs.storage.proto.NodeStateCopy;
@@ -159,7 +160,7 @@ final class NodeStateStore {
         for (Path file : volume.getLayout().getNodeStateFiles()) {
             try {
                 if (volume.getDisk().exists(file)) {
-                    copies.add(RecordFile.readRecord(volume.getDisk(), file, NodeStateCopy.parser()));
+                    copies.add(RecordFile.PLAIN.readRecord(volume.getDisk(), file, NodeStateCopy.parser()));
                 }
             } catch (IOException e) {
                 failure = e;
@@ -187,7 +188,7 @@ final class NodeStateStore {
         NodeStateCopy.Builder padded = copy.toBuilder().clearPadding();
         padded.setPadding(ByteString.copyFrom(
                 new byte[Math.max(1, PADDED_BYTES - padded.build().getSerializedSize())]));
-        byte[] contents = RecordFile.encodeRecord(padded.build());
+        byte[] contents = RecordFile.PLAIN.encode(padded.build());
         Disk disk = volume.getDisk();
         for (Path path : volume.getLayout().getNodeStateFiles()) {
             if (disk.exists(path) && disk.getSize(path) == contents.length) {

@@ -10,6 +10,7 @@ import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.RecordFile;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.storage.proto.VolumeIdentity;
 
@@ -53,14 +54,14 @@ public final class VolumeFormatter {
                     .setClusterId(clusterId)
                     .setVolumeId(random.nextLong(1, Long.MAX_VALUE))
                     .build();
-            RecordFile.writeRecord(disk, layout.getIdentityFile(), identity);
+            RecordFile.PLAIN.writeRecord(disk, layout.getIdentityFile(), identity);
         }
         return emptyDirectories;
     }
 
     /** Reads a volume's identity, and throws {@link ConfigurationException} if this node must not use it. */
     static VolumeIdentity readIdentity(Disk disk, VolumeLayout layout, String clusterId) throws IOException {
-        VolumeIdentity identity = RecordFile.readRecord(disk, layout.getIdentityFile(), VolumeIdentity.parser());
+        VolumeIdentity identity = RecordFile.PLAIN.readRecord(disk, layout.getIdentityFile(), VolumeIdentity.parser());
         if (identity.getFormatVersion() != VolumeLayout.FORMAT_VERSION) {
             throw new ConfigurationException("Volume '" + layout.root() + "' has format version "
                     + identity.getFormatVersion() + "; expected " + VolumeLayout.FORMAT_VERSION);

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.keelfs.journal.disk.Envelope;
+import org.keelfs.core.disk.RecordFile;
 import org.keelfs.journal.proto.AppendReply;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.LogReply;
@@ -127,8 +127,9 @@ final class CommittedLog {
         byte[] contents = new byte[buffer.remaining()];
         buffer.get(contents);
         try {
-            Position position =
-                    Envelope.decode(WATERMARK_FILE, contents, Witness.parser()).getPosition();
+            Position position = RecordFile.VERSIONED
+                    .decode(WATERMARK_FILE, contents, Witness.parser())
+                    .getPosition();
             if (writersByEpoch.get(position.getEpoch()) == server) {
                 watermarkIdsByEpoch.merge(position.getEpoch(), position.getTransactionId(), Math::max);
                 advanceCommit(position.getEpoch());

@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import org.keelfs.journal.disk.DamagedFileException;
+import org.keelfs.core.disk.DamagedFileException;
 import org.keelfs.journal.log.DamagedRange;
 import org.keelfs.journal.node.JournalNode;
 import org.keelfs.journal.node.JournalNodeStatus;

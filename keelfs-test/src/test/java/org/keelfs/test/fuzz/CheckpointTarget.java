@@ -6,8 +6,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.keelfs.core.disk.RecordFile;
 import org.keelfs.journal.checkpoint.Checkpoint;
-import org.keelfs.journal.disk.Envelope;
 import org.keelfs.journal.proto.StoredCheckpoint;
 import org.keelfs.metadata.checkpoint.CheckpointLayout;
 import org.keelfs.metadata.checkpoint.DurableState;
@@ -35,8 +35,8 @@ final class CheckpointTarget implements FuzzTarget {
     public List<byte[]> createSeedInputs() throws IOException {
         MetadataState state = cluster.createEmptyState();
         cluster.getEditRecords().forEach(state::apply);
-        List<byte[]> parts = new ArrayList<>(
-                List.of(Envelope.encode(stored), stored.getManifest().toByteArray()));
+        List<byte[]> parts = new ArrayList<>(List.of(
+                RecordFile.VERSIONED.encode(stored), stored.getManifest().toByteArray()));
         state.getDurableComponents()
                 .forEach(component -> parts.add(component.saveSection().toByteArray()));
         List<byte[]> inputs = new ArrayList<>();
@@ -54,7 +54,7 @@ final class CheckpointTarget implements FuzzTarget {
         int part = Byte.toUnsignedInt(input[0]) % (FIRST_SECTION + components.size());
         try {
             switch (part) {
-                case FILE -> Envelope.decode(Path.of("input"), contents, StoredCheckpoint.parser());
+                case FILE -> RecordFile.VERSIONED.decode(Path.of("input"), contents, StoredCheckpoint.parser());
                 case MANIFEST ->
                     new CheckpointLayout(components)
                             .parseImage(new Checkpoint(1, ByteString.copyFrom(contents), stored.getChunkKeysList()));

@@ -28,8 +28,8 @@ import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.cluster.NodeProcess;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.core.disk.LocalDisk;
+import org.keelfs.core.disk.RecordFile;
 import org.keelfs.journal.backup.BackupDirectory;
-import org.keelfs.journal.disk.Envelope;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.StoredCheckpoint;
 import org.keelfs.journal.proto.Witness;
@@ -67,7 +67,7 @@ class StoredDataIT {
         try (FileSystem archive = FileSystems.newFileSystem(FIXTURE_DIRECTORY.resolve("0.1.0-with-witness.zip"))) {
             Path file = archive.getPath("metadata-0", "journal-witness");
 
-            Witness watermark = Envelope.decode(file, Files.readAllBytes(file), Witness.parser());
+            Witness watermark = RecordFile.VERSIONED.decode(file, Files.readAllBytes(file), Witness.parser());
 
             assertThat(watermark.getComplete()).isTrue();
             assertThat(watermark.getEpoch()).isPositive();
@@ -145,9 +145,9 @@ class StoredDataIT {
         try (DirectoryStream<Path> files =
                 Files.newDirectoryStream(backupPath.resolve("checkpoints"), "*.checkpoint")) {
             Path file = files.iterator().next();
-            return CheckpointManifest.parseFrom(
-                    Envelope.decode(file, Files.readAllBytes(file), StoredCheckpoint.parser())
-                            .getManifest());
+            return CheckpointManifest.parseFrom(RecordFile.VERSIONED
+                    .decode(file, Files.readAllBytes(file), StoredCheckpoint.parser())
+                    .getManifest());
         }
     }
 

@@ -1,4 +1,4 @@
-package org.keelfs.journal.disk;
+package org.keelfs.core.disk;
 
 import java.io.IOException;
 import java.nio.file.Path;
