@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.sim.SimulatedNode;
 
 /** What the committed log, the clients and the fault injector establish about one block. */
 final class BlockFacts {
@@ -30,6 +32,9 @@ final class BlockFacts {
 
     /** Whether an injected fault has destroyed a replica. */
     boolean damaged;
+
+    /** The finalized version that each node held when an injected read error made it fail verification. */
+    final Map<SimulatedNode, BlockVersion> versionsWithReadError = new HashMap<>();
 
     int lowestReplication;
 

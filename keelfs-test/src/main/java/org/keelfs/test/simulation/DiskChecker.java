@@ -283,7 +283,10 @@ final class DiskChecker {
         if (blockId != 0 && !reference.getFacts(blockId).damaged) {
             BlockFacts facts = reference.getFacts(blockId);
             int expectedCount = facts.lowestReplication >= 3 ? 2 : 1;
-            List<SimulatedNode> holders = findCurrentHolders(facts);
+            Set<SimulatedNode> holders = new LinkedHashSet<>(findCurrentHolders(facts));
+            cluster.storageMachines.stream()
+                    .filter(node -> reference.getVersion(blockId).equals(facts.versionsWithReadError.get(node)))
+                    .forEach(holders::add);
             check(holders.size() >= expectedCount, "I5: block %d was closed on %s only", blockId, holders);
         }
     }

@@ -103,6 +103,11 @@ final class StorageDamage {
         process.runtime().getWorkerPool("injected-read", 1).execute(() -> {
             try (ReplicaReader reader = process.store().openReader(facts.blockId, 0)) {
                 facts.neededRepair = true;
+                for (DiskReplica replica : disks.getReplicas(node, facts.blockId)) {
+                    if (replica.finalizedVersion() != null) {
+                        facts.versionsWithReadError.put(node, replica.finalizedVersion());
+                    }
+                }
                 node.getDisk().setFirstUnreadablePosition(DiskReplica.DATA_POSITION);
                 reader.verifyRange(0, Long.MAX_VALUE);
             } catch (IOException e) {
