@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.hadoop.fs.FileSystem;
@@ -38,6 +39,7 @@ import org.keelfs.core.net.Port;
 import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
+import org.keelfs.metadata.supervision.StorageSupervisor;
 
 /**
  * A cluster of processes on loopback, named {@code metadata-0}, {@code journal-0}, {@code storage-0} and so on. Its
@@ -210,13 +212,19 @@ public final class LocalCluster implements AutoCloseable {
         for (NodeProcess node : getNodes(names)) {
             node.sendSignal("STOP");
             node.waitForState(NodeProcess.State.PAUSED);
+            node.markPaused(true);
         }
     }
 
-    /** Sends SIGCONT. */
+    /** Sends SIGCONT. A storage node that has been killed because it hung is started again. */
     public void resume(String... names) throws IOException {
         for (NodeProcess node : getNodes(names)) {
-            node.sendSignal("CONT");
+            if (node.getKind() == NodeKind.STORAGE_NODE && node.isMarkedPaused()) {
+                resumeOrReplace(node);
+            } else {
+                node.sendSignal("CONT");
+            }
+            node.markPaused(false);
         }
     }
 
@@ -317,11 +325,30 @@ public final class LocalCluster implements AutoCloseable {
         if (node.getKind() == NodeKind.METADATA_SERVER) {
             command.add("--behind-router");
         }
+        if (node.getKind() == NodeKind.STORAGE_NODE
+                && !getConfiguration().getEntries().containsKey(NodeSettings.KILL_IF_HUNG.name())) {
+            command.add("--set=" + NodeSettings.KILL_IF_HUNG.name() + "=true");
+        }
         settingsByNodeName
                 .getOrDefault(node.getName(), Map.of())
                 .forEach((key, value) -> command.add("--set=" + key + "=" + value));
         Files.createDirectories(node.getDirectory());
         node.start(command);
+    }
+
+    private void resumeOrReplace(NodeProcess node) throws IOException {
+        try {
+            node.sendSignal("CONT");
+        } catch (IOException e) {
+            if (node.getState() != NodeProcess.State.STOPPED) {
+                throw e;
+            }
+        }
+        // A probe that has just failed leads to a kill at the supervisor's next check.
+        LockSupport.parkNanos(StorageSupervisor.CHECK_INTERVAL.multipliedBy(3).toNanos());
+        if (node.getState() == NodeProcess.State.STOPPED) {
+            startNode(node);
+        }
     }
 
     private static void killNodes(List<NodeProcess> nodes) throws IOException {

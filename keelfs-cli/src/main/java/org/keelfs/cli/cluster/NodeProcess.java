@@ -25,6 +25,7 @@ public final class NodeProcess {
     }
 
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(60);
+    private static final String PAUSE_MARKER = "node.paused";
 
     private final NodeKind kind;
     private final String name;
@@ -80,6 +81,7 @@ public final class NodeProcess {
     }
 
     void start(List<String> command) throws IOException {
+        markPaused(false);
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(directory.toFile())
                 .redirectInput(new File("/dev/null"))
@@ -95,6 +97,7 @@ public final class NodeProcess {
 
     /** Sends SIGKILL, if the process exists, and does not wait. */
     void sendKill() throws IOException {
+        markPaused(false);
         findPid().ifPresent(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
     }
 
@@ -106,6 +109,19 @@ public final class NodeProcess {
     /** Returns whether the node has been started since {@link #deletePidFile}, even if it has been killed since. */
     boolean hasPidFile() {
         return Files.exists(getPidFile());
+    }
+
+    /** Returns whether the process was last paused, and not resumed or killed, through this class. */
+    boolean isMarkedPaused() {
+        return Files.exists(directory.resolve(PAUSE_MARKER));
+    }
+
+    void markPaused(boolean paused) throws IOException {
+        if (paused) {
+            Files.writeString(directory.resolve(PAUSE_MARKER), "");
+        } else {
+            Files.deleteIfExists(directory.resolve(PAUSE_MARKER));
+        }
     }
 
     void deletePidFile() throws IOException {

@@ -52,7 +52,14 @@ public final class NodeSettings {
                     + " compiled it before a failover. The default takes about 20 s of processor time. A local cluster"
                     + " sets 0.");
 
-    static final List<ConfigKey<?>> KEYS = List.of(RACK_FILE, DIRECTORY, VOLUMES, WARM_UP_ROUNDS);
+    public static final ConfigKey<Boolean> KILL_IF_HUNG = ConfigKey.ofBoolean(
+            "storage.kill-if-hung",
+            false,
+            "Lets the active metadata server kill this storage process if it hangs, which frees its clients within 3 s"
+                    + " instead of minutes. It is off because something must then restart the node; the systemd unit and"
+                    + " a local cluster turn it on (journal/0441-hung-storage-processes.md).");
+
+    static final List<ConfigKey<?>> KEYS = List.of(RACK_FILE, DIRECTORY, VOLUMES, KILL_IF_HUNG, WARM_UP_ROUNDS);
 
     private NodeSettings() {}
 

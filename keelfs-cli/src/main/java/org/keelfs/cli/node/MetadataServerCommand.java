@@ -21,6 +21,7 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.Port;
 import org.keelfs.core.netty.NettyTransport;
 import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.core.supervision.SocketProcessControl;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.hdfs.link.RouterListener;
 import org.keelfs.hdfs.namenode.NameNodeProtocols;
@@ -35,6 +36,7 @@ import org.keelfs.metadata.server.ServerContext;
 import org.keelfs.metadata.server.ServiceStateWatcher;
 import org.keelfs.metadata.server.StartTimeline;
 import org.keelfs.metadata.server.StartTimeline.Milestone;
+import org.keelfs.metadata.server.StorageSupervision;
 import org.keelfs.metadata.table.NativeTableMemory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +50,7 @@ public final class MetadataServerCommand extends NodeCommand {
 
     private static final Duration ACTIVE_SEARCH_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration ACTION_TIMEOUT = Duration.ofMinutes(10);
+    private static final int PROBE_THREAD_COUNT = 32;
 
     @Option(
             names = "--behind-router",
@@ -95,6 +98,11 @@ public final class MetadataServerCommand extends NodeCommand {
         RouterListener routers =
                 new RouterListener(rpcEventLoops, context.getAddress().resolve(Port.ROUTER), configuration, rpcServer);
         ServiceStateWatcher.start(server, routers::publishState);
+        StorageSupervision.start(
+                server,
+                new SocketProcessControl(
+                        ClusterSecret.load(configuration),
+                        runtime.getWorkerPool("supervisor-probe", PROBE_THREAD_COUNT)));
         frontEnd.complete(rpcServer);
         rpcServer.closeListenerFirstOnExit();
         runtime.getWorkerPool("class-initializer", 1).execute(AotCache::initializeClasses);

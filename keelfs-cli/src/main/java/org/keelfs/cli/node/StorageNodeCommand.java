@@ -9,6 +9,7 @@ import org.keelfs.cli.http.StorageMonitor;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.core.supervision.KillSocket;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.hdfs.datanode.DataServices;
 import org.keelfs.hdfs.transfer.DataTransferServer;
@@ -43,6 +44,9 @@ public final class StorageNodeCommand extends NodeCommand {
         DataTransferServer.Listener dataPort =
                 services.listen(entry.address(), new ReplicaAccess(store, tokens, node.getReadGate()), node);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> services.drainWrites(node, dataPort), "drain-writes"));
+        if (configuration.get(NodeSettings.KILL_IF_HUNG)) {
+            KillSocket.open(entry.address(), ClusterSecret.load(configuration), node.getSessionId());
+        }
         HeapTrimmer.start(runtime.getEventLoop("control"));
         return new StorageMonitor(node, store, dataPort);
     }

@@ -7,8 +7,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.UnixChannel;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import org.keelfs.core.libc.Fcntl;
 
 /**
  * Linux's table of this process's file descriptors. The kernel closes the sockets of a dead process one at a time, from
@@ -23,8 +23,6 @@ public final class DescriptorTable {
     private static final int F_DUPFD_CLOEXEC = 1_030;
 
     private static final MethodHandle GETDTABLESIZE = findFunction("getdtablesize", FunctionDescriptor.of(JAVA_INT));
-    private static final MethodHandle FCNTL = findFunction(
-            "fcntl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT), Linker.Option.firstVariadicArg(2));
 
     private DescriptorTable() {}
 
@@ -37,8 +35,7 @@ public final class DescriptorTable {
         int duplicate;
         try {
             int lowestDescriptor = Math.min(TABLE_SIZE, (int) GETDTABLESIZE.invokeExact()) - MAX_DUPLICATE_COUNT;
-            duplicate =
-                    (int) FCNTL.invokeExact(((UnixChannel) channel).fd().intValue(), F_DUPFD_CLOEXEC, lowestDescriptor);
+            duplicate = Fcntl.call(((UnixChannel) channel).fd().intValue(), F_DUPFD_CLOEXEC, lowestDescriptor);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call fcntl for " + channel, e);
         }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
 import org.keelfs.metadata.checkpoint.DurableState;
@@ -146,6 +147,12 @@ public final class BlockTable implements DurableState {
     public long getLastIssuedStamp(long blockId) {
         Pipeline pipeline = pipelinesBySlot.get(BlockId.getSlot(blockId));
         return pipeline == null ? getStamp(blockId) : pipeline.lastIssuedStamp();
+    }
+
+    /** Returns the members of each open block. Thread-safe. */
+    public Stream<int[]> streamPipelines() {
+        return pipelinesBySlot.values().stream()
+                .map(pipeline -> pipeline.memberNodeIndexes().clone());
     }
 
     /** Returns the journaled pipeline members of an open block, in order, or none for a closed one. */

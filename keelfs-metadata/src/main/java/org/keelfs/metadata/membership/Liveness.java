@@ -49,8 +49,7 @@ public final class Liveness {
         return findHeartbeat(roster.getNode(nodeIndex).name());
     }
 
-    @Nullable
-    NodeHeartbeat findHeartbeat(String nodeName) {
+    public @Nullable NodeHeartbeat findHeartbeat(String nodeName) {
         return heartbeatsByName.get(nodeName);
     }
 

@@ -17,6 +17,7 @@ import org.keelfs.metadata.admin.FutureReplicaCounter;
 import org.keelfs.metadata.checkpoint.CheckpointScheduler;
 import org.keelfs.metadata.checkpoint.CheckpointStore;
 import org.keelfs.metadata.editlog.JournalEditLog;
+import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.safemode.SafeModeStatus.StartupPhase;
 import org.keelfs.metadata.server.CallDispatcher.Route;
@@ -105,6 +106,10 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     /** Returns whether this server had a journal majority when it was last active. */
     boolean hasQuorum() {
         return hasQuorum;
+    }
+
+    Liveness getLiveness() {
+        return standingServices.getLiveness();
     }
 
     ClusterStatus getClusterStatus() {

@@ -165,6 +165,11 @@ public final class StorageNode implements AutoCloseable {
                 .findFirst();
     }
 
+    /** Returns the random id of this process, which its heartbeats carry. */
+    public long getSessionId() {
+return reports.getSessionId();
+}
+
     /** Returns the clock by which block tokens expire on this node. */
     public Clock getTokenClock() {
         return tokenClock;

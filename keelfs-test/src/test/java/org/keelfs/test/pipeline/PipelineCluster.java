@@ -62,8 +62,13 @@ final class PipelineCluster implements AutoCloseable {
     private final AtomicInteger fileCount = new AtomicInteger();
 
     PipelineCluster(Path directory, Map<String, String> settings) throws IOException {
+        // A paused member stands for a dead machine, which nothing can kill.
         processes = LocalCluster.start(
-                directory, ClusterSpec.DEFAULT.withStorageNodes(5, 5).withSettings(settings));
+                directory,
+                ClusterSpec.DEFAULT
+                        .withStorageNodes(5, 5)
+                        .withSettings(Map.of("storage.kill-if-hung", "false"))
+                        .withSettings(settings));
         configuration = processes.createClientConfiguration();
         configuration.setInt("dfs.client.retry.window.base", 100);
         observer = new DFSClient(FileSystem.getDefaultUri(configuration), configuration);

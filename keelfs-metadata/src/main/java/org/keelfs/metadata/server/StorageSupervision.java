@@ -1,0 +1,58 @@
+package org.keelfs.metadata.server;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.keelfs.core.config.HeartbeatSettings;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.supervision.ProcessControl;
+import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.membership.NodeHeartbeat;
+import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.supervision.StorageSupervisor;
+import org.keelfs.metadata.supervision.StorageSupervisor.StorageProcess;
+
+/** Runs the {@link StorageSupervisor} on a thread of its own while the server is active and out of safe mode. */
+public record StorageSupervision(MetadataServer server, EventLoop loop, StorageSupervisor supervisor) {
+    /** Thread-safe. */
+    public static void start(MetadataServer server, ProcessControl control) {
+        ServerContext context = server.getContext();
+        new StorageSupervision(
+                        server,
+                        context.runtime().getEventLoop("supervisor"),
+                        new StorageSupervisor(control, context.configuration().get(HeartbeatSettings.INTERVAL)))
+                .scheduleCheck();
+    }
+
+    private void scheduleCheck() {
+        server.getContext().getApplyLoop().schedule(StorageSupervisor.CHECK_INTERVAL, () -> {
+            ServerInstance instance = server.getInstance();
+            MetadataState state = instance.getState();
+            Liveness liveness = instance.getLiveness();
+            boolean serving = instance.isActive()
+                    && instance.hasQuorum()
+                    && !state.safeMode().isOn();
+            loop.execute(() -> {
+                supervisor.checkProcesses(
+                        serving ? listProcesses(state.roster(), liveness) : List.of(), state.blocks()::streamPipelines);
+                scheduleCheck();
+            });
+        });
+    }
+
+    private static List<StorageProcess> listProcesses(Roster roster, Liveness liveness) {
+        List<StorageProcess> processes = new ArrayList<>();
+        for (RosterNode node : roster.getNodes()) {
+            NodeHeartbeat heartbeat = liveness.findHeartbeat(node.name());
+            if (heartbeat != null && heartbeat.connected()) {
+                processes.add(new StorageProcess(
+                        node.index(),
+                        node.name(),
+                        node.address(),
+                        heartbeat.message().getSessionId(),
+                        heartbeat.message().getSequence()));
+            }
+        }
+        return processes;
+    }
+}

@@ -1,0 +1,121 @@
+package org.keelfs.metadata.supervision;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.supervision.ProcessControl;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Kills a storage process that hangs, so that its sockets reset. Nothing else frees a default client that reads from it, or
+ * has it as the first member of a pipeline. A restart can cost more than a pause, so every doubt means no kill. Belongs to
+ * one event loop.
+ */
+public final class StorageSupervisor {
+    /** A connected storage process, as its latest heartbeat describes it. */
+    public record StorageProcess(
+            int nodeIndex, String name, NodeAddress address, long sessionId, long heartbeatSequence) {}
+
+    /** How often {@link #checkProcesses} must run. Silence is counted in checks, so a pause of this server is none. */
+    public static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+
+    static final Duration PROBE_TIMEOUT = Duration.ofMillis(1200);
+    static final Duration RATE_WINDOW = Duration.ofMinutes(1);
+    static final int MAX_KILLS_PER_WINDOW = 3;
+    /** If a larger share of the nodes is overdue, and more than one, they probably have a common cause. */
+    private static final double MAX_OVERDUE_SHARE = 0.01;
+
+    private static final Logger LOG = LoggerFactory.getLogger(StorageSupervisor.class);
+
+    private static final class Observation {
+        final StorageProcess process;
+        int silentCheckCount;
+
+        @Nullable
+        CompletableFuture<Boolean> probe;
+
+        Observation(StorageProcess process) {
+            this.process = process;
+        }
+    }
+
+    private final ProcessControl control;
+    private final long overdueCheckCount;
+    private final Queue<Long> killCheckNumbers = new ArrayDeque<>();
+    private Map<Integer, Observation> observationsByNode = Map.of();
+    private long checkNumber;
+
+    public StorageSupervisor(ProcessControl control, Duration heartbeatInterval) {
+        this.control = control;
+        overdueCheckCount = heartbeatInterval.dividedBy(CHECK_INTERVAL) + 2;
+    }
+
+    /** {@code pipelines} returns the node indexes of each open block's members. */
+    public void checkProcesses(List<StorageProcess> processes, Supplier<Stream<int[]>> pipelines) {
+        checkNumber++;
+        killCheckNumbers.removeIf(number -> checkNumber - number >= RATE_WINDOW.dividedBy(CHECK_INTERVAL));
+        List<Observation> overdue = observeHeartbeats(processes);
+        if (overdue.size() > Math.max(1, MAX_OVERDUE_SHARE * processes.size())) {
+            overdue.forEach(observation -> observation.probe = null);
+            return;
+        }
+        for (Observation observation : overdue) {
+            StorageProcess process = observation.process;
+            if (observation.probe == null) {
+                observation.probe = control.probeForHang(process.address(), PROBE_TIMEOUT);
+            } else if (observation.probe.isDone()) {
+                if (observation.probe.join()
+                        && killCheckNumbers.size() < MAX_KILLS_PER_WINDOW
+                        && pipelines.get().noneMatch(members -> dependsOnNode(members, process.nodeIndex()))) {
+                    LOG.warn(
+                            "Killing the process of {}: it sends no heartbeat, and its kernel accepts connections that it does not serve",
+                            process.name());
+                    killCheckNumbers.add(checkNumber);
+                    control.killProcess(process.address(), process.sessionId());
+                    // A process that ignores the request must not use up the rate limit.
+                    observation.probe = new CompletableFuture<>();
+                } else {
+                    observation.probe = null;
+                }
+            }
+        }
+    }
+
+    private List<Observation> observeHeartbeats(List<StorageProcess> processes) {
+        Map<Integer, Observation> observations = HashMap.newHashMap(processes.size());
+        for (StorageProcess process : processes) {
+            Observation observation = observationsByNode.get(process.nodeIndex());
+            if (observation != null && observation.process.equals(process)) {
+                observation.silentCheckCount++;
+            } else {
+                observation = new Observation(process);
+            }
+            observations.put(process.nodeIndex(), observation);
+        }
+        observationsByNode = observations;
+        return observations.values().stream()
+                .filter(observation -> observation.silentCheckCount >= overdueCheckCount)
+                .toList();
+    }
+
+    /** A pipeline continues with two running members, or with one if it has only two. */
+    private boolean dependsOnNode(int[] members, int nodeIndex) {
+        return Arrays.stream(members).anyMatch(member -> member == nodeIndex)
+                && Arrays.stream(members).filter(this::isRunning).count() < Math.clamp(members.length - 1L, 1, 2);
+    }
+
+    private boolean isRunning(int nodeIndex) {
+        Observation observation = observationsByNode.get(nodeIndex);
+        return observation != null && observation.silentCheckCount < overdueCheckCount;
+    }
+}

@@ -1,0 +1,103 @@
+package org.keelfs.metadata.supervision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.supervision.ProcessControl;
+import org.keelfs.metadata.supervision.StorageSupervisor.StorageProcess;
+
+class StorageSupervisorTest implements ProcessControl {
+    private final StorageSupervisor supervisor = new StorageSupervisor(this, Duration.ofSeconds(1));
+    private final long[] heartbeatSequences = new long[9];
+    private final Set<Integer> silentNodes = new HashSet<>();
+    private final List<int[]> pipelines = new ArrayList<>();
+    private final List<Integer> killedNodes = new ArrayList<>();
+    private boolean probeFindsHang = true;
+
+    @Test
+    void killsHungMemberOnceButNotBeforeItsHeartbeatIsOverdue() {
+        pipelines.add(new int[] {4, 5, 6});
+        silentNodes.add(4);
+
+        runChecks(Duration.ofSeconds(1));
+        assertThat(killedNodes).isEmpty();
+        runChecks(Duration.ofSeconds(30));
+
+        assertThat(killedNodes).containsExactly(4);
+    }
+
+    @Test
+    void sparesSilentNodeThatServesOrIsUnreachable() {
+        probeFindsHang = false;
+        silentNodes.add(4);
+
+        runChecks(Duration.ofSeconds(30));
+
+        assertThat(killedNodes).isEmpty();
+    }
+
+    @Test
+    void sparesLastMemberUntilItsBlockIsClosed() {
+        pipelines.add(new int[] {4});
+        silentNodes.add(4);
+
+        runChecks(Duration.ofSeconds(30));
+        assertThat(killedNodes).isEmpty();
+        pipelines.clear();
+        runChecks(Duration.ofSeconds(1));
+
+        assertThat(killedNodes).containsExactly(4);
+    }
+
+    @Test
+    void sparesNodesThatHangTogether() {
+        silentNodes.addAll(List.of(1, 2));
+
+        runChecks(Duration.ofSeconds(30));
+
+        assertThat(killedNodes).isEmpty();
+    }
+
+    @Test
+    void limitsRateOfKills() {
+        for (int nodeIndex = 0; nodeIndex < 6; nodeIndex++) {
+            silentNodes.clear();
+            silentNodes.add(nodeIndex);
+            runChecks(Duration.ofSeconds(5));
+        }
+        assertThat(killedNodes).containsExactly(0, 1, 2);
+
+        runChecks(StorageSupervisor.RATE_WINDOW);
+
+        assertThat(killedNodes).containsExactly(0, 1, 2, 5);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> probeForHang(NodeAddress address, Duration timeout) {
+        return CompletableFuture.completedFuture(probeFindsHang);
+    }
+
+    @Override
+    public void killProcess(NodeAddress address, long sessionId) {
+        killedNodes.add((int) sessionId);
+    }
+
+    private void runChecks(Duration duration) {
+        for (long count = duration.dividedBy(StorageSupervisor.CHECK_INTERVAL); count > 0; count--) {
+            List<StorageProcess> processes = new ArrayList<>();
+            for (int index = 0; index < heartbeatSequences.length; index++) {
+                heartbeatSequences[index] += silentNodes.contains(index) ? 0 : 1;
+                processes.add(new StorageProcess(
+                        index, "storage-" + index, new NodeAddress("host", 1000), index, heartbeatSequences[index]));
+            }
+            supervisor.checkProcesses(processes, pipelines::stream);
+        }
+    }
+}
