@@ -30,7 +30,6 @@ import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.rpc.RpcSettings;
 import org.keelfs.metadata.admin.ClusterAdminService;
 import org.keelfs.metadata.block.ReportWarmUp;
-import org.keelfs.metadata.namespace.access.UserDirectory;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.ServerContext;
 import org.keelfs.metadata.server.ServiceStateWatcher;
@@ -77,7 +76,6 @@ public final class MetadataServerCommand extends NodeCommand {
                 NodeSettings.getDirectory(configuration, name),
                 new BlockTokens(ClusterSecret.load(configuration), runtime.getClock(), configuration));
         MetadataServer server = startServer(context, () -> frontEnd.thenAccept(RpcServer::failPendingCalls));
-        UserDirectory users = new UserDirectory(configuration);
         List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
                 configuration,
                 AuditedClientService.addAuditLog(
@@ -87,8 +85,7 @@ public final class MetadataServerCommand extends NodeCommand {
                         runtime,
                         configuration.get(ClusterSettings.METADATA_SERVERS),
                         ACTIVE_SEARCH_TIMEOUT,
-                        ACTION_TIMEOUT),
-                user -> users.getUser(user).superuser());
+                        ACTION_TIMEOUT));
         EventLoopGroup rpcEventLoops = NettyTransport.createGroup(
                 "rpc", RpcSettings.getThreadCount(configuration, runtime.getProcessorCount()));
         InetSocketAddress rpcAddress = context.getAddress().resolve(Port.MAIN);

@@ -1,7 +1,8 @@
 package org.keelfs.hdfs.namenode;
 
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.apache.hadoop.ha.proto.HAServiceProtocolProtos.GetServiceStatusResponseProto;
 import org.apache.hadoop.ha.proto.HAServiceProtocolProtos.HAServiceStateProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DatanodeReportTypeProto;
@@ -16,6 +17,8 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetSaf
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.apache.hadoop.thirdparty.protobuf.Empty;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+import org.apache.hadoop.tools.proto.GetUserMappingsProtocolProtos.GetGroupsForUserRequestProto;
+import org.apache.hadoop.tools.proto.GetUserMappingsProtocolProtos.GetGroupsForUserResponseProto;
 import org.keelfs.core.net.Port;
 import org.keelfs.hdfs.rpc.RpcCall;
 import org.keelfs.hdfs.rpc.RpcProtocol;
@@ -31,6 +34,7 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.namespace.access.User;
 
 /**
  * The calls of Hadoop's dfsadmin and haadmin. dfsadmin sends an action to every server in turn, while KeelFS's actions
@@ -39,12 +43,12 @@ import org.keelfs.metadata.api.Reply;
 final class AdminCalls {
     private final AdminService localAdmin;
     private final AdminService clusterAdmin;
-    private final Predicate<String> superusers;
+    private final GroupResolver groups;
 
-    AdminCalls(AdminService localAdmin, AdminService clusterAdmin, Predicate<String> superusers) {
+    AdminCalls(AdminService localAdmin, AdminService clusterAdmin, GroupResolver groups) {
         this.localAdmin = localAdmin;
         this.clusterAdmin = clusterAdmin;
-        this.superusers = superusers;
+        this.groups = groups;
     }
 
     void addMethods(RpcProtocol protocol) {
@@ -56,9 +60,15 @@ final class AdminCalls {
                         "getFsReplicatedBlockStats",
                         Empty.parser(),
                         (call, request) -> queryActive(call, false, AdminCalls::encodeBlockStats))
-                .addMethod("getDatanodeReport", GetDatanodeReportRequestProto.parser(), this::getDatanodeReport)
+                .addMethod(
+                        "getDatanodeReport",
+                        GetDatanodeReportRequestProto.parser(),
+                        (call, request) -> runIfSuperuser(call, () -> getDatanodeReport(call, request)))
                 .addMethod("setSafeMode", SetSafeModeRequestProto.parser(), this::setSafeMode)
-                .addMethod("saveNamespace", Empty.parser(), (call, request) -> saveNamespace(call))
+                .addMethod(
+                        "saveNamespace",
+                        Empty.parser(),
+                        (call, request) -> runIfSuperuser(call, () -> saveNamespace(call)))
                 .addMethod(
                         "getHAServiceState",
                         Empty.parser(),
@@ -86,10 +96,32 @@ final class AdminCalls {
                                         .build()));
     }
 
+    RpcProtocol createGroupRefreshProtocol() {
+        return new RpcProtocol("org.apache.hadoop.security.RefreshUserMappingsProtocol")
+                .addMethod(
+                        "refreshUserToGroupsMappings",
+                        Empty.parser(),
+                        (call, request) -> runIfSuperuser(call, () -> {
+                            groups.invalidateGroups();
+                            call.respond(Empty::getDefaultInstance);
+                        }));
+    }
+
+    RpcProtocol createGroupQueryProtocol() {
+        return new RpcProtocol("org.apache.hadoop.tools.GetUserMappingsProtocol")
+                .addMethod(
+                        "getGroupsForUser",
+                        GetGroupsForUserRequestProto.parser(),
+                        (call, request) -> resolveUser(
+                                call,
+                                request.getUser(),
+                                user -> call.respond(() -> GetGroupsForUserResponseProto.newBuilder()
+                                        .addAllGroups(new TreeSet<>(user.groups()))
+                                        .build())));
+    }
+
     private void getDatanodeReport(RpcCall call, GetDatanodeReportRequestProto request) {
-        if (!checkSuperuser(call)) {
-            return;
-        }
+
         queryActive(
                 call,
                 true,
@@ -110,45 +142,54 @@ final class AdminCalls {
                     queryLocal(call, status -> encodeSafeMode(status.getSafeMode()));
                 }
             }
-            case SAFEMODE_ENTER -> changeSafeMode(call, SafeModeRequest.Action.ENTER);
+            case SAFEMODE_ENTER -> runIfSuperuser(call, () -> changeSafeMode(call, SafeModeRequest.Action.ENTER));
             // Unlike in HDFS, forceExit does not override a rollback: that needs a reason and a confirmation.
-            case SAFEMODE_LEAVE, SAFEMODE_FORCE_EXIT -> changeSafeMode(call, SafeModeRequest.Action.LEAVE);
+            case SAFEMODE_LEAVE, SAFEMODE_FORCE_EXIT ->
+                runIfSuperuser(call, () -> changeSafeMode(call, SafeModeRequest.Action.LEAVE));
         }
     }
 
     private void changeSafeMode(RpcCall call, SafeModeRequest.Action action) {
-        if (checkSuperuser(call)) {
-            clusterAdmin.submit(
-                    createOperator(call),
-                    AdminOperation.SAFE_MODE,
-                    SafeModeRequest.newBuilder().setAction(action).build(),
-                    RpcReply.ofMessage(call, result -> encodeSafeMode(action == SafeModeRequest.Action.ENTER)));
-        }
+
+        clusterAdmin.submit(
+                createOperator(call),
+                AdminOperation.SAFE_MODE,
+                SafeModeRequest.newBuilder().setAction(action).build(),
+                RpcReply.ofMessage(call, result -> encodeSafeMode(action == SafeModeRequest.Action.ENTER)));
     }
 
     private void saveNamespace(RpcCall call) {
-        if (checkSuperuser(call)) {
-            clusterAdmin.submit(
-                    createOperator(call),
-                    AdminOperation.CHECKPOINT,
-                    com.google.protobuf.Empty.getDefaultInstance(),
-                    RpcReply.ofMessage(
-                            call,
-                            result -> SaveNamespaceResponseProto.newBuilder()
-                                    .setSaved(true)
-                                    .build()));
-        }
+
+        clusterAdmin.submit(
+                createOperator(call),
+                AdminOperation.CHECKPOINT,
+                com.google.protobuf.Empty.getDefaultInstance(),
+                RpcReply.ofMessage(
+                        call,
+                        result -> SaveNamespaceResponseProto.newBuilder()
+                                .setSaved(true)
+                                .build()));
     }
 
-    /** Returns whether the caller is a superuser, and fails the call if not. */
-    private boolean checkSuperuser(RpcCall call) {
-        boolean allowed = superusers.test(call.getUser());
-        if (!allowed) {
-            call.fail(
-                    ExceptionClassNames.getClassName(ErrorKind.ACCESS_DENIED),
-                    "Access denied for user " + call.getUser() + ": the call needs a superuser");
-        }
-        return allowed;
+    /** Runs {@code action} if the caller is a superuser, and fails the call if not. */
+    private void runIfSuperuser(RpcCall call, Runnable action) {
+        resolveUser(call, call.getUser(), user -> {
+            if (user.superuser()) {
+                action.run();
+            } else {
+                call.fail(
+                        ExceptionClassNames.getClassName(ErrorKind.ACCESS_DENIED),
+                        "Access denied for user " + call.getUser() + ": the call needs a superuser");
+            }
+        });
+    }
+
+    private void resolveUser(RpcCall call, String name, Consumer<User> onSuccess) {
+        groups.resolveUser(
+                name,
+                error -> call.fail(
+                        ExceptionClassNames.getClassName(error.getKind()), String.valueOf(error.getMessage())),
+                onSuccess);
     }
 
     private static Operator createOperator(RpcCall call) {

@@ -21,6 +21,10 @@ public final class ExceptionClassNames {
             case INVALID_ARGUMENT -> HADOOP + "HadoopIllegalArgumentException";
             case ACCESS_DENIED -> HADOOP + "security.AccessControlException";
             case NAME_TOO_LONG -> HADOOP + "hdfs.protocol.FSLimitException$PathComponentTooLongException";
+            case INVALID_ACL -> HADOOP + "hdfs.protocol.AclException";
+            case NAME_QUOTA_EXCEEDED -> HADOOP + "hdfs.protocol.NSQuotaExceededException";
+            case SPACE_QUOTA_EXCEEDED -> HADOOP + "hdfs.protocol.DSQuotaExceededException";
+            case NOT_DIRECTORY -> HADOOP + "fs.PathIsNotDirectoryException";
             case XATTR_NOT_FOUND -> HADOOP + "hdfs.protocol.XAttrNotFoundException";
             case ALREADY_BEING_CREATED -> HADOOP + "hdfs.protocol.AlreadyBeingCreatedException";
             case RECOVERY_IN_PROGRESS -> HADOOP + "hdfs.protocol.RecoveryInProgressException";

@@ -1,7 +1,6 @@
 package org.keelfs.hdfs.namenode;
 
 import java.util.List;
-import java.util.function.Predicate;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetEnclosingRootResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetFsECBlockGroupStatsResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetServerDefaultsResponseProto;
@@ -13,6 +12,7 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.metadata.admin.AdminService;
 import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.namespace.NamespaceSettings;
 
 /** Assembles the Hadoop protocols of a metadata server. */
 public final class NameNodeProtocols {
@@ -23,22 +23,26 @@ public final class NameNodeProtocols {
     private NameNodeProtocols() {}
 
     /**
-     * Returns ClientProtocol and HAServiceProtocol.
+     * Returns ClientProtocol, HAServiceProtocol and the two protocols for groups.
      *
      * @param localAdmin this server's admin service
      * @param clusterAdmin reaches the active server, whichever it is
-     * @param superusers tells whether a user name is a superuser's; called on network threads
+     *
      */
     public static List<RpcProtocol> createProtocols(
             Configuration configuration,
             ClientService clientService,
             AdminService localAdmin,
-            AdminService clusterAdmin,
-            Predicate<String> superusers) {
-        RpcProtocol clientProtocol = createFileSystemProtocol(configuration, clientService);
-        AdminCalls adminCalls = new AdminCalls(localAdmin, clusterAdmin, superusers);
+            AdminService clusterAdmin) {
+        GroupResolver groups = new GroupResolver(configuration);
+        RpcProtocol clientProtocol = createFileSystemProtocol(configuration, groups.wrapService(clientService));
+        AdminCalls adminCalls = new AdminCalls(localAdmin, clusterAdmin, groups);
         adminCalls.addMethods(clientProtocol);
-        return List.of(clientProtocol, adminCalls.createHighAvailabilityProtocol());
+        return List.of(
+                clientProtocol,
+                adminCalls.createHighAvailabilityProtocol(),
+                adminCalls.createGroupRefreshProtocol(),
+                adminCalls.createGroupQueryProtocol());
     }
 
     /** Returns ClientProtocol without its administrative calls. */
@@ -49,6 +53,7 @@ public final class NameNodeProtocols {
         new ReadCalls(router, encoder).addMethods();
         new WriteCalls(router, encoder).addMethods();
         new NamespaceCalls(router).addMethods();
+        new AclCalls(router).addMethods();
         addConstantMethods(router, configuration);
         return clientProtocol;
     }
@@ -64,6 +69,11 @@ public final class NameNodeProtocols {
                                 .setChecksumType(ChecksumTypeProto.CHECKSUM_CRC32C)
                                 .setWritePacketSize(WRITE_PACKET_BYTES)
                                 .setFileBufferSize(FILE_BUFFER_BYTES)
+                                .setTrashInterval(Math.ceilDiv(
+                                        configuration
+                                                .get(NamespaceSettings.TRASH_RETENTION)
+                                                .toMillis(),
+                                        60_000))
                                 // An empty URI tells the client that there is no key provider.
                                 .setKeyProviderUri(""))
                         .build());

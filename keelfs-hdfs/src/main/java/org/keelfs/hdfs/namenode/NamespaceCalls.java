@@ -12,6 +12,7 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Rename
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.RenameResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetOwnerRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetPermissionRequestProto;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetQuotaRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetReplicationRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetReplicationResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetTimesRequestProto;
@@ -46,7 +47,10 @@ final class NamespaceCalls {
                 "mkdirs",
                 MkdirsRequestProto.parser(),
                 request -> new ClientRequest.Mkdirs(
-                        request.getSrc(), request.getMasked().getPerm(), request.getCreateParent()),
+                        request.getSrc(),
+                        request.getMasked().getPerm(),
+                        (request.hasUnmasked() ? request.getUnmasked() : request.getMasked()).getPerm(),
+                        request.getCreateParent()),
                 result -> MkdirsResponseProto.newBuilder().setResult(result).build());
         router.addMethod(
                 "rename",
@@ -70,6 +74,7 @@ final class NamespaceCalls {
     }
 
     private void addAttributeMethods() {
+        router.addVoidMethod("setQuota", SetQuotaRequestProto.parser(), NamespaceCalls::decodeSetQuota);
         router.addVoidMethod(
                 "setPermission",
                 SetPermissionRequestProto.parser(),
@@ -126,6 +131,14 @@ final class NamespaceCalls {
                 attributes -> ListXAttrsResponseProto.newBuilder()
                         .addAllXAttrs(encodeAttributes(attributes))
                         .build());
+    }
+
+    private static ClientRequest.SetQuota decodeSetQuota(SetQuotaRequestProto request) {
+        if (request.hasStorageType()) {
+            throw new IllegalArgumentException("KeelFS has no quotas by storage type, got " + request.getStorageType());
+        }
+        return new ClientRequest.SetQuota(
+                request.getPath(), request.getNamespaceQuota(), request.getStoragespaceQuota());
     }
 
     private static @Nullable String convertEmptyToNull(String text) {

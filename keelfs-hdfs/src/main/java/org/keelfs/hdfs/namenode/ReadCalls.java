@@ -36,7 +36,6 @@ import org.keelfs.metadata.api.OpenFileListing;
 
 /** The calls of ClientNamenodeProtocol that read the namespace. */
 final class ReadCalls {
-    private static final long NO_QUOTA = -1;
 
     private final CallRouter router;
     private final ResultEncoder encoder;
@@ -146,8 +145,8 @@ final class ReadCalls {
                         .setFileCount(summary.fileCount())
                         .setDirectoryCount(summary.directoryCount())
                         .setSpaceConsumed(summary.spaceConsumed())
-                        .setQuota(NO_QUOTA)
-                        .setSpaceQuota(NO_QUOTA))
+                        .setQuota(summary.quota().nameCount())
+                        .setSpaceQuota(summary.quota().spaceBytes()))
                 .build();
     }
 
@@ -156,8 +155,8 @@ final class ReadCalls {
                 .setUsage(QuotaUsageProto.newBuilder()
                         .setFileAndDirectoryCount(summary.fileCount() + summary.directoryCount())
                         .setSpaceConsumed(summary.spaceConsumed())
-                        .setQuota(NO_QUOTA)
-                        .setSpaceQuota(NO_QUOTA))
+                        .setQuota(summary.quota().nameCount())
+                        .setSpaceQuota(summary.quota().spaceBytes()))
                 .build();
     }
 

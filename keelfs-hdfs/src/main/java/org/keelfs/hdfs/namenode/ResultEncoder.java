@@ -27,6 +27,9 @@ import org.keelfs.metadata.api.NodeLocation;
 final class ResultEncoder {
     private static final byte[] EMPTY = {};
 
+    /** Where clients before Hadoop 3 expect the flag. */
+    private static final int ACL_PERMISSION_BIT = 1 << 12;
+
     @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
     private record EncodedNode(NodeLocation location, byte[] info) {}
 
@@ -65,7 +68,8 @@ final class ResultEncoder {
         output.writeBytes(HdfsFileStatusProto.PATH_FIELD_NUMBER, status.name());
         output.writeInteger(HdfsFileStatusProto.LENGTH_FIELD_NUMBER, status.length());
         int permission = output.beginMessage(HdfsFileStatusProto.PERMISSION_FIELD_NUMBER);
-        output.writeInteger(FsPermissionProto.PERM_FIELD_NUMBER, status.permission());
+        output.writeInteger(
+                FsPermissionProto.PERM_FIELD_NUMBER, status.permission() | (status.hasAcl() ? ACL_PERMISSION_BIT : 0));
         output.endMessage(permission);
         output.writeString(HdfsFileStatusProto.OWNER_FIELD_NUMBER, status.owner());
         output.writeString(HdfsFileStatusProto.GROUP_FIELD_NUMBER, status.group());
@@ -78,6 +82,9 @@ final class ResultEncoder {
         }
         output.writeInteger(HdfsFileStatusProto.FILEID_FIELD_NUMBER, status.fileId());
         output.writeInteger(HdfsFileStatusProto.CHILDRENNUM_FIELD_NUMBER, status.childCount());
+        if (status.hasAcl()) {
+            output.writeInteger(HdfsFileStatusProto.FLAGS_FIELD_NUMBER, HdfsFileStatusProto.Flags.HAS_ACL_VALUE);
+        }
         output.endMessage(message);
     }
 

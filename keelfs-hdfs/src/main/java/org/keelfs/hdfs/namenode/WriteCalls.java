@@ -159,6 +159,7 @@ final class WriteCalls {
         return new ClientRequest.Create(
                 request.getSrc(),
                 request.getMasked().getPerm(),
+                (request.hasUnmasked() ? request.getUnmasked() : request.getMasked()).getPerm(),
                 request.getClientName(),
                 (request.getCreateFlag() & CreateFlagProto.CREATE_VALUE) != 0,
                 (request.getCreateFlag() & CreateFlagProto.OVERWRITE_VALUE) != 0,

@@ -45,6 +45,7 @@ import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.namespace.NamespaceSettings;
 
 @Timeout(120)
 class NameNodeProtocolsTest {
@@ -81,7 +82,10 @@ class NameNodeProtocolsTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 configuration,
                 NameNodeProtocols.createProtocols(
-                        configuration, clientService, adminService, adminService, "root"::equals));
+                        configuration.with(NamespaceSettings.SUPERUSER, "root"),
+                        clientService,
+                        adminService,
+                        adminService));
         client = new RawRpcClient(server.getAddress()).sendHandshake("ana");
     }
 

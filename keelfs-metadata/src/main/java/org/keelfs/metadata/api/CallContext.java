@@ -1,5 +1,7 @@
 package org.keelfs.metadata.api;
 
+import java.util.Set;
+
 /**
  * Who sent a call, and the identity by which a retry of it is recognized.
  *
@@ -9,9 +11,20 @@ package org.keelfs.metadata.api;
  * @param callId the client's call number, which a retry repeats
  * @param retryCount the number of earlier attempts, or a negative value if the client does not say
  * @param clientHost the client's IP address, used for replica placement and ordering
+ * @param groups the user's groups according to {@code security.group-source}
  */
 public record CallContext(
-        String user, long clientIdHigh, long clientIdLow, int callId, int retryCount, String clientHost) {
+        String user,
+        long clientIdHigh,
+        long clientIdLow,
+        int callId,
+        int retryCount,
+        String clientHost,
+        Set<String> groups) {
+    public CallContext(
+            String user, long clientIdHigh, long clientIdLow, int callId, int retryCount, String clientHost) {
+        this(user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, Set.of());
+    }
 
     /** Returns whether a retry of this call can be told from a new call. */
     public boolean hasCallIdentity() {
@@ -19,6 +32,10 @@ public record CallContext(
     }
 
     public CallContext withClientHost(String newClientHost) {
-        return new CallContext(user, clientIdHigh, clientIdLow, callId, retryCount, newClientHost);
+        return new CallContext(user, clientIdHigh, clientIdLow, callId, retryCount, newClientHost, groups);
+    }
+
+    public CallContext withGroups(Set<String> newGroups) {
+        return new CallContext(user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, newGroups);
     }
 }

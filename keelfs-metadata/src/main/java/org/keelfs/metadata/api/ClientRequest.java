@@ -43,7 +43,7 @@ public sealed interface ClientRequest<R> {
         }
     }
 
-    /** Also serves {@code getQuotaUsage}: there are no quotas. */
+    /** Also serves {@code getQuotaUsage}. */
     record GetContentSummary(String path) implements Query<ContentSummary> {}
 
     record GetPreferredBlockSize(String path) implements Query<Long> {}
@@ -56,6 +56,8 @@ public sealed interface ClientRequest<R> {
     /** Returns the attributes in {@code names}, or all if it is empty. Also serves {@code listXAttrs}. */
     record GetXAttrs(String path, List<ExtendedAttribute> names) implements Query<List<ExtendedAttribute>> {}
 
+    record GetAclStatus(String path) implements Query<AclStatus> {}
+
     record ListOpenFiles(long previousFileId, String pathPrefix) implements Query<OpenFileListing> {}
 
     record RenewLease(String clientName) implements Query<Done> {}
@@ -66,17 +68,31 @@ public sealed interface ClientRequest<R> {
         public record BadBlock(BlockVersion block, List<String> nodes) {}
     }
 
-    /** {@code create} and {@code overwrite} are the flags that allow a missing and an existing file. */
+    /** {@code create} and {@code overwrite} are the flags that allow a missing and an existing file. {@code unmaskedPermission} is {@code permission} before the umask, which a default ACL replaces. */
     record Create(
             String path,
             int permission,
+            int unmaskedPermission,
             String clientName,
             boolean create,
             boolean overwrite,
             boolean createParent,
             int replication,
             long blockSize)
-            implements Change<FileStatus> {}
+            implements Change<FileStatus> {
+        /** Creates the request of a client without a umask. */
+        public Create(
+                String path,
+                int permission,
+                String clientName,
+                boolean create,
+                boolean overwrite,
+                boolean createParent,
+                int replication,
+                long blockSize) {
+            this(path, permission, permission, clientName, create, overwrite, createParent, replication, blockSize);
+        }
+    }
 
     record Append(String path, String clientName, boolean newBlock) implements Change<AppendResult> {}
 
@@ -124,7 +140,12 @@ public sealed interface ClientRequest<R> {
 
     record Concat(String targetPath, List<String> sourcePaths) implements VoidChange {}
 
-    record Mkdirs(String path, int permission, boolean createParent) implements BooleanChange {}
+    record Mkdirs(String path, int permission, int unmaskedPermission, boolean createParent) implements BooleanChange {
+        /** Creates the request of a client without a umask. */
+        public Mkdirs(String path, int permission, boolean createParent) {
+            this(path, permission, permission, createParent);
+        }
+    }
 
     /** The rename of {@code FileSystem}: moves into an existing directory, and returns false on most errors. */
     record Rename(String sourcePath, String targetPath) implements BooleanChange {}
@@ -150,4 +171,20 @@ public sealed interface ClientRequest<R> {
     record SetXAttr(String path, ExtendedAttribute attribute, boolean create, boolean replace) implements VoidChange {}
 
     record RemoveXAttr(String path, ExtendedAttribute attribute) implements VoidChange {}
+
+    /** Each limit is {@link Quota#UNLIMITED}, {@link #UNCHANGED} or at least 0. */
+    record SetQuota(String path, long nameCount, long spaceBytes) implements VoidChange {
+        public static final long UNCHANGED = Long.MAX_VALUE;
+    }
+
+    record ChangeAcl(String path, Operation operation, List<AclEntry> entries) implements VoidChange {
+        /** What happens to the ACL. The last two take no {@code entries}. */
+        public enum Operation {
+            REPLACE,
+            MODIFY_ENTRIES,
+            REMOVE_ENTRIES,
+            REMOVE_DEFAULT,
+            REMOVE_ALL
+        }
+    }
 }

@@ -5,4 +5,4 @@ package org.keelfs.metadata.api;
  *
  * @param spaceConsumed the bytes of all replicas that the files should have
  */
-public record ContentSummary(long length, long fileCount, long directoryCount, long spaceConsumed) {}
+public record ContentSummary(long length, long fileCount, long directoryCount, long spaceConsumed, Quota quota) {}

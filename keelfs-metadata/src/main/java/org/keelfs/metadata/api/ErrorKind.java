@@ -24,6 +24,14 @@ public enum ErrorKind {
     NAME_TOO_LONG,
     /** {@code hdfs.protocol.XAttrNotFoundException}. */
     XATTR_NOT_FOUND,
+    /** {@code hdfs.protocol.AclException}. */
+    INVALID_ACL,
+    /** {@code hdfs.protocol.NSQuotaExceededException}. */
+    NAME_QUOTA_EXCEEDED,
+    /** {@code hdfs.protocol.DSQuotaExceededException}. */
+    SPACE_QUOTA_EXCEEDED,
+    /** {@code fs.PathIsNotDirectoryException}. */
+    NOT_DIRECTORY,
     /** {@code hdfs.protocol.AlreadyBeingCreatedException}. */
     ALREADY_BEING_CREATED,
     /** {@code hdfs.protocol.RecoveryInProgressException}. */

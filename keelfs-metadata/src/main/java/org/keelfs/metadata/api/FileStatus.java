@@ -20,6 +20,7 @@ public record FileStatus(
         long modificationTime,
         long accessTime,
         int permission,
+        boolean hasAcl,
         String owner,
         String group,
         int childCount,

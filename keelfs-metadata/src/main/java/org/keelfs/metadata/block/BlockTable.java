@@ -180,13 +180,39 @@ public final class BlockTable implements DurableState {
         return nextSlot == 0 ? NO_BLOCK : rows.getBlockId(nextSlot);
     }
 
+    /** Returns the id that the next {@link #allocate} issues. */
+    public long peekNextBlockId() {
+        int slot = firstFreeSlot != 0 ? firstFreeSlot : slotCount;
+        return BlockId.of(slot, getNextReuseCount(slot));
+    }
+
+    /** Makes the next {@link #allocate} issue {@code blockId}, whatever the order of the free slots. */
+    public void selectNextBlockId(long blockId) {
+        int slot = BlockId.getSlot(blockId);
+        if (peekNextBlockId() != blockId && slot > 0 && slot < rows.getCapacity()) {
+            for (int unusedSlot = slotCount; unusedSlot <= slot; unusedSlot++) {
+                addFreeSlot(unusedSlot);
+                slotCount = unusedSlot + 1;
+            }
+            // Rotates the queue at most once.
+            for (int endSlot = lastFreeSlot;
+                    firstFreeSlot != 0 && firstFreeSlot != slot && firstFreeSlot != endSlot; ) {
+                int skippedSlot = takeFreeSlot();
+                rows.setNextSlot(skippedSlot, 0);
+                addFreeSlot(skippedSlot);
+            }
+        }
+        if (peekNextBlockId() != blockId) {
+            throw new IllegalStateException("block id " + blockId + " is not the next id of a free slot");
+        }
+    }
+
     /** Creates an open, empty block with a new stamp, which follows {@code previousBlockId} unless that is none. */
     public long allocate(int ownerInodeSlot, int replication, long previousBlockId, int[] memberNodeIndexes) {
         int slot = takeFreeSlot();
-        int reuseCount = rows.getState(slot) == BlockRows.UNUSED ? 0 : rows.getReuseCount(slot) + 1;
         beginRowChange(slot);
         long stamp = stamps.issueStamp();
-        rows.setReuseCount(slot, Math.max(reuseCount, stamps.getIncarnation() << REUSE_BITS));
+        rows.setReuseCount(slot, getNextReuseCount(slot));
         rows.setVersion(slot, BlockRows.OPEN, stamp, 0);
         rows.setReplication(slot, replication);
         rows.setOwner(slot, ownerInodeSlot);
@@ -401,6 +427,11 @@ public final class BlockTable implements DurableState {
     private void setVersion(int slot, int state, long stamp, long length) {
         expectedBlockCount += (state == BlockRows.CLOSED ? 1 : 0) - (rows.isExpected(slot) ? 1 : 0);
         rows.setVersion(slot, state, stamp, length);
+    }
+
+    private int getNextReuseCount(int slot) {
+        int reuseCount = rows.getState(slot) == BlockRows.UNUSED ? 0 : rows.getReuseCount(slot) + 1;
+        return Math.max(reuseCount, stamps.getIncarnation() << REUSE_BITS);
     }
 
     private int takeFreeSlot() {

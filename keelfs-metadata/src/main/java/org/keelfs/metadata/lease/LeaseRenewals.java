@@ -1,7 +1,7 @@
 package org.keelfs.metadata.lease;
 
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.metadata.lease.proto.Lease;
 
@@ -11,19 +11,20 @@ public final class LeaseRenewals {
     private final Clock clock;
     private final long softLimitNanos;
     private final long hardLimitNanos;
-    private final Object2LongOpenHashMap<String> renewalNanosByClient = new Object2LongOpenHashMap<>();
+    private final long startNanos;
 
     public LeaseRenewals(LeaseTable leases, Clock clock, Duration softLimit, Duration hardLimit) {
         this.leases = leases;
         this.clock = clock;
         this.softLimitNanos = softLimit.toNanos();
         this.hardLimitNanos = hardLimit.toNanos();
-        renewalNanosByClient.defaultReturnValue(clock.nowNanos());
+        this.startNanos = clock.nowNanos();
     }
 
     public void renewLeases(String clientName) {
-        if (leases.isHolder(clientName)) {
-            renewalNanosByClient.put(clientName, clock.nowNanos());
+        LeaseTable.Holder holder = leases.findHolder(clientName);
+        if (holder != null) {
+            holder.renewalNanos = OptionalLong.of(clock.nowNanos());
         }
     }
 
@@ -37,12 +38,9 @@ public final class LeaseRenewals {
         return getAgeNanos(lease) > hardLimitNanos;
     }
 
-    /** Removes the clients that hold no lease any more. */
-    public void removeFormerHolders() {
-        renewalNanosByClient.keySet().removeIf(clientName -> !leases.isHolder(clientName));
-    }
-
     private long getAgeNanos(Lease lease) {
-        return clock.nowNanos() - renewalNanosByClient.getLong(lease.getClientName());
+        LeaseTable.Holder holder = leases.findHolder(lease.getClientName());
+        long renewalNanos = holder == null ? startNanos : holder.renewalNanos.orElse(startNanos);
+        return Math.min(clock.nowNanos() - startNanos, clock.nowNanos() - renewalNanos);
     }
 }

@@ -43,6 +43,7 @@ interface EditTargets {
             case TRUNCATE -> onChange(edit.getTruncate().getInode());
             case SET_ATTRIBUTES -> onChange(edit.getSetAttributes().getInode());
             case SET_REPLICATION -> onChange(edit.getSetReplication().getInode());
+            case UPDATE_XATTR -> onChange(edit.getUpdateXattr().getInode());
             case SET_XATTRS -> onChange(edit.getSetXattrs().getInode());
 
             // These change only unlinked inodes, blocks in no file, and the retry cache.

@@ -126,12 +126,16 @@ public final class FileBlocks {
         }
     }
 
+    public long peekNextBlockId() {
+        return blocks.peekNextBlockId();
+    }
+
     void restoreReservedBlocks(List<Long> blockIds) {
         reservedBlockIds.addAll(blockIds);
     }
 
-    void appendOpenBlock(int file, int[] members) {
-        long blockId = blocks.allocate(file, inodes.getReplication(file), NO_BLOCK, members);
+    void appendOpenBlock(int file, long recordedBlockId, int[] members) {
+        long blockId = allocateBlock(file, recordedBlockId, members);
         appendChain(file, blockId, blockId, 1, 0);
     }
 
@@ -167,13 +171,15 @@ public final class FileBlocks {
         }
     }
 
-    long reserveBlock(int file, int[] members) {
-        long blockId = blocks.allocate(file, inodes.getReplication(file), NO_BLOCK, members);
+    long reserveBlock(int file, long recordedBlockId, int[] members) {
+        long blockId = allocateBlock(file, recordedBlockId, members);
+        recordReservedBlocks();
         reservedBlockIds.add(blockId);
         return blockId;
     }
 
     void releaseReservedBlock(long blockId) {
+        recordReservedBlocks();
         reservedBlockIds.rem(blockId);
         blocks.delete(blockId);
     }
@@ -235,8 +241,26 @@ public final class FileBlocks {
         inodes.setBlocks(file, inodes.getBlockCount(file) - 1, BlockId.getSlot(nextBlockId), lastSlot);
     }
 
+    /** {@code recordedBlockId} is 0 in a record of feature version 1. */
+    private long allocateBlock(int file, long recordedBlockId, int[] members) {
+        if (recordedBlockId != NO_BLOCK) {
+            blocks.selectNextBlockId(recordedBlockId);
+        }
+        return blocks.allocate(file, inodes.getReplication(file), NO_BLOCK, members);
+    }
+
+    /** Call it before the list of reserved blocks changes. */
+    private void recordReservedBlocks() {
+        LongList oldBlockIds = getReservedBlocks();
+        blocks.getUndoLog().addAction(() -> {
+            reservedBlockIds.clear();
+            restoreReservedBlocks(oldBlockIds);
+        });
+    }
+
     private void closeReservedBlock(int file, long reservedBlockId, long length, int[] holders) {
         long generation = blocks.getStamp(reservedBlockId);
+        recordReservedBlocks();
         reservedBlockIds.rem(reservedBlockId);
         adoptChain(file, reservedBlockId);
         blocks.commitPipeline(reservedBlockId, generation, length, holders);

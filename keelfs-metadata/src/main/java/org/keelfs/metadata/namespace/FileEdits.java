@@ -48,14 +48,16 @@ final class FileEdits {
         int file = treeEdits.createPath(edit.getPath(), false, timeMillis);
         inodes.setReplication(file, edit.getReplication());
         inodes.setBlockSize(file, edit.getBlockSize());
-        leases.putLease(
-                createLease(file, edit.getClientName(), edit.getClientHost()).build());
+        leases.putLease(createLease(file, edit.getClientName(), edit.getClientHost())
+                .setUser(edit.getLeaseUser())
+                .build());
         return file;
     }
 
     void append(AppendEdit edit) {
         int file = edit.getInode();
-        Lease.Builder lease = createLease(file, edit.getClientName(), edit.getClientHost());
+        Lease.Builder lease =
+                createLease(file, edit.getClientName(), edit.getClientHost()).setUser(edit.getLeaseUser());
         if (edit.getMembersCount() > 0) {
             changeFile(file, () -> blocks.reopenLastBlock(file, toArray(edit.getMembersList())));
             lease.setFirstWrittenBlockIndex(inodes.getBlockCount(file) - 1)
@@ -69,7 +71,7 @@ final class FileEdits {
         int file = edit.getInode();
         changeFile(file, () -> {
             blocks.closeOpenBlock(file, edit.getPreviousLength());
-            blocks.appendOpenBlock(file, toArray(edit.getMembersList()));
+            blocks.appendOpenBlock(file, edit.getBlockId(), toArray(edit.getMembersList()));
         });
         Lease lease = getLease(file);
         int minReplicaCount = blocks.getMinReplicaCount(file);
@@ -117,7 +119,7 @@ final class FileEdits {
 
     /** Returns the reserved block's id. */
     long reserveBlock(ReserveBlockEdit edit) {
-        return blocks.reserveBlock(edit.getInode(), toArray(edit.getMembersList()));
+        return blocks.reserveBlock(edit.getInode(), edit.getBlockId(), toArray(edit.getMembersList()));
     }
 
     void truncate(TruncateEdit edit, long timeMillis) {

@@ -12,7 +12,12 @@ public final class Limits {
     static final int MAX_PRINCIPAL_CHARACTERS = 255;
 
     static final int MAX_OWNERSHIP_COUNT = 100_000;
-    public static final int MAX_OPEN_FILE_COUNT = 100_000;
+
+    /** A user may have four times as many open files as remain below this total: a million, if no other has any. */
+    private static final int OPEN_FILE_CAPACITY = 1_250_000;
+
+    private static final int OPEN_FILE_SHARE_FACTOR = 4;
+
     public static final int MAX_XATTR_COUNT = 32;
     public static final int MAX_XATTR_BYTES = 16_384;
     public static final int MIN_BLOCK_SIZE = 512;
@@ -30,6 +35,16 @@ public final class Limits {
         if (value < min || value > max) {
             throw new ClientException(kind, description + " must be from " + min + " to " + max + ", got " + value);
         }
+    }
+
+    /** Fails unless a user with {@code userCount} of the {@code totalCount} open files may open another. */
+    public static void checkOpenFileCount(int userCount, int totalCount) throws ClientException {
+        checkRange(
+                ErrorKind.IO,
+                "The number of files that one user has open, with " + totalCount + " open in all,",
+                userCount + 1L,
+                0,
+                (long) OPEN_FILE_SHARE_FACTOR * (OPEN_FILE_CAPACITY - totalCount));
     }
 
     public static void checkReplication(int replication) throws ClientException {

@@ -2,6 +2,7 @@ package org.keelfs.metadata.namespace;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.metadata.retry.RetryCache;
@@ -23,6 +24,17 @@ public final class NamespaceSettings {
             "user:group",
             NamespaceSettings::parseMembership);
 
+    public static final ConfigKey<String> GROUP_SOURCE = new ConfigKey<>(
+            "security.group-source",
+            "none",
+            "Where users' further groups come from: the metadata server's operating system, or a file in the format of"
+                    + " /etc/group.",
+            "none, system or an absolute path",
+            NamespaceSettings::parseGroupSource);
+    public static final ConfigKey<Duration> GROUP_REFRESH_INTERVAL = ConfigKey.ofPositiveDuration(
+            "security.group-refresh-interval",
+            "1m",
+            "How often an active user's groups are read from security.group-source.");
     public static final ConfigKey<Integer> MAX_BLOCKS_PER_FILE = ConfigKey.ofInt(
             "namespace.max-blocks-per-file",
             10_000,
@@ -44,6 +56,10 @@ public final class NamespaceSettings {
     public static final ConfigKey<Duration> COMPLETE_TIMEOUT = ConfigKey.ofPositiveDuration(
             "namespace.complete-timeout", "30s", "How long a close waits for replica receipts before it fails.");
 
+    public static final ConfigKey<Duration> TRASH_RETENTION = ConfigKey.ofDuration(
+            "namespace.trash-retention",
+            "3d",
+            "How long a file that Hadoop's shell has removed stays in its user's trash. 0s turns the trash off.");
     public static final ConfigKey<Duration> LEASE_SOFT_LIMIT = ConfigKey.ofPositiveDuration(
             "lease.soft-limit",
             "60s",
@@ -57,14 +73,27 @@ public final class NamespaceSettings {
             SUPERUSER,
             SUPERGROUP,
             GROUP_MEMBERSHIPS,
+            GROUP_SOURCE,
+            GROUP_REFRESH_INTERVAL,
             MAX_BLOCKS_PER_FILE,
             LISTING_PAGE_SIZE,
             RETRY_CACHE_CAPACITY,
             COMPLETE_TIMEOUT,
+            TRASH_RETENTION,
             LEASE_SOFT_LIMIT,
             LEASE_HARD_LIMIT);
 
     private NamespaceSettings() {}
+
+    private static String parseGroupSource(String text) {
+        if (text.equalsIgnoreCase("none") || text.equalsIgnoreCase("system")) {
+            return text.toLowerCase(Locale.ROOT);
+        }
+        if (!text.startsWith("/")) {
+            throw new IllegalArgumentException("'" + text + "' is not an absolute path");
+        }
+        return text;
+    }
 
     private static Map.Entry<String, String> parseMembership(String text) {
         String[] names = text.split(":", -1);

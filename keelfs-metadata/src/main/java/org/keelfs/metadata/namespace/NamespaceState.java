@@ -15,6 +15,7 @@ import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceSection;
 import org.keelfs.metadata.namespace.proto.StoredOwnership;
+import org.keelfs.metadata.namespace.proto.UpdateXAttrEdit;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.keelfs.metadata.proto.CallIdentity;
@@ -23,14 +24,17 @@ import org.keelfs.metadata.retry.CallOutcome;
 import org.keelfs.metadata.retry.RetryCache;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableMemory;
+import org.keelfs.metadata.table.UndoLog;
 
 /** The durable namespace: the tree, the leases and the retry cache. Only {@link #apply} changes it (I3). */
 public final class NamespaceState implements DurableState {
     private final DirectoryTree tree;
     private final FileBlocks fileBlocks;
     private final RetryCache retryCache;
-    private final OwnershipTable ownerships = new OwnershipTable();
-    private final LeaseTable leases = new LeaseTable();
+    private final OwnershipTable ownerships;
+    private final LeaseTable leases;
+    private final AclTable acls;
+    private final QuotaTable quotas;
     private final TreeEdits treeEdits;
     private final FileEdits fileEdits;
     /** Held while an edit is applied. Readers on other threads only validate against it, and never block. */
@@ -42,7 +46,12 @@ public final class NamespaceState implements DurableState {
         tree = new DirectoryTree(memory);
         fileBlocks = new FileBlocks(tree.getInodes(), blocks);
         retryCache = new RetryCache(memory);
-        treeEdits = new TreeEdits(tree, fileBlocks, ownerships, leases);
+        UndoLog undoLog = blocks.getUndoLog();
+        ownerships = new OwnershipTable(undoLog);
+        leases = new LeaseTable(undoLog);
+        acls = new AclTable(tree.getInodes(), undoLog);
+        quotas = new QuotaTable(tree, undoLog);
+        treeEdits = new TreeEdits(tree, fileBlocks, ownerships, leases, acls, quotas);
         fileEdits = new FileEdits(tree, fileBlocks, leases, treeEdits);
     }
 
@@ -112,8 +121,9 @@ public final class NamespaceState implements DurableState {
             section.addOwnerships(
                     StoredOwnership.newBuilder().setOwner(ownership.owner()).setGroup(ownership.group()));
         }
+        section.addAllAcls(acls.saveAcls()).addAllQuotas(quotas.saveQuotas());
         section.addAllReservedBlockIds(fileBlocks.getReservedBlocks());
-        List<Lease> capturedLeases = new ArrayList<>(leases.getLeases());
+        List<Lease> capturedLeases = leases.getLeases();
         return () -> {
             capturedLeases.sort(Comparator.comparingInt(Lease::getInode));
             return section.addAllLeases(capturedLeases).build().toByteString();
@@ -127,6 +137,8 @@ public final class NamespaceState implements DurableState {
             ownerships.internOwnership(new Ownership(stored.getOwner(), stored.getGroup()));
         }
         section.getLeasesList().forEach(leases::putLease);
+        acls.loadAcls(section.getAclsList());
+        quotas.loadQuotas(section.getQuotasList());
         fileBlocks.restoreReservedBlocks(section.getReservedBlockIdsList());
     }
 
@@ -140,6 +152,14 @@ public final class NamespaceState implements DurableState {
 
     public Ownership getOwnership(int inode) {
         return ownerships.getOwnership(getInodes().getOwnershipId(inode));
+    }
+
+    public AclTable getAcls() {
+        return acls;
+    }
+
+    public QuotaTable getQuotas() {
+        return quotas;
     }
 
     public LeaseTable getLeases() {
@@ -171,7 +191,12 @@ public final class NamespaceState implements DurableState {
                 int file = fileEdits.create(edit.getCreate(), timeMillis);
                 id = getInodes().getFileId(file);
                 value = timeMillis;
-                detail = getInodes().getOwnershipId(file);
+                boolean inherited = getInodes().hasAcl(getInodes().getParent(file));
+                detail = new CreatedFile(
+                                getInodes().getOwnershipId(file),
+                                inherited ? getInodes().getPermission(file) : CreatedFile.REQUESTED_MODE,
+                                getInodes().hasAcl(file))
+                        .encodeDetail();
             }
             case APPEND -> {
                 fileEdits.append(edit.getAppend());
@@ -202,9 +227,13 @@ public final class NamespaceState implements DurableState {
             case SET_ATTRIBUTES -> treeEdits.setAttributes(edit.getSetAttributes());
             case SET_XATTRS ->
                 getInodes()
-                        .setXAttrs(
+                        .replaceXAttrs(
                                 edit.getSetXattrs().getInode(),
-                                edit.getSetXattrs().getAttributes().toByteArray());
+                                edit.getSetXattrs().getAttributes());
+            case UPDATE_XATTR -> {
+                UpdateXAttrEdit update = edit.getUpdateXattr();
+                getInodes().updateXAttr(update.getInode(), update.getAttribute(), update.getRemove());
+            }
             case CHANGE_NOT_SET -> throw new IllegalArgumentException("unknown namespace edit " + edit);
         }
         return new CallOutcome(type, id, value, detail);

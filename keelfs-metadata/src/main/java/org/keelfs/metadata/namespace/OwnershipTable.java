@@ -6,11 +6,17 @@ import java.util.Collections;
 import java.util.List;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.table.UndoLog;
 
 /** Numbers the distinct pairs of owner and group, so that an inode stores 4 bytes for both. Pairs are never removed. */
 public final class OwnershipTable {
     private final List<Ownership> ownerships = new ArrayList<>();
     private final Object2IntOpenHashMap<Ownership> idsByOwnership = new Object2IntOpenHashMap<>();
+    private final UndoLog undoLog;
+
+    OwnershipTable(UndoLog undoLog) {
+        this.undoLog = undoLog;
+    }
 
     public Ownership getOwnership(int ownershipId) {
         return ownerships.get(ownershipId);
@@ -25,6 +31,7 @@ public final class OwnershipTable {
     int internOwnership(Ownership ownership) {
         int ownershipId = idsByOwnership.getOrDefault(ownership, ownerships.size());
         if (ownershipId == ownerships.size()) {
+            undoLog.addAction(() -> idsByOwnership.removeInt(ownerships.removeLast()));
             ownerships.add(ownership);
             idsByOwnership.put(ownership, ownershipId);
         }

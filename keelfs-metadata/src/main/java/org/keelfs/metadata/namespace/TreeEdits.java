@@ -1,6 +1,8 @@
 package org.keelfs.metadata.namespace;
 
+import java.util.List;
 import java.util.function.IntConsumer;
+import org.keelfs.metadata.api.Quota;
 import org.keelfs.metadata.lease.LeaseTable;
 import org.keelfs.metadata.namespace.proto.FormatEdit;
 import org.keelfs.metadata.namespace.proto.NewPath;
@@ -22,9 +24,19 @@ final class TreeEdits {
     private final FileBlocks fileBlocks;
     private final OwnershipTable ownerships;
     private final LeaseTable leases;
+    private final AclTable acls;
+    private final QuotaTable quotas;
     private IntConsumer accessChangeListener = _ -> {};
 
-    TreeEdits(DirectoryTree tree, FileBlocks fileBlocks, OwnershipTable ownerships, LeaseTable leases) {
+    TreeEdits(
+            DirectoryTree tree,
+            FileBlocks fileBlocks,
+            OwnershipTable ownerships,
+            LeaseTable leases,
+            AclTable acls,
+            QuotaTable quotas) {
+        this.acls = acls;
+        this.quotas = quotas;
         this.tree = tree;
         this.inodes = tree.getInodes();
         this.fileBlocks = fileBlocks;
@@ -49,7 +61,11 @@ final class TreeEdits {
         for (int index = 0; index < path.getNamesCount(); index++) {
             boolean last = index == path.getNamesCount() - 1;
             int permission = last ? path.getPermission() : path.getAncestorPermission();
+            if (path.getFileIdsCount() > 0) {
+                inodes.selectNextFileId(path.getFileIds(index));
+            }
             int inode = createInode(!last || endsInDirectory, ownershipId, permission, timeMillis);
+            acls.inheritAcl(parent, inode);
             attachInode(inode, parent, path.getNames(index).toByteArray(), timeMillis);
             parent = inode;
         }
@@ -76,7 +92,9 @@ final class TreeEdits {
     void reclaimSlice(int stopInode) {
         for (int step = 0; step < RECLAIM_STEP_COUNT && tree.getNextDiscarded() != stopInode; step++) {
             int inode = tree.getNextDiscarded();
+            acls.setAcl(inode, List.of());
             if (inodes.isDirectory(inode)) {
+                quotas.setQuota(inode, Quota.NONE);
                 tree.reclaimNextDiscarded();
             } else if (inodes.getBlockCount(inode) > 0) {
                 fileBlocks.deleteFirstBlock(inode);
@@ -89,6 +107,12 @@ final class TreeEdits {
 
     void setAttributes(SetAttributesEdit edit) {
         int inode = edit.getInode();
+        if (edit.hasAcl()) {
+            acls.setAcl(inode, AclTable.decodeAcl(edit.getAcl()));
+        }
+        if (edit.hasQuota()) {
+            quotas.setQuota(inode, QuotaTable.decodeQuota(edit.getQuota()));
+        }
         if (edit.hasPermission()) {
             inodes.setPermission(inode, edit.getPermission());
             accessChangeListener.accept(inode);

@@ -6,8 +6,10 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
@@ -17,12 +19,14 @@ import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.GetListing;
 import org.keelfs.metadata.api.ClientRequest.Rename;
 import org.keelfs.metadata.api.ClientRequest.Rename2;
+import org.keelfs.metadata.api.ClientRequest.SetPermission;
 import org.keelfs.metadata.api.DirectoryListing;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.namespace.read.QueryResult;
 
 class ConcurrentQueriesTest extends NamespaceFixture {
+    private static final int NUMBER_COUNT = 8;
     private static final int FILE_COUNT = 3;
     private static final int RESULT_COUNT = 100_000;
 
@@ -143,5 +147,74 @@ class ConcurrentQueriesTest extends NamespaceFixture {
                 assertThat(open.value().underConstruction()).isFalse();
             }
         }
+    }
+
+    /**
+     * Every file's length, mode and name are functions of one number, and its rows are constantly freed and reused by
+     * files with other numbers. So a result that mixes two files or two states contradicts itself.
+     */
+    @Test
+    void neverMixesFilesWhileRowsAreReused() {
+        maxBlockCount = 100;
+        failOver();
+        CallContext context = createContext().withClientHost("remote");
+        SplittableRandom random = new SplittableRandom(1);
+        Runnable readers = () -> CompletableFuture.allOf(IntStream.range(0, 3)
+                        .mapToObj(seed -> CompletableFuture.runAsync(
+                                () -> checkNumberedFiles(context, new SplittableRandom(seed)),
+                                Thread.ofPlatform()::start))
+                        .toArray(CompletableFuture[]::new))
+                .join();
+        runBesideEdits(readers, () -> {
+            int number = random.nextInt(NUMBER_COUNT);
+            writeFile("/staged/f", getBlockCount(number) * BLOCK_SIZE - number);
+            call(new SetPermission("/staged/f", 0600 + number));
+            makeDirectory("/n/" + number % 2, 0755);
+            call(new Rename2("/staged/f", getNumberedPath(number), true, false));
+            if (random.nextInt(8) == 0) {
+                call(new Delete("/n/" + random.nextInt(2), true));
+            }
+        });
+    }
+
+    private void checkNumberedFiles(CallContext context, SplittableRandom random) {
+        for (int resultCount = 0; resultCount < RESULT_COUNT && !readerStopped.get(); ) {
+            int number = random.nextInt(NUMBER_COUNT);
+            QueryResult<LocatedBlocks> open =
+                    service.tryQuery(context, new GetBlockLocations(getNumberedPath(number), 0, Long.MAX_VALUE));
+            if (open != null) {
+                checkNumberedBlocks(open.value(), number);
+                resultCount++;
+            }
+            QueryResult<Optional<DirectoryListing>> listing =
+                    service.tryQuery(context, new GetListing("/n/" + number % 2, ByteString.EMPTY, true));
+            if (listing != null && listing.value().isPresent()) {
+                for (FileStatus entry : listing.value().get().entries()) {
+                    int entryNumber = entry.permission() - 0600;
+                    assertThat("/n/" + number % 2 + "/" + entry.name().toStringUtf8())
+                            .isEqualTo(getNumberedPath(entryNumber));
+                    checkNumberedBlocks(entry.locations(), entryNumber);
+                }
+            }
+        }
+    }
+
+    private static void checkNumberedBlocks(LocatedBlocks located, int number) {
+        assertThat(located.blocks()).hasSize(getBlockCount(number));
+        assertThat(located.fileLength()).isEqualTo(getBlockCount(number) * BLOCK_SIZE - number);
+        // One file is written at a time, so its stamps are consecutive.
+        long firstStamp = located.lastBlock().block().generation() - getBlockCount(number) + 1;
+        assertThat(located.blocks())
+                .allMatch(block -> block.block().generation() == firstStamp + block.offset() / BLOCK_SIZE);
+    }
+
+    /** The last two numbers have enough blocks for their lists to be cached. */
+    private static int getBlockCount(int number) {
+        return 1 + 11 * number;
+    }
+
+    /** Half of the names are too long for an inode row. */
+    private static String getNumberedPath(int number) {
+        return "/n/" + number % 2 + "/" + String.valueOf(number).repeat(1 + 15 * number);
     }
 }

@@ -47,6 +47,7 @@ abstract class NamespaceFixture {
     StateImage image = StateImage.replay(List.of());
     NamespaceService service;
     int maxBlockCount = 20;
+    FeatureVersion featureVersion = FeatureVersion.createNewest();
 
     /** The user whom calls are sent as. */
     String user = SUPERUSER;
@@ -61,6 +62,7 @@ abstract class NamespaceFixture {
                 .with(NamespaceSettings.SUPERUSER, SUPERUSER)
                 .with(NamespaceSettings.GROUP_MEMBERSHIPS, "alice:lab, bob : lab, carol:supergroup")
                 .with(NamespaceSettings.MAX_BLOCKS_PER_FILE, maxBlockCount)
+                .with(NamespaceSettings.TRASH_RETENTION, "12m")
                 .with(NamespaceSettings.LISTING_PAGE_SIZE, 3)
                 .with(NamespaceSettings.RETRY_CACHE_CAPACITY, RETRY_CACHE_CAPACITY);
         BlockTokens tokens = new BlockTokens(new ClusterSecret("0123456789abcdef"), runtime.getClock(), configuration);
@@ -235,7 +237,7 @@ abstract class NamespaceFixture {
 
         @Override
         public FeatureVersion getFeatureVersion() {
-            return FeatureVersion.createNewest();
+            return featureVersion;
         }
 
         @Override

@@ -24,6 +24,7 @@ import org.keelfs.metadata.api.ClientRequest.SetPermission;
 import org.keelfs.metadata.api.ClientRequest.SetTimes;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.ContentSummary;
+import org.keelfs.metadata.api.Quota;
 
 class PermissionsTest extends NamespaceFixture {
     @Test
@@ -97,7 +98,7 @@ class PermissionsTest extends NamespaceFixture {
             context = createRetry(context);
             latest = submit(context, new GetContentSummary("/big"));
         }
-        assertThat(latest).isCompletedWithValue(new ContentSummary(0, 0, 10_001, 0));
+        assertThat(latest).isCompletedWithValue(new ContentSummary(0, 0, 10_001, 0, Quota.NONE));
         assertFails(RETRIABLE, first);
     }
 

@@ -3,17 +3,23 @@ package org.keelfs.metadata.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.BlockId;
+import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
 import org.keelfs.metadata.api.ClientRequest.AddBlock;
 import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.Change;
+import org.keelfs.metadata.api.ClientRequest.ChangeAcl;
 import org.keelfs.metadata.api.ClientRequest.Complete;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.Delete;
@@ -26,6 +32,7 @@ import org.keelfs.metadata.api.ClientRequest.RecoverLease;
 import org.keelfs.metadata.api.ClientRequest.Rename;
 import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.ClientRequest.SetOwner;
+import org.keelfs.metadata.api.ClientRequest.SetQuota;
 import org.keelfs.metadata.api.ClientRequest.SetReplication;
 import org.keelfs.metadata.api.ClientRequest.SetTimes;
 import org.keelfs.metadata.api.ClientRequest.SetXAttr;
@@ -37,7 +44,9 @@ import org.keelfs.metadata.api.ExtendedAttribute;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.proto.NamespaceSection;
 import org.keelfs.metadata.namespace.tree.Usage;
+import org.keelfs.metadata.proto.EditRecord;
 
 /** Sends random calls, most of which conflict, and compares the states that the resulting log leads to (I3). */
 class ReplayTest extends NamespaceFixture {
@@ -45,9 +54,13 @@ class ReplayTest extends NamespaceFixture {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
-    void liveReplayedAndCheckpointedStatesAreIdentical(long seed) {
+    void liveReplayedAndCheckpointedStatesAreIdentical(long seed) throws IOException {
         random = new SplittableRandom(seed);
+        featureVersion = new FeatureVersion();
         for (int round = 0; round < 10; round++) {
+            if (round == 3) {
+                featureVersion.raiseTo(FeatureVersion.V2);
+            }
             StateImage checkpointed = image.copyThroughCheckpoint();
             int checkpointedCount = records.size();
             for (int step = 0; step < 2000; step++) {
@@ -68,6 +81,34 @@ class ReplayTest extends NamespaceFixture {
         listDirectory("/").forEach(entry -> call(new Delete("/" + entry.name().toStringUtf8(), true)));
         simulation.runUntil(() -> image.blocks().getBlockCount() == 0);
         assertThat(image.namespace().getInodes().getInodeCount()).isEqualTo(1);
+        assertThat(NamespaceSection.parseFrom(image.namespace().saveSection()))
+                .returns(0, NamespaceSection::getAclsCount)
+                .returns(0, NamespaceSection::getQuotasCount);
+    }
+
+    @Test
+    void replayTakesTheRecordedIdsWhateverTheOrderOfTheFreeLists() {
+        writeFile("/a/b/c", 3 * BLOCK_SIZE);
+        call(new Delete("/a", true));
+        long expectedBlockId = BlockId.of(3, 1);
+        long expectedFileId = 1L << Integer.SIZE | 3;
+        assertThat(startFile("/f").blockId()).isNotEqualTo(expectedBlockId);
+        assertThat(getStatus("/f").fileId()).isNotEqualTo(expectedFileId);
+        EditRecord.Builder addBlock = records.removeLast().toBuilder();
+        EditRecord.Builder create = records.removeLast().toBuilder();
+        create.getNamespaceBuilder().getCreateBuilder().getPathBuilder().setFileIds(0, expectedFileId);
+        addBlock.getNamespaceBuilder().getAddBlockBuilder().setInode(3).setBlockId(expectedBlockId);
+        records.addAll(List.of(create.build(), addBlock.build()));
+
+        failOver();
+
+        assertThat(getStatus("/f").fileId()).isEqualTo(expectedFileId);
+        assertThat(image.namespace().getFileBlocks().getLastBlock(3)).isEqualTo(expectedBlockId);
+        writeFile("/x/y/z", 3 * BLOCK_SIZE);
+        assertThat(getBlocks("/x/y/z"))
+                .extracting(block -> BlockId.getSlot(block.blockId()))
+                .containsExactly(1, 2, 4);
+        assertThat(getStatus("/x/y/z").fileId()).isEqualTo(5);
     }
 
     private void runRandomStep() {
@@ -98,7 +139,7 @@ class ReplayTest extends NamespaceFixture {
     private Change<?> drawChange(String path, BlockVersion last) {
         BlockVersion block = Objects.requireNonNullElse(last, new BlockVersion(1, 1, 1));
         long issuedStamp = image.blocks().getLastIssuedStamp(block.blockId());
-        return switch (random.nextInt(27)) {
+        return switch (random.nextInt(30)) {
             case 0, 1, 2 -> createRequest(path, random.nextInt(4) == 0);
             case 3, 4, 5, 6 -> new AddBlock(path, 0, WRITER, last, List.of());
             case 7, 8, 9 -> new Complete(path, 0, WRITER, last);
@@ -121,11 +162,20 @@ class ReplayTest extends NamespaceFixture {
             case 22 -> new Delete(path, true);
             case 23 -> new SetOwner(path, "user" + random.nextInt(5), null);
             case 24 -> new SetReplication(path, 1 + random.nextInt(4));
+            case 26 -> new SetQuota(path, random.nextLong(-1, 8), random.nextLong(-1, 50_000));
+            case 27 ->
+                new ChangeAcl(
+                        path,
+                        ChangeAcl.Operation.values()[random.nextInt(4)],
+                        List.of(new AclEntry(random.nextBoolean(), AclEntry.Type.USER, "user" + random.nextInt(3), 5)));
             case 25 -> new SetTimes(path, random.nextLong(), random.nextLong());
             default -> {
                 ByteString value = ByteString.copyFromUtf8("v".repeat(random.nextInt(100)));
                 yield new SetXAttr(
-                        path, new ExtendedAttribute(ExtendedAttribute.Namespace.USER, "a", value), true, true);
+                        path,
+                        new ExtendedAttribute(ExtendedAttribute.Namespace.USER, "a" + random.nextInt(3), value),
+                        true,
+                        true);
             }
         };
     }
@@ -159,7 +209,12 @@ class ReplayTest extends NamespaceFixture {
         }
         assertThat(call(new GetContentSummary(path + "/")))
                 .isEqualTo(new ContentSummary(
-                        total.length(), total.fileCount(), total.directoryCount(), total.replicatedBytes()));
+                        total.length(),
+                        total.fileCount(),
+                        total.directoryCount(),
+                        total.replicatedBytes(),
+                        image.namespace().getQuotas().getQuota((int)
+                                getStatus(path + "/").fileId())));
         return total;
     }
 

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
@@ -20,6 +21,7 @@ import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
 import org.keelfs.metadata.api.ClientRequest.AddBlock;
 import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.Change;
+import org.keelfs.metadata.api.ClientRequest.ChangeAcl;
 import org.keelfs.metadata.api.ClientRequest.Complete;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.Delete;
@@ -33,6 +35,7 @@ import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.ClientRequest.RenewLease;
 import org.keelfs.metadata.api.ClientRequest.SetOwner;
 import org.keelfs.metadata.api.ClientRequest.SetPermission;
+import org.keelfs.metadata.api.ClientRequest.SetQuota;
 import org.keelfs.metadata.api.ClientRequest.SetReplication;
 import org.keelfs.metadata.api.ClientRequest.SetTimes;
 import org.keelfs.metadata.api.ClientRequest.SetXAttr;
@@ -161,6 +164,11 @@ class RetriedCallsTest extends NamespaceFixture {
                         new SetTimes("/closed", 1, 2),
                         new SetReplication("/closed", 2),
                         new SetXAttr("/source", ATTRIBUTE, true, false),
+                        new SetQuota("/", 100, 1 << 20),
+                        new ChangeAcl(
+                                "/closed",
+                                ChangeAcl.Operation.MODIFY_ENTRIES,
+                                List.of(new AclEntry(false, AclEntry.Type.USER, "bob", 4))),
                         new RemoveXAttr("/closed", ATTRIBUTE))
                 .filter(type::isInstance)
                 .findFirst()

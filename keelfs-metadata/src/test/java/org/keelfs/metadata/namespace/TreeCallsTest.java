@@ -36,6 +36,7 @@ import org.keelfs.metadata.api.ContentSummary;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.ExtendedAttribute;
 import org.keelfs.metadata.api.OpenFileListing;
+import org.keelfs.metadata.api.Quota;
 
 class TreeCallsTest extends NamespaceFixture {
     @Test
@@ -116,7 +117,7 @@ class TreeCallsTest extends NamespaceFixture {
         assertRefused(FILE_NOT_FOUND, new Rename2("/a", "/x/y", true, false));
         call(new Rename2("/a/f", "/b/g", true, false));
         call(new Rename2("/b", "/a", true, false));
-        assertThat(call(new GetContentSummary("/"))).isEqualTo(new ContentSummary(1, 1, 2, 3));
+        assertThat(call(new GetContentSummary("/"))).isEqualTo(new ContentSummary(1, 1, 2, 3, Quota.NONE));
         assertThat(image.blocks().getBlockCount()).isEqualTo(1);
     }
 
@@ -132,7 +133,7 @@ class TreeCallsTest extends NamespaceFixture {
         assertThat(call(new Delete("/big", true))).isTrue();
 
         assertThat(image.blocks().getBlockCount()).isPositive();
-        assertThat(call(new GetContentSummary("/"))).isEqualTo(new ContentSummary(0, 0, 1, 0));
+        assertThat(call(new GetContentSummary("/"))).isEqualTo(new ContentSummary(0, 0, 1, 0, Quota.NONE));
         assertRefused(FILE_NOT_FOUND, new AddBlock("/big/open", openFileId, WRITER, null, List.of()));
         failOver();
         simulation.runUntil(() -> image.namespace().getInodes().getInodeCount() == 1);

@@ -17,6 +17,7 @@ import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.Options.Rename;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.XAttrSetFlag;
+import org.apache.hadoop.fs.permission.AclEntry;
 import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
@@ -52,7 +53,8 @@ final class CallGenerator {
     FileSystemCall drawCall(Collection<Path> paths) {
         existingPaths = new ArrayList<>(paths);
         user = random.nextInt(3) == 0 ? SUPERUSER : drawElement(USERS);
-        return switch (random.nextInt(10)) {
+        return switch (random.nextInt(12)) {
+            case 10, 11 -> drawAclCall(drawPath(5));
             case 0, 1, 2 -> drawCreation(drawPath(75));
             case 3, 4 -> drawTreeChange(drawPath(10));
             case 5 -> drawContentChange(drawPath(10));
@@ -165,6 +167,45 @@ final class CallGenerator {
             case 10 -> createCall(fs -> Descriptions.describeAttributes(fs.getXAttrs(path)), "getXAttrs", path);
             default -> createCall(fs -> new TreeSet<>(fs.listXAttrs(path)), "listXAttrs", path);
         };
+    }
+
+    private FileSystemCall drawAclCall(Path path) {
+        List<AclEntry> entries = drawAclEntries(List.of(
+                        "user:alice",
+                        "user:bob",
+                        "group:lab",
+                        "group:",
+                        "user:",
+                        "other:",
+                        "mask:",
+                        "default:user:bob",
+                        "default:group:lab",
+                        "default:other:",
+                        "default:mask:")
+                .stream()
+                .filter(_ -> random.nextInt(4) == 0)
+                .toList());
+        List<AclEntry> fullAcl =
+                drawAclEntries(List.of("user:", "group:", "other:", "user:bob", "default:user:alice", "default:group:")
+                        .subList(0, 3 + random.nextInt(4)));
+        return switch (random.nextInt(10)) {
+            case 0, 1, 2, 3 ->
+                createCall(returnNothing(fs -> fs.modifyAclEntries(path, entries)), "modifyAclEntries", path, entries);
+            case 4 ->
+                createCall(returnNothing(fs -> fs.removeAclEntries(path, entries)), "removeAclEntries", path, entries);
+            case 5 -> createCall(returnNothing(fs -> fs.setAcl(path, entries)), "setAcl", path, entries);
+            case 6 -> createCall(returnNothing(fs -> fs.setAcl(path, fullAcl)), "setAcl", path, fullAcl);
+            case 7 -> createCall(returnNothing(fs -> fs.removeDefaultAcl(path)), "removeDefaultAcl", path);
+            case 8 -> createCall(returnNothing(fs -> fs.removeAcl(path)), "removeAcl", path);
+            default -> createCall(fs -> fs.getAclStatus(path), "getAclStatus", path);
+        };
+    }
+
+    private List<AclEntry> drawAclEntries(List<String> keys) {
+        return keys.stream()
+                .map(key -> AclEntry.parseAclEntry(
+                        key + ":" + drawElement(List.of("rwx", "rwx", "r-x", "-w-", "---")), true))
+                .toList();
     }
 
     private FileSystemCall drawRead(Path path) {

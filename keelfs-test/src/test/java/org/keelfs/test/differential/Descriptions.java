@@ -49,7 +49,7 @@ final class Descriptions {
         Map<Path, String> entries = new LinkedHashMap<>();
         for (FileStatus status : fileSystem.listStatus(root)) {
             Path path = Path.getPathWithoutSchemeAndAuthority(status.getPath());
-            entries.put(path, describeStatus(status));
+            entries.put(path, describeStatus(status) + (status.hasAcl() ? " " + fileSystem.getAclStatus(path) : ""));
             if (status.isDirectory()) {
                 entries.putAll(describeTree(fileSystem, path));
             }

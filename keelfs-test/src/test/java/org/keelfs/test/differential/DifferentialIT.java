@@ -2,6 +2,7 @@ package org.keelfs.test.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -40,12 +41,22 @@ class DifferentialIT {
     @BeforeAll
     static void startClusters() throws Exception {
         Map<String, String> hdfsSettings = Map.of(
-                "dfs.namenode.fs-limits.min-block-size", "0",
-                "dfs.namenode.accesstime.precision", "0",
+                "dfs.namenode.fs-limits.min-block-size",
+                "0",
+                "hadoop.user.group.static.mapping.overrides",
+                "alice=lab;bob=",
+                "dfs.namenode.accesstime.precision",
+                "0",
                 // A truncate inside a block finishes with the next heartbeat.
-                "dfs.heartbeat.interval", "1");
+                "dfs.heartbeat.interval",
+                "1");
         hdfs = HdfsCluster.start(directory.resolve("hdfs"), 3, hdfsSettings);
-        keelfs = LocalCluster.start(directory.resolve("keelfs"), ClusterSpec.DEFAULT.withStorageNodes(3, 3));
+        Path groupFile = Files.writeString(directory.resolve("groups"), "lab:x:100:alice\n");
+        keelfs = LocalCluster.start(
+                directory.resolve("keelfs"),
+                ClusterSpec.DEFAULT
+                        .withStorageNodes(3, 3)
+                        .withSettings(Map.of("security.group-source", groupFile.toString())));
         Configuration hdfsConfiguration = new Configuration();
         hdfsConfiguration.set("fs.defaultFS", hdfs.getUri().toString());
         // HDFS often answers a close before the replicas are reported, and the default retry waits 400 ms.
@@ -79,6 +90,16 @@ class DifferentialIT {
         var root = new org.apache.hadoop.fs.Path("/boundaries");
         systems.createRoot(root);
         assertThat(BoundaryCalls.listCalls(root).stream()
+                        .map(systems::compareOutcome)
+                        .flatMap(Optional::stream))
+                .isEmpty();
+    }
+
+    @Test
+    void quotaCallsMatchHdfs() throws Exception {
+        var root = new org.apache.hadoop.fs.Path("/quotas");
+        systems.createRoot(root);
+        assertThat(QuotaCalls.listCalls(root).stream()
                         .map(systems::compareOutcome)
                         .flatMap(Optional::stream))
                 .isEmpty();

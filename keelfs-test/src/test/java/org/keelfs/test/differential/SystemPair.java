@@ -83,11 +83,14 @@ final class SystemPair implements Closeable {
 
     private static Map<String, DistributedFileSystem> connectUsers(Configuration configuration)
             throws IOException, InterruptedException {
-        configuration.set("fs.permissions.umask-mode", "000");
+
         Map<String, DistributedFileSystem> clients = new HashMap<>();
         for (String user : CallGenerator.USERS) {
+            Configuration userConfiguration = new Configuration(configuration);
+            // A default ACL replaces the umask, so one user has one.
+            userConfiguration.set("fs.permissions.umask-mode", user.equals("bob") ? "002" : "000");
             clients.put(user, (DistributedFileSystem)
-                    FileSystem.newInstance(FileSystem.getDefaultUri(configuration), configuration, user));
+                    FileSystem.newInstance(FileSystem.getDefaultUri(configuration), userConfiguration, user));
         }
         return clients;
     }

@@ -12,6 +12,10 @@ import java.util.Random;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileChecksum;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options.ChecksumOpt;
+import org.apache.hadoop.fs.permission.AclEntry;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.util.DataChecksum;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -95,6 +99,19 @@ class EcosystemIT {
                 }
             }
 
+            var root = new org.apache.hadoop.fs.Path("/runs");
+            var restricted = new org.apache.hadoop.fs.Path("/runs/crc32");
+            var staging = new org.apache.hadoop.fs.Path("/migration");
+            try (OutputStream output = source.createFile(restricted)
+                    .replication((short) 1)
+                    .checksumOpt(new ChecksumOpt(DataChecksum.Type.CRC32, 512))
+                    .build()) {
+                output.write(new byte[1000]);
+            }
+            source.modifyAclEntries(restricted, AclEntry.parseAclSpec("user:alice:rw-,group::---,other::---", true));
+            source.modifyAclEntries(root, AclEntry.parseAclSpec("user:bob:---,default:user:bob:---", true));
+            target.mkdirs(staging, new FsPermission("700"));
+
             // DistCp compares checksums unless -skipcrccheck is given.
             startJob(
                             "distcp",
@@ -103,10 +120,20 @@ class EcosystemIT {
                             "-Dhadoop.tmp.dir=" + directory.resolve("distcp"),
                             "-Dmapreduce.jobtracker.staging.root.dir=" + directory.resolve("distcp/staging"),
                             "-update",
-                            "-pbugpt",
+                            "-updateRoot",
+                            "-pbcugpat",
                             hdfs.getUri() + "/runs",
-                            "/runs")
+                            "/migration/runs")
                     .awaitSuccess(JOB_TIMEOUT);
+            assertThat(target.getFileStatus(staging).getPermission()).hasToString("rwx------");
+            target.rename(staging.suffix("/runs"), root);
+
+            assertThat(target.getFileChecksum(restricted)).isEqualTo(source.getFileChecksum(restricted));
+            for (var path : List.of(root, restricted, getRunFile(1))) {
+                assertThat(target.getAclStatus(path)).isEqualTo(source.getAclStatus(path));
+                assertThat(target.getFileStatus(path).getPermission())
+                        .isEqualTo(source.getFileStatus(path).getPermission());
+            }
 
             for (int length : lengths) {
                 FileChecksum expected = source.getFileChecksum(getRunFile(length));

@@ -17,6 +17,7 @@ import org.keelfs.hdfs.rpc.EmbeddedRpcConnection;
 import org.keelfs.journal.proto.CheckpointRequest;
 import org.keelfs.journal.proto.StoredCheckpoint;
 import org.keelfs.metadata.checkpoint.CheckpointSettings;
+import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.MetadataState;
@@ -110,11 +111,10 @@ public final class FuzzedCluster {
         return new EmbeddedRpcConnection(
                 cluster.configuration,
                 NameNodeProtocols.createProtocols(
-                        cluster.configuration,
+                        cluster.configuration.with(NamespaceSettings.SUPERUSER, SimulatedCluster.SUPERUSER),
                         server.getClientService(),
                         server.getAdminService(),
-                        server.getAdminService(),
-                        SimulatedCluster.SUPERUSER::equals));
+                        server.getAdminService()));
     }
 
     /** Opens an internal connection to the active server, whose replies are dropped. */

@@ -1,12 +1,14 @@
 package org.keelfs.metadata.namespace.access;
 
+import java.util.List;
+import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.Ownership;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 
-/** POSIX permission checks on single inodes. A check on inode 0, which does not exist, passes. */
+/** POSIX permission and ACL checks on single inodes. A check on inode 0, which does not exist, passes. */
 public final class Permissions {
     public static final int READ = 4;
     public static final int WRITE = 2;
@@ -28,10 +30,15 @@ public final class Permissions {
             return true;
         }
         int permission = inodes.getPermission(inode);
-        if ((permission & (access * ALL_CLASSES)) == access * ALL_CLASSES) {
+        List<AclEntry> acl = state.getAcls().getAcl(inode);
+        boolean hasAccessEntries = !acl.isEmpty() && !acl.getFirst().defaultScope();
+        if (!hasAccessEntries && (permission & (access * ALL_CLASSES)) == access * ALL_CLASSES) {
             return true;
         }
         Ownership ownership = state.getOwnership(inode);
+        if (hasAccessEntries && !ownership.owner().equals(user.name())) {
+            return isGrantedByAcl(user, ownership.group(), permission, acl, access);
+        }
         int shift = ownership.owner().equals(user.name()) ? 6 : user.groups().contains(ownership.group()) ? 3 : 0;
         return ((permission >> shift) & access) == access;
     }
@@ -65,6 +72,29 @@ public final class Permissions {
         checkAccess(user, path.getParent(), WRITE);
     }
 
+    /** An entry for the user decides; otherwise any of its groups' entries grants; without one, the other bits decide. */
+    private static boolean isGrantedByAcl(
+            User user, String owningGroup, int permission, List<AclEntry> acl, int access) {
+        boolean hasGroupEntry = false;
+        for (AclEntry entry : acl) {
+            if (entry.defaultScope()) {
+                break;
+            }
+            boolean granted = (entry.access() & (permission >> 3) & access) == access;
+            if (entry.type() == AclEntry.Type.USER) {
+                if (entry.name().equals(user.name())) {
+                    return granted;
+                }
+            } else if (user.groups().contains(entry.name().isEmpty() ? owningGroup : entry.name())) {
+                if (granted) {
+                    return true;
+                }
+                hasGroupEntry = true;
+            }
+        }
+        return !hasGroupEntry && (permission & access) == access;
+    }
+
     private boolean isOwner(User user, int inode) {
         return user.superuser() || state.getOwnership(inode).owner().equals(user.name());
     }
@@ -75,7 +105,8 @@ public final class Permissions {
                 ErrorKind.ACCESS_DENIED,
                 "Permission denied: user " + user.name() + " " + problem + " "
                         + state.getTree().getPath(inode) + " (owner " + ownership.owner() + ", group "
-                        + ownership.group() + ", mode " + Integer.toOctalString(inodes.getPermission(inode)) + ")");
+                        + ownership.group() + ", mode " + Integer.toOctalString(inodes.getPermission(inode))
+                        + (inodes.hasAcl(inode) ? ", with an ACL)" : ")"));
     }
 
     private static String formatAccess(int access) {

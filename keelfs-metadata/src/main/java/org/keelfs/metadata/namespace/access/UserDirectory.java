@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.keelfs.core.config.Configuration;
@@ -23,8 +24,13 @@ public final class UserDirectory {
                 .collect(groupingBy(Map.Entry::getKey, mapping(Map.Entry::getValue, toUnmodifiableSet())));
     }
 
-    public User getUser(String name) {
-        Set<String> groups = groupsByUser.getOrDefault(name, Set.of());
+    /** Returns the user with its configured groups and {@code externalGroups}. */
+    public User getUser(String name, Set<String> externalGroups) {
+        Set<String> groups = groupsByUser.getOrDefault(name, externalGroups);
+        if (!externalGroups.isEmpty() && groupsByUser.containsKey(name)) {
+            groups = new HashSet<>(groups);
+            groups.addAll(externalGroups);
+        }
         return new User(name, groups, name.equals(superuser) || groups.contains(supergroup));
     }
 

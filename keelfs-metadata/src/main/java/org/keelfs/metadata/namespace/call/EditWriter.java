@@ -1,6 +1,8 @@
 package org.keelfs.metadata.namespace.call;
 
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
@@ -18,11 +20,13 @@ import org.keelfs.metadata.retry.CallOutcome;
 public final class EditWriter {
     private final NamespaceState state;
     private final EditLog editLog;
+    private final EventLoop applyLoop;
     private final InodeVersions versions;
     private long lastEditId;
     private long lastUnmarkedId;
 
-    public EditWriter(NamespaceState state, EditLog editLog) {
+    public EditWriter(NamespaceState state, EditLog editLog, EventLoop applyLoop) {
+        this.applyLoop = applyLoop;
         this.state = state;
         this.editLog = editLog;
         versions = new InodeVersions(state.getInodes());
@@ -30,6 +34,19 @@ public final class EditWriter {
 
     public InodeVersions getVersions() {
         return versions;
+    }
+
+    /** Returns whether edits may have the fields and types of feature version 2. */
+    public boolean isVersion2() {
+        return editLog.getFeatureVersion().isAtLeast(FeatureVersion.V2);
+    }
+
+    /** Fails unless {@link #isVersion2}. {@code features} names what needs it, in the plural. */
+    public void requireVersion2(String features) throws ClientException {
+        if (!isVersion2()) {
+            throw new ClientException(
+                    ErrorKind.IO, features + " need feature version 2: run keelfs admin upgrade finalize");
+        }
     }
 
     /** Returns the id of the last record that is not a namespace edit of this epoch, such as a change of the roster. */
@@ -100,6 +117,7 @@ public final class EditWriter {
     }
 
     private CallOutcome appendRecord(EditRecord.Builder record, NamespaceEdit.Builder edit) {
+        applyLoop.assertInEventLoop();
         lastUnmarkedId = getLastUnmarkedTransactionId();
         versions.raiseVersions(edit, editLog.getLastAppliedTransactionId() + 1);
         lastEditId = editLog.append(record);

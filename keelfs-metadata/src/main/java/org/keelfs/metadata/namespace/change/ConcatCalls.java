@@ -52,13 +52,16 @@ public final class ConcatCalls {
         checkArgument(!state.isOpenForWriting(file), request.targetPath(), "is open for writing");
         IntSet sources = new IntLinkedOpenHashSet();
         long blockCount = inodes.getBlockCount(file);
+        long addedBytes = 0;
         for (String sourcePath : request.sourcePaths()) {
             int source = resolveSource(call.getUser(), sourcePath, file);
             sources.add(source);
             blockCount += inodes.getBlockCount(source);
+            addedBytes += inodes.getLength(source) * (inodes.getReplication(file) - inodes.getReplication(source));
         }
         checkArgument(sources.size() == request.sourcePaths().size(), request.targetPath(), "is given a source twice");
         Limits.checkRange(ErrorKind.IO, "The number of blocks in a file", blockCount, 0, maxBlockCount);
+        state.getQuotas().checkFileGrowth(file, addedBytes);
         edits.appendCallEdit(
                 call,
                 NamespaceEdit.newBuilder()

@@ -2,14 +2,18 @@ package org.keelfs.metadata.namespace.change;
 
 import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.Mkdirs;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.Permissions;
 import org.keelfs.metadata.namespace.access.ResolvedPath;
+import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
@@ -30,12 +34,17 @@ public final class DirectoryCalls {
     private final NewPaths newPaths;
     private final SubtreeChecks subtreeChecks;
     private final EditWriter edits;
+    private final NamespaceState state;
+    private final boolean trashEnabled;
 
     public DirectoryCalls(CallSupport support, SubtreeChecks subtreeChecks) {
         this.inodes = support.state().getInodes();
         this.resolver = support.resolver();
         this.permissions = support.permissions();
-        this.newPaths = new NewPaths(support.state());
+        this.newPaths = new NewPaths(support);
+        this.state = support.state();
+        this.trashEnabled =
+                support.configuration().get(NamespaceSettings.TRASH_RETENTION).isPositive();
         this.subtreeChecks = subtreeChecks;
         this.edits = support.edits();
     }
@@ -49,11 +58,16 @@ public final class DirectoryCalls {
             }
             return true;
         }
-        permissions.checkAccess(call.getUser(), path.getExistingAncestor(), WRITE);
+        if (!request.createParent() || !isTrashWithoutHome(call.getUser(), path)) {
+            permissions.checkAccess(call.getUser(), path.getExistingAncestor(), WRITE);
+        } else if (path.deepestInode() == DirectoryTree.ROOT) {
+            createHomeParent();
+            return mkdirs(call, request);
+        }
         if (!request.createParent()) {
             NewPaths.checkParentExists(path);
         }
-        NewPath newPath = newPaths.planPath(call.getUser(), path, request.permission(), request.permission());
+        NewPath newPath = newPaths.planDirectory(call.getUser(), path, request);
         edits.appendCallEdit(
                 call,
                 NamespaceEdit.newBuilder().setMkdirs(MkdirsEdit.newBuilder().setPath(newPath)));
@@ -79,5 +93,25 @@ public final class DirectoryCalls {
                 call,
                 NamespaceEdit.newBuilder().setDelete(DeleteEdit.newBuilder().setInode(inode)));
         return true;
+    }
+
+    /** With the trash on, the shell removes nothing for a user without a home directory. So that user may create it. */
+    private boolean isTrashWithoutHome(User user, ResolvedPath path) {
+        return trashEnabled
+                && path.text().contains(TrashEmptier.TRASH_NAME)
+                && !user.name().contains("/")
+                && path.text()
+                        .startsWith("/" + TrashEmptier.HOME_PARENT_NAME + "/" + user.name() + "/"
+                                + TrashEmptier.TRASH_NAME + "/")
+                && state.getTree().getDepth(path.deepestInode()) < 2;
+    }
+
+    /** Creates {@code /user} for the root's owner. As the first user's private directory, it would lock the others out. */
+    private void createHomeParent() throws ClientException {
+        User owner = new User(state.getOwnership(DirectoryTree.ROOT).owner(), Set.of(), true);
+        Mkdirs request = new Mkdirs("/" + TrashEmptier.HOME_PARENT_NAME, 0755, false);
+        NewPath newPath = newPaths.planDirectory(owner, resolver.resolveNewPath(owner, request.path()), request);
+        edits.appendServerEdit(
+                NamespaceEdit.newBuilder().setMkdirs(MkdirsEdit.newBuilder().setPath(newPath)));
     }
 }

@@ -2,7 +2,10 @@ package org.keelfs.metadata.namespace.change;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.OptionalInt;
 import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.Create;
+import org.keelfs.metadata.api.ClientRequest.Mkdirs;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.NamespaceState;
@@ -10,6 +13,8 @@ import org.keelfs.metadata.namespace.Ownership;
 import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.ResolvedPath;
 import org.keelfs.metadata.namespace.access.User;
+import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.proto.NewPath;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 
@@ -19,9 +24,11 @@ public final class NewPaths {
 
     private final NamespaceState state;
     private final InodeTable inodes;
+    private final EditWriter edits;
 
-    public NewPaths(NamespaceState state) {
-        this.state = state;
+    public NewPaths(CallSupport support) {
+        this.state = support.state();
+        this.edits = support.edits();
         this.inodes = state.getInodes();
     }
 
@@ -32,12 +39,39 @@ public final class NewPaths {
         }
     }
 
-    /**
-     * Describes the inodes that {@code path} needs: those that are missing, or a replacement for the existing one.
-     * Missing ancestors get {@code ancestorPermission}, and their owner can always add to them.
-     */
-    public NewPath planPath(User user, ResolvedPath path, int permission, int ancestorPermission)
-            throws ClientException {
+    /** Missing ancestors of a file get the mode of the closest existing one, and their owner can add to them. */
+    public NewPath planFile(User user, ResolvedPath path, Create request) throws ClientException {
+        int parent = path.getExistingAncestor();
+        int ancestorMode = toAncestorMode(inodes.getPermission(parent));
+        return planPath(
+                user,
+                path,
+                getNewMode(parent, request.permission(), request.unmaskedPermission()),
+                getNewMode(parent, ancestorMode, ancestorMode));
+    }
+
+    NewPath planDirectory(User user, ResolvedPath path, Mkdirs request) throws ClientException {
+        int parent = path.getExistingAncestor();
+        return planPath(
+                user,
+                path,
+                getNewMode(parent, request.permission(), request.unmaskedPermission()),
+                getNewMode(parent, toAncestorMode(request.permission()), request.unmaskedPermission()));
+    }
+
+    private static int toAncestorMode(int mode) {
+        return (mode & 0777) | OWNER_WRITE_EXECUTE;
+    }
+
+    /** A default ACL of {@code parent} replaces the client's umask. */
+    private int getNewMode(int parent, int maskedMode, int unmaskedMode) {
+        OptionalInt defaultMode = AclEditor.findDefaultMode(state.getAcls().getAcl(parent));
+        return (defaultMode.isPresent() ? unmaskedMode & (defaultMode.getAsInt() | ~0777) : maskedMode)
+                & Limits.PERMISSION_MASK;
+    }
+
+    /** Describes the inodes that {@code path} needs: those that are missing, or a replacement for the existing one. */
+    private NewPath planPath(User user, ResolvedPath path, int mode, int ancestorMode) throws ClientException {
         int parent = path.getExistingAncestor();
         List<ByteString> names = path.getInode() == 0
                 ? path.missingNames()
@@ -48,12 +82,15 @@ public final class NewPaths {
                 .checkStorable(
                         new Ownership(user.name(), state.getOwnership(parent).group()));
         checkInodeCapacity(path, names.size());
+        state.getQuotas().checkGrowth(parent, path.missingNames().size(), 0, 0);
+        state.getAcls().checkInheritable(parent);
         return NewPath.newBuilder()
+                .addAllFileIds(edits.isVersion2() ? inodes.peekFileIds(names.size()) : List.of())
                 .setParent(parent)
                 .addAllNames(names)
                 .setOwner(user.name())
-                .setPermission(permission & Limits.PERMISSION_MASK)
-                .setAncestorPermission(names.size() > 1 ? (ancestorPermission & 0777) | OWNER_WRITE_EXECUTE : 0)
+                .setPermission(mode)
+                .setAncestorPermission(names.size() > 1 ? ancestorMode : 0)
                 .build();
     }
 

@@ -11,6 +11,7 @@ import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.namespace.Limits;
+import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.Permissions;
 import org.keelfs.metadata.namespace.access.ResolvedPath;
@@ -24,9 +25,11 @@ import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.RenameEdit;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.namespace.tree.Usage;
 
 /** The two renames of HDFS, which differ in how they treat an existing target and how they report errors. */
 public final class RenameCalls {
+    private final NamespaceState state;
     private final DirectoryTree tree;
     private final InodeTable inodes;
     private final PathResolver resolver;
@@ -40,7 +43,8 @@ public final class RenameCalls {
         this.inodes = support.state().getInodes();
         this.resolver = support.resolver();
         this.permissions = support.permissions();
-        this.newPaths = new NewPaths(support.state());
+        this.newPaths = new NewPaths(support);
+        this.state = support.state();
         this.subtreeChecks = subtreeChecks;
         this.edits = support.edits();
     }
@@ -135,6 +139,11 @@ public final class RenameCalls {
         ByteString name = getLastName(target);
         PathResolver.checkNewNames(target.getParent(), List.of(name));
         newPaths.checkInodeCapacity(target, 1);
+        Usage added = state.getFileBlocks().getUsage(inode);
+        if (target.getInode() != 0) {
+            added = added.plus(state.getFileBlocks().getUsage(target.getInode()).negate());
+        }
+        state.getQuotas().checkGrowth(target.getParent(), added.getNameCount(), added.replicatedBytes(), inode);
         RenameEdit.Builder edit = RenameEdit.newBuilder()
                 .setInode(inode)
                 .setNewParent(target.getParent())

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.keelfs.metadata.namespace.access.Permissions.READ;
 import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import org.keelfs.metadata.api.ClientException;
@@ -26,10 +25,15 @@ import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.SetXAttrsEdit;
 import org.keelfs.metadata.namespace.proto.StoredXAttr;
 import org.keelfs.metadata.namespace.proto.StoredXAttrs;
+import org.keelfs.metadata.namespace.proto.UpdateXAttrEdit;
 import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.namespace.tree.XAttrStore;
 
 /** Extended attributes: the {@code user} namespace for everyone, and {@code trusted} for superusers. */
 public final class XAttrCalls {
+    /** The largest attribute with its framing and index entry. */
+    private static final int MAX_STORED_BYTES = Limits.MAX_XATTR_BYTES + 128;
+
     private final InodeTable inodes;
     private final PathResolver resolver;
     private final Permissions permissions;
@@ -46,17 +50,24 @@ public final class XAttrCalls {
         for (ExtendedAttribute name : request.names()) {
             checkNamespace(user, name);
         }
-        List<ExtendedAttribute> attributes = readAttributes(resolver.resolveInode(user, request.path(), READ));
-        attributes.removeIf(attribute -> !isVisible(user, attribute));
+        int inode = resolver.resolveInode(user, request.path(), READ);
         if (request.names().isEmpty()) {
-            return attributes;
+            return inodes.getXAttrs(inode).stream()
+                    .map(XAttrCalls::decodeAttribute)
+                    .filter(attribute -> isVisible(user, attribute))
+                    .toList();
         }
         List<ExtendedAttribute> selected = new ArrayList<>();
-        for (ExtendedAttribute name : request.names()) {
-            selected.add(attributes.stream()
-                    .filter(attribute -> hasSameName(attribute, name))
-                    .findFirst()
-                    .orElseThrow(() -> createError(ErrorKind.XATTR_NOT_FOUND, name, "does not exist")));
+        // Without repeats, the reply is no larger than the inode's attributes.
+        for (StoredXAttr key : request.names().stream()
+                .map(name -> encodeAttribute(name).toBuilder().clearValue().build())
+                .distinct()
+                .toList()) {
+            StoredXAttr stored = inodes.findXAttr(inode, key);
+            if (stored == null) {
+                throw createError(ErrorKind.XATTR_NOT_FOUND, decodeAttribute(key), "does not exist");
+            }
+            selected.add(decodeAttribute(stored));
         }
         return selected;
     }
@@ -75,26 +86,32 @@ public final class XAttrCalls {
         if (!request.create() && !request.replace()) {
             throw createError(ErrorKind.INVALID_ARGUMENT, attribute, "needs the CREATE or the REPLACE flag");
         }
-        List<ExtendedAttribute> attributes = readAttributes(inode);
-        boolean existed = attributes.removeIf(existing -> hasSameName(existing, attribute));
+        boolean existed = inodes.findXAttr(inode, encodeAttribute(attribute)) != null;
         if (existed && !request.replace()) {
             throw createError(ErrorKind.IO, attribute, "exists, and the REPLACE flag is not set");
         }
         if (!existed && !request.create()) {
             throw createError(ErrorKind.IO, attribute, "does not exist, and the CREATE flag is not set");
         }
-        attributes.addFirst(attribute);
-        Limits.checkRange(ErrorKind.IO, "The number of attributes", attributes.size(), 0, Limits.MAX_XATTR_COUNT);
-        return writeAttributes(call, inode, attributes);
+        if (!existed) {
+            Limits.checkRange(
+                    ErrorKind.IO,
+                    "The number of attributes",
+                    inodes.countXAttrs(inode) + 1L,
+                    0,
+                    Limits.MAX_XATTR_COUNT);
+        }
+        return appendEdit(call, inode, encodeAttribute(attribute), false);
     }
 
     public Done removeXAttr(Call call, RemoveXAttr request) throws ClientException {
         int inode = resolveForChange(call.getUser(), request.path(), request.attribute());
-        List<ExtendedAttribute> attributes = readAttributes(inode);
-        if (!attributes.removeIf(existing -> hasSameName(existing, request.attribute()))) {
+        StoredXAttr key =
+                encodeAttribute(request.attribute()).toBuilder().clearValue().build();
+        if (inodes.findXAttr(inode, key) == null) {
             throw createError(ErrorKind.IO, request.attribute(), "does not exist");
         }
-        return writeAttributes(call, inode, attributes);
+        return appendEdit(call, inode, key, true);
     }
 
     private int resolveForChange(User user, String path, ExtendedAttribute attribute) throws ClientException {
@@ -108,34 +125,28 @@ public final class XAttrCalls {
         return inode;
     }
 
-    private List<ExtendedAttribute> readAttributes(int inode) {
-        List<ExtendedAttribute> attributes = new ArrayList<>();
-        try {
-            for (StoredXAttr stored :
-                    StoredXAttrs.parseFrom(inodes.getXAttrs(inode)).getAttributesList()) {
-                Namespace namespace = stored.getTrusted() ? Namespace.TRUSTED : Namespace.USER;
-                attributes.add(new ExtendedAttribute(namespace, stored.getName(), stored.getValue()));
-            }
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("the extended attributes of inode " + inode + " are corrupt", e);
-        }
-        return attributes;
-    }
-
-    private Done writeAttributes(Call call, int inode, List<ExtendedAttribute> attributes) throws ClientException {
-        StoredXAttrs.Builder stored = StoredXAttrs.newBuilder();
-        for (ExtendedAttribute attribute : attributes) {
-            stored.addAttributes(StoredXAttr.newBuilder()
-                    .setTrusted(attribute.namespace() == Namespace.TRUSTED)
-                    .setName(attribute.name())
-                    .setValue(attribute.value()));
-        }
-        SetXAttrsEdit edit =
-                SetXAttrsEdit.newBuilder().setInode(inode).setAttributes(stored).build();
-        if (!inodes.hasXAttrCapacity(edit.getSerializedSize())) {
+    private Done appendEdit(Call call, int inode, StoredXAttr attribute, boolean remove) throws ClientException {
+        // Converting from the format of version 1 copies every attribute.
+        if (!inodes.hasXAttrCapacity((inodes.countXAttrs(inode) + 1) * MAX_STORED_BYTES)) {
             throw new ClientException(ErrorKind.IO, "The table of extended attributes is full");
         }
-        edits.appendCallEdit(call, NamespaceEdit.newBuilder().setSetXattrs(edit));
+        NamespaceEdit.Builder edit = NamespaceEdit.newBuilder();
+        if (edits.isVersion2()) {
+            edit.setUpdateXattr(UpdateXAttrEdit.newBuilder()
+                    .setInode(inode)
+                    .setAttribute(attribute)
+                    .setRemove(remove));
+        } else {
+            List<StoredXAttr> attributes = new ArrayList<>(inodes.getXAttrs(inode));
+            attributes.removeIf(existing -> XAttrStore.hasSameName(existing, attribute));
+            if (!remove) {
+                attributes.addFirst(attribute);
+            }
+            edit.setSetXattrs(SetXAttrsEdit.newBuilder()
+                    .setInode(inode)
+                    .setAttributes(StoredXAttrs.newBuilder().addAllAttributes(attributes)));
+        }
+        edits.appendCallEdit(call, edit);
         return Done.INSTANCE;
     }
 
@@ -150,8 +161,17 @@ public final class XAttrCalls {
                 || (attribute.namespace() == Namespace.TRUSTED && user.superuser());
     }
 
-    private static boolean hasSameName(ExtendedAttribute first, ExtendedAttribute second) {
-        return first.namespace() == second.namespace() && first.name().equals(second.name());
+    private static StoredXAttr encodeAttribute(ExtendedAttribute attribute) {
+        return StoredXAttr.newBuilder()
+                .setTrusted(attribute.namespace() == Namespace.TRUSTED)
+                .setName(attribute.name())
+                .setValue(attribute.value())
+                .build();
+    }
+
+    private static ExtendedAttribute decodeAttribute(StoredXAttr stored) {
+        return new ExtendedAttribute(
+                stored.getTrusted() ? Namespace.TRUSTED : Namespace.USER, stored.getName(), stored.getValue());
     }
 
     private static ClientException createError(ErrorKind kind, ExtendedAttribute attribute, String problem) {

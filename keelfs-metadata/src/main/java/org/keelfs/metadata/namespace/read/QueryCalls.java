@@ -7,13 +7,14 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.AclStatus;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.CheckAccess;
+import org.keelfs.metadata.api.ClientRequest.GetAclStatus;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
@@ -154,7 +155,22 @@ public final class QueryCalls {
             return null;
         }
         Usage usage = state.getFileBlocks().getUsage(inode);
-        return new ContentSummary(usage.length(), usage.fileCount(), usage.directoryCount(), usage.replicatedBytes());
+        return new ContentSummary(
+                usage.length(),
+                usage.fileCount(),
+                usage.directoryCount(),
+                usage.replicatedBytes(),
+                state.getQuotas().getQuota(inode));
+    }
+
+    public AclStatus getAclStatus(User user, GetAclStatus request) throws ClientException {
+        int inode = resolver.resolveInode(user, request.path(), 0);
+        Ownership ownership = state.getOwnership(inode);
+        return new AclStatus(
+                ownership.owner(),
+                ownership.group(),
+                inodes.getPermission(inode),
+                state.getAcls().getAcl(inode));
     }
 
     public long getPreferredBlockSize(User user, GetPreferredBlockSize request) throws ClientException {
@@ -175,14 +191,16 @@ public final class QueryCalls {
             throw new ClientException(ErrorKind.ACCESS_DENIED, "User " + user.name() + " is not a superuser");
         }
         int ancestor = resolver.walkPath(user, request.pathPrefix()).getInode();
-        List<OpenFileListing.Entry> entries = state.getLeases().getLeases().stream()
-                .filter(lease ->
-                        getFileId(lease) > request.previousFileId() && tree.isWithin(lease.getInode(), ancestor))
-                .sorted(Comparator.comparingLong(this::getFileId))
-                .limit(pageSize)
-                .map(lease -> new OpenFileListing.Entry(
-                        getFileId(lease), tree.getPath(lease.getInode()), lease.getClientName(), lease.getClientHost()))
-                .toList();
+        List<OpenFileListing.Entry> entries = new ArrayList<>();
+        for (Lease lease = state.getLeases().findNextLease((int) request.previousFileId());
+                lease != null && entries.size() < pageSize;
+                lease = state.getLeases().findNextLease(lease.getInode())) {
+            int file = lease.getInode();
+            if (tree.isWithin(file, ancestor)) {
+                entries.add(new OpenFileListing.Entry(
+                        inodes.getFileId(file), tree.getPath(file), lease.getClientName(), lease.getClientHost()));
+            }
+        }
         return new OpenFileListing(entries, entries.size() == pageSize);
     }
 
@@ -201,6 +219,7 @@ public final class QueryCalls {
                 inodes.getModificationTime(inode),
                 inodes.getAccessTime(inode),
                 inodes.getPermission(inode),
+                inodes.hasAcl(inode),
                 ownership.owner(),
                 ownership.group(),
                 directory ? inodes.getChildCount(inode) : 0,
@@ -212,10 +231,6 @@ public final class QueryCalls {
                 ? locator.locateForScheduling(inode, 0, Long.MAX_VALUE, context)
                 : null;
         return createStatus(state, inode, name, locations);
-    }
-
-    private long getFileId(Lease lease) {
-        return inodes.getFileId(lease.getInode());
     }
 
     private static void checkRange(GetBlockLocations request) throws ClientException {

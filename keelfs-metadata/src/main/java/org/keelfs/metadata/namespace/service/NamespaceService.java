@@ -16,12 +16,14 @@ import org.keelfs.metadata.api.ClientRequest.AddBlock;
 import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.BooleanChange;
 import org.keelfs.metadata.api.ClientRequest.Change;
+import org.keelfs.metadata.api.ClientRequest.ChangeAcl;
 import org.keelfs.metadata.api.ClientRequest.CheckAccess;
 import org.keelfs.metadata.api.ClientRequest.Complete;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.Create;
 import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.Fsync;
+import org.keelfs.metadata.api.ClientRequest.GetAclStatus;
 import org.keelfs.metadata.api.ClientRequest.GetAdditionalNodes;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
@@ -41,6 +43,7 @@ import org.keelfs.metadata.api.ClientRequest.RenewLease;
 import org.keelfs.metadata.api.ClientRequest.ReportBadBlocks;
 import org.keelfs.metadata.api.ClientRequest.SetOwner;
 import org.keelfs.metadata.api.ClientRequest.SetPermission;
+import org.keelfs.metadata.api.ClientRequest.SetQuota;
 import org.keelfs.metadata.api.ClientRequest.SetReplication;
 import org.keelfs.metadata.api.ClientRequest.SetTimes;
 import org.keelfs.metadata.api.ClientRequest.SetXAttr;
@@ -66,6 +69,7 @@ import org.keelfs.metadata.namespace.change.AttributeCalls;
 import org.keelfs.metadata.namespace.change.ConcatCalls;
 import org.keelfs.metadata.namespace.change.DirectoryCalls;
 import org.keelfs.metadata.namespace.change.RenameCalls;
+import org.keelfs.metadata.namespace.change.TrashEmptier;
 import org.keelfs.metadata.namespace.change.XAttrCalls;
 import org.keelfs.metadata.namespace.location.BlockLocator;
 import org.keelfs.metadata.namespace.location.ReaderLocations;
@@ -118,6 +122,7 @@ public final class NamespaceService implements AutoCloseable {
     private final TruncateCalls truncations;
     private final BlockReplacer blockReplacer;
     private final ConcatCalls concatenations;
+    private final TrashEmptier trashEmptier;
     private final Cancellable maintenanceTask;
     private boolean reclaimScheduled;
     private boolean closed;
@@ -135,7 +140,7 @@ public final class NamespaceService implements AutoCloseable {
         this.cluster = cluster;
         this.loop = loop;
         users = new UserDirectory(configuration);
-        edits = new EditWriter(state, editLog);
+        edits = new EditWriter(state, editLog, loop);
         reports = new ReportProgress(cluster, clock);
         locator = new BlockLocator(state, cluster, tokens, reports);
         Permissions permissions = new Permissions(state);
@@ -160,6 +165,7 @@ public final class NamespaceService implements AutoCloseable {
         truncations = new TruncateCalls(support, leaseManager, prefixCopies);
         blockReplacer = new BlockReplacer(support, prefixCopies);
         concatenations = new ConcatCalls(support);
+        trashEmptier = new TrashEmptier(support, clock);
         state.setAccessChangeListener(subtreeChecks::noteAccessChange);
         if (state.getInodes().getInodeCount() == 0) {
             edits.appendServerEdit(NamespaceEdit.newBuilder()
@@ -173,7 +179,7 @@ public final class NamespaceService implements AutoCloseable {
 
     /** Runs a call. {@code reply} is called once, now or later; a call still held at {@link #close} gets none. */
     public <R> void handle(CallContext context, ClientRequest<R> request, Reply<R> reply) {
-        runCall(new Call(context, users.getUser(context.user()), request, reply, this::runCall));
+        runCall(new Call(context, users.getUser(context.user(), context.groups()), request, reply, this::runCall));
     }
 
     /**
@@ -183,7 +189,8 @@ public final class NamespaceService implements AutoCloseable {
     @SuppressWarnings("unchecked") // Each handler returns the result type of its request.
     public <R> @Nullable QueryResult<R> tryQuery(CallContext context, ClientRequest<R> request) {
         return request instanceof Query
-                ? (QueryResult<R>) concurrentQueries.tryQuery(users.getUser(context.user()), context, request)
+                ? (QueryResult<R>)
+                        concurrentQueries.tryQuery(users.getUser(context.user(), context.groups()), context, request)
                 : null;
     }
 
@@ -209,6 +216,7 @@ public final class NamespaceService implements AutoCloseable {
     }
 
     private void runCall(Call call) {
+        loop.assertInEventLoop();
         if (closed) {
             return;
         }
@@ -240,6 +248,7 @@ public final class NamespaceService implements AutoCloseable {
             case IsFileClosed request -> sendResult(call, request, queries.isFileClosed(user, request));
             case CheckAccess request -> sendResult(call, request, queries.checkAccess(user, request));
             case GetXAttrs request -> sendResult(call, request, xattrs.getXAttrs(user, request));
+            case GetAclStatus request -> sendResult(call, request, queries.getAclStatus(user, request));
             case ListOpenFiles request -> sendResult(call, request, queries.listOpenFiles(user, request));
             case ReportBadBlocks request -> sendResult(call, request, locator.verifyReplicas(request));
         }
@@ -277,6 +286,8 @@ public final class NamespaceService implements AutoCloseable {
             case RecoverLease request -> sendResult(call, request, leaseManager.recoverLease(call, request));
             case Truncate request -> sendResult(call, request, truncations.truncate(call, request));
             case Concat request -> sendResult(call, request, concatenations.concat(call, request));
+            case SetQuota request -> sendResult(call, request, attributes.setQuota(call, request));
+            case ChangeAcl request -> sendResult(call, request, attributes.changeAcl(call, request));
             case SetXAttr request -> sendResult(call, request, xattrs.setXAttr(call, request));
             case RemoveXAttr request -> sendResult(call, request, xattrs.removeXAttr(call, request));
         }
@@ -336,6 +347,7 @@ public final class NamespaceService implements AutoCloseable {
         if (cluster.findSafeModeReason() == null) {
             leaseManager.checkLeases();
             prefixCopies.releaseUnusedBlocks();
+            trashEmptier.runSlice();
             scheduleReclaim();
         }
     }

@@ -2,6 +2,9 @@ package org.keelfs.metadata.namespace.tree;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.namespace.proto.StoredXAttr;
+import org.keelfs.metadata.namespace.proto.StoredXAttrs;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableMemory;
 
@@ -16,7 +19,7 @@ import org.keelfs.metadata.table.TableMemory;
  *    8     4    ownership id
  *   12     2    permission
  *   14     1    name length
- *   15     1    flags: 1 file, 2 directory, 4 has extended attributes; 0 in a free row
+ *   15     1    flags: 1 file, 2 directory, 4 has extended attributes, 8 has an ACL; 0 in a free row
  *   16   4+4    smaller and larger sibling in the parent's search tree
  *   24     4    reuse count
  *   28     4    file: block count             directory: child count
@@ -63,6 +66,7 @@ public final class InodeTable {
     private static final int FILE_FLAG = 1;
     private static final int DIRECTORY_FLAG = 2;
     private static final int XATTRS_FLAG = 4;
+    private static final int ACL_FLAG = 8;
 
     private static final ThreadLocal<byte[]> NAME_BUFFER = ThreadLocal.withInitial(() -> new byte[MAX_NAME_BYTES]);
 
@@ -70,14 +74,21 @@ public final class InodeTable {
     private final RowAllocator allocator;
     private final BlobStore blobs;
 
-    /** For each inode with {@link #XATTRS_FLAG}, the blob that holds its extended attributes. */
-    private final RowTable xattrBlobs;
+    /** For each inode with {@link #XATTRS_FLAG}, its reference into {@link #xattrs}. */
+    private final RowTable xattrReferences;
+
+    private final XAttrStore xattrs;
+
+    /** For each inode with {@link #ACL_FLAG}, the id of its ACL. */
+    private final RowTable aclIds;
 
     InodeTable(TableMemory memory) {
         rows = new RowTable(memory, "inodes", ROW_BYTES, MAX_INODE_COUNT);
         allocator = new RowAllocator(rows);
         blobs = new BlobStore(memory, "inode-blobs");
-        xattrBlobs = new RowTable(memory, "inode-xattrs", Integer.BYTES, rows.getRowCapacity());
+        xattrs = new XAttrStore(blobs);
+        aclIds = new RowTable(memory, "inode-acls", Integer.BYTES, rows.getRowCapacity());
+        xattrReferences = new RowTable(memory, "inode-xattrs", Integer.BYTES, rows.getRowCapacity());
     }
 
     /** Returns the number of inodes, including unlinked ones that are not reclaimed yet. */
@@ -96,6 +107,21 @@ public final class InodeTable {
 
     public long getFileId(int inode) {
         return (long) rows.getInt(inode, REUSE_COUNT) << Integer.SIZE | inode;
+    }
+
+    /** Returns the ids that the next {@code inodeCount} new inodes would get. */
+    public List<Long> peekFileIds(int inodeCount) {
+        return Arrays.stream(allocator.peekRows(inodeCount))
+                .mapToObj(this::getFileId)
+                .toList();
+    }
+
+    /** Gives {@code fileId} to the next new inode, whatever the order of the free rows. */
+    public void selectNextFileId(long fileId) {
+        allocator.selectNextRow((int) fileId);
+        if (getFileId((int) fileId) != fileId) {
+            throw new IllegalStateException("file id " + fileId + " is not the next id of its row");
+        }
     }
 
     /** Returns the inode with {@code fileId}, which may be unlinked, or 0. */
@@ -161,15 +187,39 @@ public final class InodeTable {
         rows.putLong(inode, ACCESS_TIME, timeMillis);
     }
 
-    /** Returns the encoded extended attributes, which are empty if there are none. */
-    public byte[] getXAttrs(int inode) {
-        return blobs.readBlob(getXAttrBlob(inode));
+    public List<StoredXAttr> getXAttrs(int inode) {
+        return xattrs.readAttributes(getXAttrReference(inode));
     }
 
-    public void setXAttrs(int inode, byte[] encodedAttributes) {
-        blobs.freeBlob(getXAttrBlob(inode));
-        xattrBlobs.putInt(inode, 0, blobs.addBlob(encodedAttributes, 0, encodedAttributes.length));
-        rows.putByte(inode, FLAGS, (byte) (rows.getByte(inode, FLAGS) | XATTRS_FLAG));
+    public int countXAttrs(int inode) {
+        return xattrs.countAttributes(getXAttrReference(inode));
+    }
+
+    /** Returns the attribute with the namespace and name of {@code key}, or null. */
+    public @Nullable StoredXAttr findXAttr(int inode, StoredXAttr key) {
+        return xattrs.findAttribute(getXAttrReference(inode), key);
+    }
+
+    public void replaceXAttrs(int inode, StoredXAttrs attributes) {
+        setXAttrReference(inode, xattrs.replaceAttributes(getXAttrReference(inode), attributes));
+    }
+
+    public void updateXAttr(int inode, StoredXAttr attribute, boolean remove) {
+        setXAttrReference(inode, xattrs.updateAttribute(getXAttrReference(inode), attribute, remove));
+    }
+
+    /** Returns the id of the inode's ACL, or 0. */
+    public int getAclId(int inode) {
+        return hasAcl(inode) ? aclIds.getInt(inode, 0) : 0;
+    }
+
+    public boolean hasAcl(int inode) {
+        return (rows.getByte(inode, FLAGS) & ACL_FLAG) != 0;
+    }
+
+    public void setAclId(int inode, int aclId) {
+        aclIds.putInt(inode, 0, aclId);
+        rows.putByte(inode, FLAGS, (byte) ((rows.getByte(inode, FLAGS) & ~ACL_FLAG) | (aclId != 0 ? ACL_FLAG : 0)));
     }
 
     public int getChildCount(int directory) {
@@ -242,7 +292,7 @@ public final class InodeTable {
     }
 
     List<RowTable> getTables() {
-        return List.of(rows, blobs.getTable(), xattrBlobs);
+        return List.of(rows, blobs.getTable(), xattrReferences, aclIds);
     }
 
     int allocateInode(boolean directory) {
@@ -254,7 +304,7 @@ public final class InodeTable {
 
     void freeInode(int inode) {
         blobs.freeBlob(getNameTail(inode));
-        blobs.freeBlob(getXAttrBlob(inode));
+        xattrs.freeAttributes(getXAttrReference(inode));
         int reuseCount = rows.getInt(inode, REUSE_COUNT);
         rows.clearRows(inode, 1);
         // A row whose file ids are exhausted is never used again.
@@ -331,7 +381,12 @@ public final class InodeTable {
         return getNameLength(inode) > INLINE_NAME_BYTES ? rows.getInt(inode, NAME_TAIL) : 0;
     }
 
-    private int getXAttrBlob(int inode) {
-        return (rows.getByte(inode, FLAGS) & XATTRS_FLAG) != 0 ? xattrBlobs.getInt(inode, 0) : 0;
+    private void setXAttrReference(int inode, int reference) {
+        xattrReferences.putInt(inode, 0, reference);
+        rows.putByte(inode, FLAGS, (byte) (rows.getByte(inode, FLAGS) | XATTRS_FLAG));
+    }
+
+    private int getXAttrReference(int inode) {
+        return (rows.getByte(inode, FLAGS) & XATTRS_FLAG) != 0 ? xattrReferences.getInt(inode, 0) : 0;
     }
 }

@@ -31,6 +31,44 @@ final class RowAllocator {
         return row;
     }
 
+    /** Returns the rows that the next {@code rowCount} allocations return. */
+    int[] peekRows(int rowCount) {
+        int[] nextRows = new int[rowCount];
+        int freeRow = rows.getInt(0, FREE_HEAD);
+        int highestRow = getHighestRow();
+        for (int index = 0; index < rowCount; index++) {
+            nextRows[index] = freeRow != 0 ? freeRow : ++highestRow;
+            freeRow = freeRow != 0 ? rows.getInt(freeRow, NEXT_FREE) : 0;
+        }
+        return nextRows;
+    }
+
+    /** Makes the next allocation return {@code row}, which must be free. It is fast for a row from {@link #peekRows}. */
+    void selectNextRow(int row) {
+        if (row <= 0 || row >= rows.getRowCapacity()) {
+            throw new IllegalArgumentException("table " + rows.getName() + " has no row " + row);
+        }
+        while (getHighestRow() < row) {
+            rows.putInt(0, HIGHEST_ROW, getHighestRow() + 1);
+            rows.putInt(0, USED_COUNT, getUsedCount() + 1);
+            freeRow(getHighestRow());
+        }
+        int head = rows.getInt(0, FREE_HEAD);
+        if (head == row) {
+            return;
+        }
+        int predecessor = head;
+        while (predecessor != 0 && rows.getInt(predecessor, NEXT_FREE) != row) {
+            predecessor = rows.getInt(predecessor, NEXT_FREE);
+        }
+        if (predecessor == 0) {
+            throw new IllegalStateException("row " + row + " of table " + rows.getName() + " is not free");
+        }
+        rows.putInt(predecessor, NEXT_FREE, rows.getInt(row, NEXT_FREE));
+        rows.putInt(row, NEXT_FREE, head);
+        rows.putInt(0, FREE_HEAD, row);
+    }
+
     void freeRow(int row) {
         rows.putInt(row, NEXT_FREE, rows.getInt(0, FREE_HEAD));
         rows.putInt(0, FREE_HEAD, row);

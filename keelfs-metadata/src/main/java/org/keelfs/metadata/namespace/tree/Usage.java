@@ -20,4 +20,8 @@ public record Usage(long length, long replicatedBytes, int fileCount, int direct
     public Usage negate() {
         return new Usage(-length, -replicatedBytes, -fileCount, -directoryCount);
     }
+
+    public long getNameCount() {
+        return (long) fileCount + directoryCount;
+    }
 }

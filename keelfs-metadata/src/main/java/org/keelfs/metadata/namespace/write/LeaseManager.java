@@ -7,8 +7,10 @@ import com.google.protobuf.TextFormat;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.RecoverLease;
@@ -47,6 +49,9 @@ public final class LeaseManager {
     /** Bounds the work of one check when many leases expire together. */
     private static final int MAX_RECOVERIES_PER_CHECK = 500;
 
+    /** A million leases are checked in about 4 minutes. */
+    private static final int MAX_LEASES_PER_CHECK = 4096;
+
     private final DirectoryTree tree;
     private final FileBlocks blocks;
     private final LeaseTable leases;
@@ -63,6 +68,7 @@ public final class LeaseManager {
     private final LongSet attemptedBlockIds = new LongLinkedOpenHashSet();
 
     private int firstDueIndex;
+    private int lastCheckedInode;
 
     public LeaseManager(CallSupport support, Clock clock) {
         this.tree = support.state().getTree();
@@ -137,7 +143,7 @@ public final class LeaseManager {
 
     /** Recovers expired leases, and restarts recoveries that failed or that an earlier active server began. */
     public void checkLeases() {
-        renewals.removeFormerHolders();
+
         for (long blockId : attemptedBlockIds.toLongArray()) {
             if (blocks.findWrittenFile(blockId) == 0) {
                 attemptedBlockIds.remove(blockId);
@@ -145,8 +151,7 @@ public final class LeaseManager {
                 cluster.cancelRecovery(blockId);
             }
         }
-        List<Lease> dueLeases = leases.getLeases().stream()
-                .filter(lease -> lease.getRecovering() || renewals.isPastHardLimit(lease))
+        List<Lease> dueLeases = Stream.concat(leases.getRecoveringLeases().stream(), findExpiredLeases().stream())
                 .filter(lease -> tree.isWithin(lease.getInode(), DirectoryTree.ROOT))
                 .filter(lease -> !recoveringBlockIds.contains(blocks.getLastBlock(lease.getInode())))
                 .toList();
@@ -157,6 +162,23 @@ public final class LeaseManager {
         for (int offset = 0; offset < Math.min(dueLeases.size(), MAX_RECOVERIES_PER_CHECK); offset++) {
             recoverFile(dueLeases.get((firstDueIndex + offset) % dueLeases.size()), edits::appendServerEdit);
         }
+    }
+
+    /** Continues the scan for leases that are past the hard limit. */
+    private List<Lease> findExpiredLeases() {
+        List<Lease> expiredLeases = new ArrayList<>();
+        int remainingCount = Math.min(leases.getLeaseCount(), MAX_LEASES_PER_CHECK);
+        while (remainingCount > 0 && expiredLeases.size() < MAX_RECOVERIES_PER_CHECK) {
+            Lease lease = leases.findNextLease(lastCheckedInode);
+            lastCheckedInode = lease == null ? 0 : lease.getInode();
+            if (lease != null) {
+                remainingCount--;
+                if (!lease.getRecovering() && renewals.isPastHardLimit(lease)) {
+                    expiredLeases.add(lease);
+                }
+            }
+        }
+        return expiredLeases;
     }
 
     /** Returns whether the file is closed already, which it is unless it has an open block to recover. */

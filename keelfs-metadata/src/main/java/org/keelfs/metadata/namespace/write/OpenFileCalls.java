@@ -14,6 +14,7 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.namespace.CreatedFile;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.NamespaceState;
@@ -53,7 +54,7 @@ public final class OpenFileCalls {
         this.resolver = support.resolver();
         this.permissions = support.permissions();
         this.locator = support.locator();
-        this.newPaths = new NewPaths(state);
+        this.newPaths = new NewPaths(support);
         this.leaseManager = leaseManager;
         this.edits = support.edits();
     }
@@ -71,14 +72,15 @@ public final class OpenFileCalls {
             leaseManager.ensureClosed(path.getInode(), request.clientName());
             throw new ClientException(ErrorKind.FILE_ALREADY_EXISTS, path.text() + " already exists");
         }
-        checkNewLease(request.clientName());
-        int ancestorPermission = inodes.getPermission(path.getExistingAncestor());
+        String leaseUser = checkNewLease(user, request.clientName());
+
         CreateEdit.Builder edit = CreateEdit.newBuilder()
-                .setPath(newPaths.planPath(user, path, request.permission(), ancestorPermission))
+                .setPath(newPaths.planFile(user, path, request))
                 .setReplication(request.replication())
                 .setBlockSize(request.blockSize())
                 .setClientName(request.clientName())
                 .setClientHost(call.getContext().clientHost())
+                .setLeaseUser(leaseUser)
                 .setReplacedInode(path.getInode());
         return createReply(
                 request, edits.appendCallEdit(call, NamespaceEdit.newBuilder().setCreate(edit)));
@@ -87,7 +89,8 @@ public final class OpenFileCalls {
     /** Returns the status that the file had when it was created, whatever has happened to it since. */
     public FileStatus createReply(Create request, CallOutcome outcome) {
         leaseManager.renewLeases(request.clientName());
-        Ownership ownership = state.getOwnerships().getOwnership(outcome.detail());
+        CreatedFile created = CreatedFile.decodeDetail(outcome.detail());
+        Ownership ownership = state.getOwnerships().getOwnership(created.ownershipId());
         return new FileStatus(
                 outcome.id(),
                 ByteString.EMPTY,
@@ -97,7 +100,10 @@ public final class OpenFileCalls {
                 request.blockSize(),
                 outcome.value(),
                 outcome.value(),
-                request.permission() & Limits.PERMISSION_MASK,
+                created.mode() == CreatedFile.REQUESTED_MODE
+                        ? request.permission() & Limits.PERMISSION_MASK
+                        : created.mode(),
+                created.hasAcl(),
                 ownership.owner(),
                 ownership.group(),
                 0,
@@ -109,14 +115,19 @@ public final class OpenFileCalls {
         checkNotDirectory(path);
         permissions.checkAccess(call.getUser(), path.getInode(), WRITE);
         int file = resolver.requireFile(path);
-        checkNewLease(request.clientName());
+        String leaseUser = checkNewLease(call.getUser(), request.clientName());
         leaseManager.ensureClosed(file, request.clientName());
         AppendEdit.Builder edit = AppendEdit.newBuilder()
                 .setInode(file)
+                .setLeaseUser(leaseUser)
                 .setClientName(request.clientName())
                 .setClientHost(call.getContext().clientHost());
         long lastBlockId = blocks.getLastBlock(file);
         if (lastBlockId != 0 && !request.newBlock() && blocks.getLength(lastBlockId) < inodes.getBlockSize(file)) {
+            state.getQuotas()
+                    .checkFileGrowth(
+                            file,
+                            (inodes.getBlockSize(file) - blocks.getLength(lastBlockId)) * inodes.getReplication(file));
             edit.addAllMembers(IntList.of(locator.getHoldersForChange(lastBlockId, blocks.getMinReplicaCount(file))));
         }
         return createReply(
@@ -163,9 +174,11 @@ public final class OpenFileCalls {
         }
     }
 
-    private void checkNewLease(String clientName) throws ClientException {
+    /** Returns the user whom the lease counts towards. */
+    private String checkNewLease(User user, String clientName) throws ClientException {
         Limits.checkPrincipal("The length of a client name", clientName);
-        Limits.checkRange(
-                ErrorKind.IO, "The number of open files", state.getOpenFileCount() + 1L, 0, Limits.MAX_OPEN_FILE_COUNT);
+        String leaseUser = edits.isVersion2() ? user.name() : "";
+        Limits.checkOpenFileCount(state.getLeases().getLeaseCount(leaseUser), state.getOpenFileCount());
+        return leaseUser;
     }
 }

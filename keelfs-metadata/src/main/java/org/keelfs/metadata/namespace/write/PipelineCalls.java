@@ -20,6 +20,7 @@ import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.namespace.QuotaTable;
 import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
@@ -45,6 +46,7 @@ public final class PipelineCalls {
     private final DirectoryTree tree;
     private final InodeTable inodes;
     private final FileBlocks blocks;
+    private final QuotaTable quotas;
     private final StorageCluster cluster;
     private final BlockLocator locator;
     private final LeaseManager leaseManager;
@@ -58,6 +60,7 @@ public final class PipelineCalls {
         this.cluster = support.cluster();
         this.locator = support.locator();
         this.leaseManager = leaseManager;
+        this.quotas = support.state().getQuotas();
         this.edits = support.edits();
         this.maxBlockCount = support.configuration().get(NamespaceSettings.MAX_BLOCKS_PER_FILE);
     }
@@ -73,6 +76,9 @@ public final class PipelineCalls {
         Limits.checkRange(
                 ErrorKind.IO, "The number of blocks in a file", inodes.getBlockCount(file) + 1L, 0, maxBlockCount);
         blocks.checkCapacity();
+        // The previous block, if it is open, has counted as full until now.
+        long addedBytes = blocks.findOpenBlock(file) != 0 ? previousLength : inodes.getBlockSize(file);
+        quotas.checkFileGrowth(file, addedBytes * inodes.getReplication(file));
         int[] excludedNodes = locator.findNodes(request.excludedNodes());
         int[] members = cluster.chooseTargets(
                 inodes.getReplication(file), inodes.getBlockSize(file), NO_NODES, excludedNodes, lease.getClientHost());
@@ -89,6 +95,9 @@ public final class PipelineCalls {
                 .setInode(file)
                 .setPreviousLength(previousLength)
                 .addAllMembers(IntList.of(members));
+        if (edits.isVersion2()) {
+            edit.setBlockId(blocks.peekNextBlockId());
+        }
         edits.appendCallEdit(call, NamespaceEdit.newBuilder().setAddBlock(edit));
         return locateOpenBlock(leaseManager.requireLease(file, request.clientName()));
     }

@@ -41,6 +41,9 @@ public final class PrefixCopies {
         blocks.checkCapacity();
         ReserveBlockEdit.Builder edit =
                 ReserveBlockEdit.newBuilder().setInode(file).addAllMembers(IntList.of(nodeIndexes));
+        if (edits.isVersion2()) {
+            edit.setBlockId(blocks.peekNextBlockId());
+        }
         long reservedBlockId = edits.appendServerEdit(NamespaceEdit.newBuilder().setReserveBlock(edit))
                 .id();
         runningBlockIds.add(reservedBlockId);

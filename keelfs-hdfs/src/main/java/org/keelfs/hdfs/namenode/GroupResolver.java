@@ -1,0 +1,120 @@
+package org.keelfs.hdfs.namenode;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.apache.hadoop.thirdparty.com.google.common.cache.CacheBuilder;
+import org.apache.hadoop.thirdparty.com.google.common.cache.CacheLoader;
+import org.apache.hadoop.thirdparty.com.google.common.cache.LoadingCache;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.namespace.access.User;
+import org.keelfs.metadata.namespace.access.UserDirectory;
+
+/**
+ * Adds the groups of {@code security.group-source} to calls. Only a user's first call waits for a lookup, without a
+ * thread; later lookups run in the background. Thread-safe.
+ */
+final class GroupResolver {
+    private static final int LOOKUP_THREAD_COUNT = 4;
+
+    /** Groups that could not be refreshed, or whose user was idle, are used for at most this many intervals. */
+    private static final int MAX_AGE_INTERVAL_COUNT = 5;
+
+    private final UserDirectory users;
+    private final boolean enabled;
+    private final Executor lookupThreads = Executors.newFixedThreadPool(
+            LOOKUP_THREAD_COUNT,
+            Thread.ofPlatform().daemon().name("group-lookup-", 0).factory());
+    private final LoadingCache<String, Set<String>> groupsByUser;
+
+    GroupResolver(Configuration configuration) {
+        users = new UserDirectory(configuration);
+        enabled = !configuration.get(NamespaceSettings.GROUP_SOURCE).equals("none");
+        GroupSource source = createSource(configuration);
+        Duration interval = configuration.get(NamespaceSettings.GROUP_REFRESH_INTERVAL);
+        CacheLoader<String, Set<String>> loader = new CacheLoader<>() {
+            @Override
+            public Set<String> load(String user) throws IOException, InterruptedException {
+                return source.readGroups(user);
+            }
+        };
+        groupsByUser = CacheBuilder.newBuilder()
+                .refreshAfterWrite(interval)
+                .expireAfterWrite(interval.multipliedBy(MAX_AGE_INTERVAL_COUNT))
+                .build(CacheLoader.asyncReloading(loader, lookupThreads));
+    }
+
+    /** Returns a service that passes each call on to {@code service} with its user's groups. */
+    ClientService wrapService(ClientService service) {
+        if (!enabled) {
+            return service;
+        }
+        return new ClientService() {
+            @Override
+            public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+                Set<String> groups = groupsByUser.getIfPresent(context.user());
+                if (groups != null) {
+                    service.submit(context.withGroups(groups), request, reply);
+                    return;
+                }
+                resolveUser(context.user(), reply::fail, user -> {
+                    if (!reply.tryResubmit()) {
+                        service.submit(context.withGroups(user.groups()), request, reply);
+                    }
+                });
+            }
+        };
+    }
+
+    /** Calls one of the two consumers, on any thread. A user whose groups cannot be read is never taken to have none. */
+    void resolveUser(String name, Consumer<ClientException> onFailure, Consumer<User> onSuccess) {
+        if (!enabled) {
+            onSuccess.accept(users.getUser(name, Set.of()));
+            return;
+        }
+        lookupThreads.execute(() -> {
+            try {
+                onSuccess.accept(users.getUser(name, groupsByUser.get(name)));
+            } catch (ExecutionException e) {
+                onFailure.accept(new ClientException(
+                        ErrorKind.RETRIABLE, "Cannot read the groups of user " + name + ": " + e.getCause()));
+            }
+        });
+    }
+
+    /** Makes each user's next call read its groups again. */
+    void invalidateGroups() {
+        groupsByUser.invalidateAll();
+    }
+
+    private static GroupSource createSource(Configuration configuration) {
+        String text = configuration.get(NamespaceSettings.GROUP_SOURCE);
+        GroupSource source = switch (text) {
+            case "none" -> _ -> Set.of();
+            case "system" -> GroupSource::readSystemGroups;
+            default -> user -> GroupSource.readFileGroups(Path.of(text), user);
+        };
+        try {
+            source.readGroups("root");
+        } catch (IOException | InterruptedException e) {
+            throw new ConfigurationException(
+                    configuration.getSourceName() + ": " + NamespaceSettings.GROUP_SOURCE.name() + " '" + text
+                            + "' cannot be read: " + e,
+                    e);
+        }
+        return source;
+    }
+}

@@ -1,0 +1,73 @@
+package org.keelfs.hdfs.namenode;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Reads a user's groups from outside the cluster. It may block. Thread-safe. */
+@FunctionalInterface
+interface GroupSource {
+    Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Returns no groups for an unknown user. */
+    Set<String> readGroups(String user) throws IOException, InterruptedException;
+
+    /** Asks the name service, so that LDAP and SSSD work without enumeration. */
+    static Set<String> readSystemGroups(String user) throws IOException, InterruptedException {
+        if (user.indexOf(0) >= 0) {
+            return Set.of();
+        }
+        Process process = new ProcessBuilder("id", "-Gnz", "--", user)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        var _ = process.onExit()
+                .orTimeout(COMMAND_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .exceptionally(_ -> process.destroyForcibly());
+        try (InputStream output = process.getInputStream()) {
+            String names = new String(output.readAllBytes(), UTF_8);
+            // Status 1 means an unknown user, or a group without a name, which is listed by its number.
+            if (process.waitFor() > 1) {
+                throw new IOException("id exited with status " + process.exitValue() + " or timed out");
+            }
+            return splitNames(names, "\0");
+        }
+    }
+
+    /** Reads lines of {@code group:password:id:user,user}. The two middle fields are ignored, and may be omitted. */
+    static Set<String> readFileGroups(Path file, String user) throws IOException {
+        Set<String> groups = new HashSet<>();
+        List<String> lines = Files.readAllLines(file);
+        for (int index = 0; index < lines.size(); index++) {
+            String line = lines.get(index).replace("\uFEFF", "").strip();
+            if (line.isEmpty() || line.startsWith("#")) {
+                continue;
+            }
+            String[] fields = line.split(":", -1);
+            if ((fields.length != 2 && fields.length != 4) || fields[0].isBlank()) {
+                throw new IOException(
+                        file + ", line " + (index + 1) + ": expected group:user,user or group:x:id:user,user");
+            }
+            if (splitNames(fields[fields.length - 1], ",").contains(user)) {
+                groups.add(fields[0].strip());
+            }
+        }
+        return Set.copyOf(groups);
+    }
+
+    private static Set<String> splitNames(String text, String separator) {
+        return Arrays.stream(text.split(separator))
+                .map(String::strip)
+                .filter(name -> !name.isEmpty())
+                .collect(Collectors.toUnmodifiableSet());
+    }
+}

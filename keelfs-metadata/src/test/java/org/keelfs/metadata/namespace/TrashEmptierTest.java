@@ -1,0 +1,51 @@
+package org.keelfs.metadata.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.api.ClientRequest.Mkdirs;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.FileStatus;
+
+/** The fixture's retention is 12 minutes, so a checkpoint is made each minute. */
+class TrashEmptierTest extends NamespaceFixture {
+    @Test
+    void keepsARemovedFileForTheRetentionAcrossFailoversAndThenDeletesIt() {
+        for (int index = 0; index < 100; index++) {
+            writeFile("/user/u" + index + "/.Trash/Current/f", 1);
+        }
+        writeFile("/user/u0/.Trash/notes", 1);
+        writeFile("/user/u0/.Trash/999999999999", 1);
+        writeFile("/user/u0/200101000000/f", 1);
+
+        for (int step = 0; step < 6; step++) {
+            simulation.runFor(Duration.ofMinutes(2));
+            failOver();
+        }
+        assertThat(image.blocks().getBlockCount()).isEqualTo(103);
+
+        cluster.safeMode = true;
+        simulation.runFor(Duration.ofMinutes(5));
+        assertThat(image.blocks().getBlockCount()).isEqualTo(103);
+
+        cluster.safeMode = false;
+        simulation.runFor(Duration.ofMinutes(2));
+        assertThat(image.blocks().getBlockCount()).isEqualTo(3);
+        assertThat(listDirectory("/user/u99/.Trash")).isEmpty();
+    }
+
+    @Test
+    void letsAUserCreateOnlyItsOwnHomeAndOnlyForTheTrash() {
+        user = "alice";
+        assertRefused(ErrorKind.ACCESS_DENIED, new Mkdirs("/user/bob/.Trash/Current", 0700, true));
+        assertRefused(ErrorKind.ACCESS_DENIED, new Mkdirs("/user/alice/data", 0700, true));
+
+        makeDirectory("/user/alice/.Trash/Current", 0700);
+        user = "bob";
+        makeDirectory("/user/bob/.Trash/Current/data", 0700);
+
+        assertThat(getStatus("/user")).returns(SUPERUSER, FileStatus::owner).returns(0755, FileStatus::permission);
+        assertThat(getStatus("/user/alice")).returns("alice", FileStatus::owner).returns(0700, FileStatus::permission);
+    }
+}
