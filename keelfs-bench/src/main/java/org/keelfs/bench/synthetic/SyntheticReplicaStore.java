@@ -1,5 +1,6 @@
 package org.keelfs.bench.synthetic;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -37,6 +38,7 @@ public final class SyntheticReplicaStore implements ReplicaStore {
 
     private final Long2ObjectOpenHashMap<Writer> writersByBlockId = new Long2ObjectOpenHashMap<>();
     private final Long2LongOpenHashMap fenceStampsByBlockId = new Long2LongOpenHashMap();
+    private final Long2IntOpenHashMap chosenVolumesByBlockId = new Long2IntOpenHashMap(0);
     private final LongArrayList deletedWrittenBlockIds = new LongArrayList();
     private long datasetDeleteCount;
     private VolumeState volumeState = VolumeState.HEALTHY;
@@ -115,6 +117,15 @@ public final class SyntheticReplicaStore implements ReplicaStore {
                 Reason.MISMATCH,
                 blockId);
         return new Writer(blockId, newStamp, getData(replica)).publish();
+    }
+
+    @Override
+    public ReplicaWriter createCopyOnVolume(
+            int volumeIndex, long blockId, long generationStamp, ChecksumFormat format) {
+        synchronized (this) {
+            chosenVolumesByBlockId.put(blockId, volumeIndex);
+        }
+        return createCopy(blockId, generationStamp, format);
     }
 
     @Override
@@ -248,7 +259,9 @@ public final class SyntheticReplicaStore implements ReplicaStore {
 
     private Replica publishReplica(long blockId, long generationStamp, long length, ReplicaState state) {
         Replica existing = findStoredReplica(blockId);
-        int volumeIndex = existing != null ? existing.volumeIndex() : nextVolumeIndex++ % volumes.size();
+        int volumeIndex = existing != null
+                ? existing.volumeIndex()
+                : chosenVolumesByBlockId.getOrDefault(blockId, nextVolumeIndex++ % volumes.size());
         Replica replica = new Replica(blockId, generationStamp, length, state, volumeIndex);
         applyChange(volumeIndex, blockId, replica);
         return replica;

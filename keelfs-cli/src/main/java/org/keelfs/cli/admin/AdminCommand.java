@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
             FsckCommand.class,
             MaintenanceCommand.class,
             DecommissionCommand.class,
+            BalancerCommand.class,
             DeclareLostCommand.class,
             RestoreTrashCommand.class,
             RestoreAppendedCommand.class,

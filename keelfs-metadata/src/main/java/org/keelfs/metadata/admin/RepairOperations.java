@@ -62,6 +62,7 @@ public final class RepairOperations {
             BlockReplacer replacer,
             RepairManager repair,
             RepairReports reports) {
+        new BalancerOperations(cluster, editLog, repair.getBalancer()).addHandlers(handlers);
         ReplicaActions replicaActions = new ReplicaActions(cluster, editLog, orders, recovery);
         handlers.add(NODE_ACTION, new NodeActions(cluster, editLog, repair))
                 .add(DECLARE_BLOCKS_LOST, (operator, _, reply) -> replicaActions.declareBlocksLost(operator, reply))

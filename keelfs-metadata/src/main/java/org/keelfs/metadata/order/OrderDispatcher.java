@@ -106,10 +106,15 @@ public final class OrderDispatcher implements OrderSender, AutoCloseable {
 
     @Override
     public void sendCopyOrder(
-            int targetNodeIndex, int sourceNodeIndex, ReplicaVersion replica, Consumer<OrderResult> callback) {
+            int targetNodeIndex,
+            String targetVolumeId,
+            int sourceNodeIndex,
+            ReplicaVersion replica,
+            Consumer<OrderResult> callback) {
         RosterNode source = roster.getNode(sourceNodeIndex);
         CopyOrder.Builder copy = CopyOrder.newBuilder()
                 .setReplica(replica)
+                .setTargetVolumeId(targetVolumeId)
                 .setSourceName(source.name())
                 .setSourceAddress(source.address().toString());
         sendOrder(targetNodeIndex, Order.newBuilder().setCopy(copy), callback);

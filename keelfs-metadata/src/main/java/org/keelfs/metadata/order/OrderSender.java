@@ -18,9 +18,13 @@ import org.keelfs.core.order.proto.ReplicaVersion;
 public interface OrderSender {
     void sendOrder(int nodeIndex, Order.Builder order, Consumer<OrderResult> callback);
 
-    /** Orders {@code targetNodeIndex} to fetch {@code replica} from {@code sourceNodeIndex}. */
+    /** Orders {@code targetNodeIndex} to fetch {@code replica} from {@code sourceNodeIndex}, to any volume if {@code targetVolumeId} is empty. */
     void sendCopyOrder(
-            int targetNodeIndex, int sourceNodeIndex, ReplicaVersion replica, Consumer<OrderResult> callback);
+            int targetNodeIndex,
+            String targetVolumeId,
+            int sourceNodeIndex,
+            ReplicaVersion replica,
+            Consumer<OrderResult> callback);
 
     /** Asks whether the node has {@code replica}, after reading all of it if {@code verifiesChecksums} is set. */
     default void sendConfirmOrder(

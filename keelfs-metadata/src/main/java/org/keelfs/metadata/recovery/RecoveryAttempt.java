@@ -230,7 +230,7 @@ final class RecoveryAttempt {
         }
         OrderGroup.sendToAll(
                 targets,
-                (nodeIndex, onResult) -> orderSender.sendCopyOrder(nodeIndex, holders.getInt(0), version, onResult),
+                (nodeIndex, onResult) -> orderSender.sendCopyOrder(nodeIndex, "", holders.getInt(0), version, onResult),
                 copiedNodes -> {
                     holders.addAll(IntList.of(copiedNodes));
                     next.run();

@@ -48,12 +48,21 @@ final class CopyScheduler {
         final ReplicaVersion version;
         final int sourceNode;
         final int targetNode;
+
+        /** Empty unless the copy is part of a {@link ReplicaMove}. */
+        final String targetVolumeId;
+
         boolean cancelled;
 
-        Copy(ReplicaVersion version, int sourceNode, int targetNode) {
+        Copy(ReplicaVersion version, int sourceNode, int targetNode, String targetVolumeId) {
+            this.targetVolumeId = targetVolumeId;
             this.version = version;
             this.sourceNode = sourceNode;
             this.targetNode = targetNode;
+        }
+
+        boolean isMove() {
+            return !targetVolumeId.isEmpty();
         }
     }
 
@@ -90,6 +99,7 @@ final class CopyScheduler {
         assessment = new BlockAssessment(cluster, evidence);
     }
 
+    /** Returns the copies in flight, without the balancer's. */
     int getCopyCount() {
         return copyCount;
     }
@@ -118,7 +128,7 @@ final class CopyScheduler {
         if (sourceNode == BlockPlacement.NO_NODE) {
             return Attempt.IMPOSSIBLE;
         }
-        if (outgoing.isFull(sourceNode) || incoming.getTotalUsedSlots() >= totalWindowSlots) {
+        if (outgoing.isFull(sourceNode) || isTotalWindowFull()) {
             return Attempt.BUSY;
         }
         ReplicaVersion version = cluster.getVersion(block.getBlockId());
@@ -132,15 +142,41 @@ final class CopyScheduler {
         if (incoming.isFull(targetNode)) {
             return Attempt.BUSY;
         }
-        Copy copy = new Copy(version, sourceNode, targetNode);
-        copiesByBlockId
-                .computeIfAbsent(version.getBlockId(), _ -> new ArrayList<>(1))
-                .add(copy);
-        outgoing.addCopy(sourceNode, version.getLength());
-        incoming.addCopy(targetNode, version.getLength());
-        copyCount++;
-        orders.sendCopyOrder(targetNode, sourceNode, version, result -> handleResult(copy, result));
+        orderCopy(new Copy(version, sourceNode, targetNode, ""));
         return Attempt.STARTED;
+    }
+
+    /** Starts the copy of a move and returns true, unless a window is full. */
+    boolean tryStartMove(ReplicaMove move) {
+        Copy copy = new Copy(
+                move.version(),
+                move.source().nodeIndex(),
+                move.target().nodeIndex(),
+                move.target().id());
+        if (outgoing.isFull(copy.sourceNode) || incoming.isFull(copy.targetNode) || isTotalWindowFull()) {
+            return false;
+        }
+        orderCopy(copy);
+        return true;
+    }
+
+    private boolean isTotalWindowFull() {
+        return incoming.getTotalUsedSlots() >= totalWindowSlots;
+    }
+
+    private void orderCopy(Copy copy) {
+        copiesByBlockId
+                .computeIfAbsent(copy.version.getBlockId(), _ -> new ArrayList<>(1))
+                .add(copy);
+        outgoing.addCopy(copy.sourceNode, copy.version.getLength());
+        incoming.addCopy(copy.targetNode, copy.version.getLength());
+        copyCount += copy.isMove() ? 0 : 1;
+        orders.sendCopyOrder(
+                copy.targetNode,
+                copy.targetVolumeId,
+                copy.sourceNode,
+                copy.version,
+                result -> handleResult(copy, result));
     }
 
     /**
@@ -157,7 +193,7 @@ final class CopyScheduler {
                 if (copy.cancelled || (isClosed && assessment.getCountedNodes().contains(copy.targetNode))) {
                     continue;
                 }
-                if (neededCount > 0
+                if ((neededCount > 0 || (neededCount == 0 && copy.isMove()))
                         && cluster.isCurrent(copy.version)
                         && !cluster.liveness().isSilent(copy.sourceNode)) {
                     neededCount--;
@@ -178,6 +214,7 @@ final class CopyScheduler {
             int nodeIndex = Math.floorMod(sourceNode + shift, cluster.roster().getNodeCount());
             if (!incoming.isFull(nodeIndex)
                     && !excludedNodes.contains(nodeIndex)
+                    && !placement.isSuspected(nodeIndex)
                     && placement.countInSameRack(holders, nodeIndex) == 0
                     && !placement.isSuspected(nodeIndex)
                     && placement.isWritable(nodeIndex, length)) {
@@ -207,7 +244,7 @@ final class CopyScheduler {
         return bestNode;
     }
 
-    /** Ranks by used slots. A source that failed recently comes after every other one that is not full. */
+    /** Ranks by used slots. A source that is suspected or failed recently comes after the others that are not full. */
     private int rankSource(int nodeIndex) {
         boolean failedRecently = failureNanosBySource.containsKey(nodeIndex)
                 && cluster.nowNanos() - failureNanosBySource.get(nodeIndex) < SOURCE_PENALTY_NANOS;
@@ -266,7 +303,7 @@ final class CopyScheduler {
         }
         outgoing.removeCopy(copy.sourceNode, copy.version.getLength());
         incoming.removeCopy(copy.targetNode, copy.version.getLength());
-        copyCount--;
+        copyCount -= copy.isMove() ? 0 : 1;
         completionListener.accept(blockId);
     }
 }

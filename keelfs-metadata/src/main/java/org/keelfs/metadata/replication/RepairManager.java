@@ -59,6 +59,7 @@ public final class RepairManager implements AutoCloseable {
     private final PendingReplicaAuditor pendingReplicaAuditor;
     private final ObsoleteReplicaDeleter obsoleteReplicaDeleter;
     private final DrainMonitor drainMonitor;
+    private final Balancer balancer;
     private final Events events = new Events();
     private final Cancellable tickTimer;
     private ReplicationScan lastScan = new ReplicationScan(0);
@@ -77,6 +78,7 @@ public final class RepairManager implements AutoCloseable {
             BlockPlacement placement,
             OrderSender orders,
             ReportBarrier barrier,
+            BalancerState balancerState,
             EditLog editLog) {
         this.cluster = cluster;
         this.evidence = evidence;
@@ -88,6 +90,7 @@ public final class RepairManager implements AutoCloseable {
         pendingReplicaAuditor = new PendingReplicaAuditor(cluster, evidence, orders, queue::enqueueBlock);
         obsoleteReplicaDeleter = new ObsoleteReplicaDeleter(cluster, orders);
         drainMonitor = new DrainMonitor(cluster, evidence, editLog);
+        balancer = new Balancer(cluster, evidence, placement, queue, this::isScanOutdated, balancerState, editLog);
         scanEndNanos = cluster.nowNanos();
         delayFirstScan();
         cluster.blocks().addListener(events);
@@ -109,6 +112,10 @@ public final class RepairManager implements AutoCloseable {
     /** Returns whether the latest scan predates an event that can affect many blocks. */
     public boolean isScanOutdated() {
         return scanNeeded || neededScanRunning;
+    }
+
+    public Balancer getBalancer() {
+        return balancer;
     }
 
     public int getActiveCopyCount() {
@@ -169,6 +176,7 @@ public final class RepairManager implements AutoCloseable {
         cluster.locations().removeBlockReportListener(events);
         cluster.blocks().removeListener(events);
         obsoleteReplicaDeleter.close();
+        balancer.close();
         queue.close();
     }
 

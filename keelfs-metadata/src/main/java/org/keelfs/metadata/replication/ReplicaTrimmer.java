@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
@@ -43,6 +45,7 @@ final class ReplicaTrimmer {
     private final LongConsumer completionListener;
     private final BlockAssessment assessment;
     private final LongSet trimmedBlockIds = new LongOpenHashSet();
+    private final Long2IntMap preferredVictimsByBlockId = new Long2IntOpenHashMap();
     private final Int2IntOpenHashMap verificationCounts = new Int2IntOpenHashMap();
 
     /** {@code completionListener} gets a trim's block when its verification has ended, and again when it has settled. */
@@ -57,6 +60,15 @@ final class ReplicaTrimmer {
         this.orders = orders;
         this.completionListener = completionListener;
         assessment = new BlockAssessment(cluster, evidence);
+    }
+
+    /** Has a trim of the block delete the replica on {@code nodeIndex}, if the rack rule allows it. */
+    void setPreferredVictim(long blockId, int nodeIndex) {
+        preferredVictimsByBlockId.put(blockId, nodeIndex);
+    }
+
+    void clearPreferredVictim(long blockId) {
+        preferredVictimsByBlockId.remove(blockId);
     }
 
     boolean isTrimming(long blockId) {
@@ -108,6 +120,7 @@ final class ReplicaTrimmer {
         return holders.intStream()
                 .boxed()
                 .max(Comparator.<Integer>comparingInt(nodeIndex -> placement.countInSameRack(holders, nodeIndex))
+                        .thenComparing(nodeIndex -> nodeIndex == preferredVictimsByBlockId.getOrDefault(blockId, -1))
                         .thenComparingInt(placement::getLoad)
                         .thenComparingLong(nodeIndex -> HashCommon.murmurHash3(blockId * 31 + nodeIndex)))
                 .orElseThrow();

@@ -88,6 +88,7 @@ public final class ActiveServices implements AutoCloseable {
                 placement,
                 orders,
                 new ReportBarrier(view, editLog.getEpoch(), reportServer::requestBarrier),
+                state.balancer(),
                 editLog);
         repairReports =
                 new RepairReports(view, repair, orders, rosterMonitor::evaluateAbsences, state.namespace(), editLog);

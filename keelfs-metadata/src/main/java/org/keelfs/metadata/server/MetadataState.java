@@ -11,6 +11,7 @@ import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.replication.BalancerState;
 import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.table.TableMemory;
 import org.keelfs.metadata.upgrade.FeatureState;
@@ -23,7 +24,8 @@ public record MetadataState(
         ReplicaLocations locations,
         SafeMode safeMode,
         NamespaceState namespace,
-        AuditTrail auditTrail) {
+        AuditTrail auditTrail,
+        BalancerState balancer) {
 
     /** Returns the state before the first record. */
     public static MetadataState createEmpty(
@@ -39,12 +41,13 @@ public record MetadataState(
                 locations,
                 new SafeMode(configuration, clock, applyLoop, blocks, locations),
                 new NamespaceState(memory, blocks),
-                new AuditTrail());
+                new AuditTrail(),
+                new BalancerState());
     }
 
     /** Returns what a checkpoint stores, in dependency order. */
     public List<DurableState> getDurableComponents() {
-        return List.of(features, blocks, roster, safeMode, namespace, auditTrail);
+        return List.of(features, blocks, roster, safeMode, namespace, auditTrail, balancer);
     }
 
     /** Applies one record. The active, a standby and a restart all use this method (I3). */
@@ -53,6 +56,7 @@ public record MetadataState(
             case NAMESPACE -> namespace.apply(record);
             case ROSTER -> roster.apply(record.getRoster());
             case SAFE_MODE -> safeMode.apply(record.getSafeMode());
+            case BALANCER -> balancer.apply(record.getBalancer());
             case FEATURE_VERSION -> features.apply(record.getFeatureVersion());
             case EDIT_NOT_SET -> {
                 if (!record.hasOperatorAction()) {

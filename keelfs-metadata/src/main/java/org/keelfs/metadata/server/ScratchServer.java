@@ -235,6 +235,10 @@ public final class ScratchServer implements AutoCloseable {
 
         @Override
         public void sendCopyOrder(
-                int targetNodeIndex, int sourceNodeIndex, ReplicaVersion replica, Consumer<OrderResult> callback) {}
+                int targetNodeIndex,
+                String targetVolumeId,
+                int sourceNodeIndex,
+                ReplicaVersion replica,
+                Consumer<OrderResult> callback) {}
     }
 }

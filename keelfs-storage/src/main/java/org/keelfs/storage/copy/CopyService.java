@@ -84,6 +84,7 @@ public final class CopyService {
                 buffers,
                 connectionsBySource.computeIfAbsent(source, this::connectToSource),
                 version,
+                order.getTargetVolumeId(),
                 result -> {
                     incomingByBlockId.remove(blockId);
                     incomingCount.decrementAndGet();

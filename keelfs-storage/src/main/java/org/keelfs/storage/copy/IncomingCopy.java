@@ -15,7 +15,10 @@ import org.keelfs.storage.copy.PieceBuffers.Piece;
 import org.keelfs.storage.copy.proto.CopyPiece;
 import org.keelfs.storage.copy.proto.CopyRequest;
 import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.ReplicaWriter;
+import org.keelfs.storage.replica.VolumeState;
+import org.keelfs.storage.replica.VolumeStatus;
 
 /**
  * The target's end of one copy. The replica enters the inventory only when it is complete, verified and synced. Runs on
@@ -25,6 +28,7 @@ final class IncomingCopy {
     private final ThrottledIo context;
     private final PieceBuffers buffers;
     private final ReplicaVersion version;
+    private final String targetVolumeId;
     private final Consumer<OrderResult> callback;
     private final Queue<Piece> pieces = new ArrayDeque<>();
     private final IdleTimer idleTimer;
@@ -44,11 +48,13 @@ final class IncomingCopy {
             PieceBuffers buffers,
             SourceConnection source,
             ReplicaVersion version,
+            String targetVolumeId,
             Consumer<OrderResult> callback) {
         this.context = context;
         this.buffers = buffers;
         this.source = source;
         this.version = version;
+        this.targetVolumeId = targetVolumeId;
         this.callback = callback;
         idleTimer = new IdleTimer(context.loop(), CopyProtocol.IDLE_TIMEOUT, this::handleSourceFailure);
         copyId = source.addCopy(this);
@@ -149,7 +155,7 @@ final class IncomingCopy {
         try {
             ChecksumFormat format = piece.format();
             if (writer == null) {
-                writer = context.store().createCopy(version.getBlockId(), version.getGenerationStamp(), format);
+                writer = createWriter(format);
             }
             writer.write(writer.getLength(), piece.data(), piece.checksums(), format);
             if (writer.getLength() < version.getLength()) {
@@ -160,6 +166,20 @@ final class IncomingCopy {
         } catch (IOException e) {
             return Optional.of(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, e.toString()));
         }
+    }
+
+    private ReplicaWriter createWriter(ChecksumFormat format) throws IOException {
+        ReplicaStore store = context.store();
+        if (targetVolumeId.isEmpty()) {
+            return store.createCopy(version.getBlockId(), version.getGenerationStamp(), format);
+        }
+        VolumeStatus volume = store.getVolumes().stream()
+                .filter(status -> status.state() == VolumeState.HEALTHY
+                        && Long.toHexString(status.volumeId()).equals(targetVolumeId))
+                .findAny()
+                .orElseThrow(() -> new IOException("volume " + targetVolumeId + " is full or out of service"));
+        return store.createCopyOnVolume(
+                volume.volumeIndex(), version.getBlockId(), version.getGenerationStamp(), format);
     }
 
     private OrderResult closeWriter(OrderResult finalResult) {

@@ -30,6 +30,10 @@ public interface ReplicaStore extends ReplicaInventory {
      */
     ReplicaWriter createCopy(long blockId, long generationStamp, ChecksumFormat format) throws IOException;
 
+    /** Like {@link #createCopy}, on volume {@code volumeIndex} unless the copy replaces a replica. */
+    ReplicaWriter createCopyOnVolume(int volumeIndex, long blockId, long generationStamp, ChecksumFormat format)
+            throws IOException;
+
     /** Opens a replica that is not corrupt and whose generation stamp is at least {@code minStamp}. */
     ReplicaReader openReader(long blockId, long minStamp) throws IOException;
 

@@ -136,6 +136,19 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
         Volume volume = existing == null || inventory.getState(existing.volumeIndex()) == VolumeState.FULL
                 ? chooseVolume()
                 : catalog.getVolume(existing);
+        return startCopy(volume, blockId, generationStamp, format);
+    }
+
+    @Override
+    public ReplicaWriter createCopyOnVolume(int volumeIndex, long blockId, long generationStamp, ChecksumFormat format)
+            throws IOException {
+        return inventory.findReplica(blockId) == null
+                ? startCopy(catalog.getVolume(volumeIndex), blockId, generationStamp, format)
+                : createCopy(blockId, generationStamp, format);
+    }
+
+    private ReplicaWriter startCopy(Volume volume, long blockId, long generationStamp, ChecksumFormat format)
+            throws IOException {
         ReplicaName name = new ReplicaName(blockId, generationStamp, copyCount.incrementAndGet(), Kind.COPY);
         OpenReplica copy = new OpenReplica(volume, name, ReplicaHeader.createEmpty(blockId, generationStamp, format));
         return new DiskReplicaWriter(

@@ -152,7 +152,9 @@ final class DiskChecker {
             checkWasFinalized(order.getCopy().getSourceName(), version, "the copy source");
             BlockFacts facts = reference.getFacts(version.blockId());
             check(
-                    facts.neededRepair,
+                    facts.neededRepair
+                            || (!order.getCopy().getTargetVolumeId().isEmpty()
+                                    && reference.state.balancer().getPolicy().getBytesPerSecond() > 0),
                     "I8: a copy of %s to %s was ordered, but the block never lacked a replica",
                     version,
                     node);

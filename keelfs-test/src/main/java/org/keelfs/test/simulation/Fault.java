@@ -69,6 +69,7 @@ enum Fault {
     DECLARED_LOSS,
     MAINTENANCE,
     TRASH_RESTORE,
+    BALANCER,
     MANUAL_SAFE_MODE,
     /** Every server restarts while a storage node is cut off, and the operator ends their safe mode. */
     MANUAL_SAFE_MODE_LEAVE

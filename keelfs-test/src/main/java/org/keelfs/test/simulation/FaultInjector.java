@@ -268,6 +268,7 @@ final class FaultInjector {
             case MAINTENANCE ->
                 applyUntilEnd(
                         () -> operator.startMaintenance(node, drawDuration()), () -> applyFault(Fault.CRASH, node));
+            case BALANCER -> operator.startBalancer();
             case TRASH_RESTORE -> operator.restoreTrash(node);
             case MANUAL_SAFE_MODE -> applyUntilEnd(operator::enterSafeMode, operator::leaveManualSafeMode);
             case MANUAL_SAFE_MODE_LEAVE -> {

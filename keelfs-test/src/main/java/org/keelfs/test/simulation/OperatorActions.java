@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import java.time.Duration;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.BalancerOperations;
 import org.keelfs.metadata.admin.CallbackReply;
 import org.keelfs.metadata.admin.Operator;
 import org.keelfs.metadata.admin.RepairOperations;
@@ -13,6 +14,7 @@ import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.NodeSelection;
 import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.admin.proto.StartBalancerRequest;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.server.MetadataServer;
@@ -72,6 +74,13 @@ final class OperatorActions {
                         node.name());
             }
         }
+    }
+
+    /** Returns whether a server is running to receive the request. The run ends by itself. */
+    boolean startBalancer() {
+        return submit(
+                BalancerOperations.START,
+                StartBalancerRequest.newBuilder().setBytesPerSecond(10_000_000).build());
     }
 
     void declareNodeLost(SimulatedNode node) {

@@ -82,6 +82,8 @@ enum Profile {
                     CORRUPT_REPLICA,
                     FAILED_VOLUME,
                     TRASH_RESTORE,
+                    Fault.BALANCER,
+                    Fault.BALANCER,
                     STALLED_THREADS,
                     POWER_LOSS,
                     SLOW_DISK),

@@ -152,6 +152,9 @@ public final class Scenario {
         awaitProgress("every lease to end", () -> reference.state.namespace().getOpenFileCount() == 0);
         awaitSuccess("a write", () -> workload.createFile(client, Workload.PATHS.getFirst(), true));
         awaitProgress(
+                "the balancer to finish",
+                () -> !reference.state.balancer().getPolicy().getRunning());
+        awaitProgress(
                 "repair and deletion to finish", () -> disks.findDeviations().isEmpty());
         for (String path : Workload.PATHS) {
             awaitSuccess("a read of " + path, () -> new FileReader(client, reference, disks).readFile(path));

@@ -5,6 +5,7 @@ import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,17 @@ class NeedlessCopyTest {
 
         cluster.assertOrderCounts(2, 0);
         cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    @Test
+    void ordersFewCopiesToARackThatHasJustLostPower() throws IOException {
+        Arrays.stream(firstRack).forEach(SimulatedNode::losePower);
+        for (int index = 0; index < 100; index++) {
+            cluster.writeFile("/file-" + index, 3, 1, 2, 4, 5, 7, 8);
+        }
+        cluster.runSeconds(15);
+
+        assertThat(cluster.getStatus().getCopyOrderCount()).isLessThanOrEqualTo(4L * firstRack.length);
     }
 
     @Test
