@@ -11,6 +11,7 @@ import org.keelfs.bench.command.ThroughputCommand;
 import org.keelfs.bench.outage.OutageCommand;
 import org.keelfs.bench.repair.RepairCommand;
 import org.keelfs.bench.scenario.LateRackCommand;
+import org.keelfs.bench.scenario.MassReplicationCommand;
 import org.keelfs.bench.scenario.ReportStormCommand;
 import org.keelfs.bench.scenario.StaleReplicasCommand;
 import org.keelfs.bench.stream.StreamCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Command;
             ReportStormCommand.class,
             LateRackCommand.class,
             StaleReplicasCommand.class,
+            MassReplicationCommand.class,
             DatasetCommand.class,
         })
 public final class KeelfsBench {

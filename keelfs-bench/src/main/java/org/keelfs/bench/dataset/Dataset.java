@@ -115,6 +115,9 @@ public final class Dataset {
             return DatasetSpec.MAX_REPLICATION;
         }
         int perMille = replicationHash.getInt(file, 1_000);
+        if (perMille >= 900 && spec.extraReplicas() == ExtraReplicas.REPLICATION_10) {
+            return 10;
+        }
         if (perMille < REPLICATION_1_PER_MILLE) {
             return 1;
         }

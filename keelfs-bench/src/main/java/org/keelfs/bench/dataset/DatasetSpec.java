@@ -7,7 +7,8 @@ import org.keelfs.core.config.ConfigurationException;
  * The parameters that determine a dataset. Every other quantity keeps its full-scale ratio to
  * {@code blockCount}.
  */
-public record DatasetSpec(long seed, int blockCount, int nodeCount, int blockSize) implements Serializable {
+public record DatasetSpec(long seed, int blockCount, int nodeCount, int blockSize, ExtraReplicas extraReplicas)
+        implements Serializable {
     public static final int FULL_SCALE_BLOCK_COUNT = 95_000_000;
     public static final int VOLUMES_PER_NODE = 12;
     public static final int MAX_REPLICATION = 3;
@@ -29,6 +30,14 @@ public record DatasetSpec(long seed, int blockCount, int nodeCount, int blockSiz
         if (nodeCount < MAX_REPLICATION) {
             throw new ConfigurationException("the node count must be >= " + MAX_REPLICATION + ", got " + nodeCount);
         }
+        if (extraReplicas != ExtraReplicas.NONE && nodeCount < 3 * ExtraReplicas.MIN_RACK_COUNT) {
+            throw new ConfigurationException(
+                    "extra replicas need a node count >= " + 3 * ExtraReplicas.MIN_RACK_COUNT + ", got " + nodeCount);
+        }
+    }
+
+    public DatasetSpec(long seed, int blockCount, int nodeCount, int blockSize) {
+        this(seed, blockCount, nodeCount, blockSize, ExtraReplicas.NONE);
     }
 
     public int getFileCount() {

@@ -91,6 +91,11 @@ public final class InventoryFile {
                 for (int replica = 0; replica < replication; replica++) {
                     visitor.visit(placement.getVolume(block, replica), block, length, false);
                 }
+                if (spec.extraReplicas() == ExtraReplicas.RACK_COPIES) {
+                    placement
+                            .streamCopyVolumes(block, replication)
+                            .forEach(volume -> visitor.visit(volume, block, length, false));
+                }
             }
         }
         for (int openFile = shard; openFile < spec.getOpenFileCount(); openFile += SHARD_COUNT) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.dataset.DatasetSpec;
+import org.keelfs.bench.dataset.ExtraReplicas;
 import org.keelfs.bench.process.CorePartition;
 import picocli.CommandLine.Option;
 
@@ -81,15 +82,22 @@ public final class BenchOptions extends RunOptions {
         return List.of("-XXaltjvm=" + copy.resolve("lib/server"));
     }
 
+    @Option(
+            names = "--extra-replicas",
+            paramLabel = "KIND",
+            description = "none, rack_copies (of three racks) or replication_10 (a tenth of the files). Default: none.")
+    private ExtraReplicas extraReplicas = ExtraReplicas.NONE;
+
     public DatasetSpec getDatasetSpec() {
-        return new DatasetSpec(getSeed(), blockCount, nodeCount, blockSize);
+        return new DatasetSpec(getSeed(), blockCount, nodeCount, blockSize, extraReplicas);
     }
 
     /** Returns the directory of the dataset, and calls {@code writer} first unless an earlier run has built it. */
     public Path prepareDataset(DatasetWriter writer) throws IOException {
         String name = "dataset3-%s-%d-%d-%d-%d"
                 .formatted(getSystem().name().toLowerCase(Locale.ROOT), blockCount, nodeCount, blockSize, getSeed());
-        Path directory = getWorkDirectory().resolve(name);
+        Path directory =
+                getWorkDirectory().resolve(extraReplicas == ExtraReplicas.NONE ? name : name + "-" + extraReplicas);
         if (!Files.exists(directory)) {
             Progress.print("building " + directory);
             Path temporaryDirectory = createDirectory("incomplete-");

@@ -33,6 +33,13 @@ class ScenariosIT {
     }
 
     @Test
+    void returningRacksCauseOnlyDeletesAcrossARestart() {
+        assertThat(runScenario("mass-replication --event return --extra-replicas rack_copies --clients 10 --rate 100"
+                        + " --warm-up 1 --interval 1"))
+                .containsPattern("\"copyOrderCount\":0,\"datasetDeleteCount\":[1-9]");
+    }
+
+    @Test
     void lostNodeIsRepairedWithOneCopyForEachReplica() {
         assertThat(runCommand("repair --nodes 5 --block-size 4096 --bandwidth 100kB"))
                 .containsPattern("\"lostReplicas\":([1-9][0-9]*),.*\"copyOrderCount\":\\1,");
