@@ -13,7 +13,7 @@ import org.keelfs.reference.client.ClientKind;
 import org.keelfs.reference.client.ClientSession;
 
 /**
- * One real client that only writes or only reads, on a fixed schedule that does not wait for it. It alternates between a
+ * One real client that only writes or only reads, on a fixed schedule. It alternates between a
  * whole small file and a chunk of a long stream.
  */
 final class Probe {
@@ -62,7 +62,10 @@ final class Probe {
             LoadOptions.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));
             Operation fileOperation = writes ? this::writeSmallFile : this::readSmallFile;
             Operation streamOperation = writes ? this::writeChunk : this::readChunk;
-            long nextNanos = dueNanos + periodNanos;
+            // At most one operation waits behind the running one. Two stalls in a row then add up, but a client that
+            // merely
+            // needs longer than the period builds no backlog that would read as an outage.
+            long nextNanos = Math.max(dueNanos + periodNanos, System.nanoTime());
             if (!runOperation(index % 2 == 0 ? streamOperation : fileOperation)) {
                 session.close();
                 session = context.driver().openSession(context.timeout());
