@@ -38,7 +38,7 @@ public enum Fault {
     STORAGE_RESTART(Setup.REAL_STORAGE, 0),
     /** SIGSTOP for one storage node. */
     STORAGE_PAUSE(Setup.REAL_STORAGE, 0),
-    /** SIGSTOP for one storage node and any process that supervises it. */
+    /** SIGSTOP for one storage node that nothing can then kill, so that it sends no reset. */
     STORAGE_DEAD(Setup.REAL_STORAGE, 0),
     /** The same for one rack of three. */
     RACK_DEAD(Setup.REAL_STORAGE, 0),

@@ -168,7 +168,7 @@ public final class OutageCommand extends BenchCommand {
                         .filter(fault -> fault.getSetup() == setup)
                         .toList();
         try (Testbed testbed = setup == Fault.Setup.REAL_STORAGE
-                        ? new StorageTestbed(options, loadOptions, directory)
+                        ? new StorageTestbed(options, loadOptions, rows.getFirst(), directory)
                         : new DatasetTestbed(
                                 options, loadOptions, rows, usesClientRouter, directory, timeout, results);
                 ProbeClients probeClients = new ProbeClients(

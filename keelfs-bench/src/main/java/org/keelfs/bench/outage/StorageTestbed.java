@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +22,7 @@ import org.keelfs.bench.stream.DataCluster;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.reference.client.ClientSettings;
 
 /** Nine storage node processes in three racks, which write to disk, for faults of storage nodes. */
@@ -43,7 +43,7 @@ final class StorageTestbed implements Testbed {
     private CompletableFuture<?> slowdown = CompletableFuture.completedFuture(true);
     private Observation ingestObservation = Observation.NONE;
 
-    StorageTestbed(RunOptions options, LoadOptions loadOptions, Path directory) throws IOException {
+    StorageTestbed(RunOptions options, LoadOptions loadOptions, Fault fault, Path directory) throws IOException {
         Path clusterDirectory = directory.resolve("cluster");
         Progress.print("starting the cluster in " + clusterDirectory);
         Map<String, String> settings;
@@ -52,9 +52,14 @@ final class StorageTestbed implements Testbed {
             cluster = DataCluster.startHdfs(clusterDirectory, NODE_COUNT, options.getSettings());
             settings = Map.of("fs.defaultFS", cluster.clientConfiguration().get("fs.defaultFS"));
         } else {
+            // A dead machine has no kernel through which the active server could kill its process.
+            boolean machineDies = fault == Fault.STORAGE_DEAD || fault == Fault.RACK_DEAD;
             keelfs = LocalCluster.start(
                     clusterDirectory,
-                    ClusterSpec.DEFAULT.withStorageNodes(NODE_COUNT, RACK_COUNT).withSettings(options.getSettings()));
+                    ClusterSpec.DEFAULT
+                            .withStorageNodes(NODE_COUNT, RACK_COUNT)
+                            .withSettings(machineDies ? Map.of(NodeSettings.KILL_IF_HUNG.name(), "false") : Map.of())
+                            .withSettings(options.getSettings()));
             cluster = new DataCluster(keelfs.createClientConfiguration(), List.of(), keelfs::close);
             settings = ClientSettings.readSiteFiles(clusterDirectory.resolve("client-conf"));
         }
@@ -98,11 +103,10 @@ final class StorageTestbed implements Testbed {
                     OperatorActions.waitUntilHealthy(local);
                 }
             }
-            case STORAGE_PAUSE -> stopProcess(getNodeProcess(0));
-            case STORAGE_DEAD -> stopMachine(0);
+            case STORAGE_PAUSE, STORAGE_DEAD -> stopNode(0);
             case RACK_DEAD -> {
                 for (int nodeIndex = 0; nodeIndex < NODE_COUNT; nodeIndex += RACK_COUNT) {
-                    stopMachine(nodeIndex);
+                    stopNode(nodeIndex);
                 }
             }
             case STORAGE_SLOW -> measureSlowNode(details);
@@ -158,18 +162,8 @@ final class StorageTestbed implements Testbed {
         ingestObservation = ingest.getFailures();
     }
 
-    /** A supervisor is the node's parent or its child, and is stopped first. */
-    private void stopMachine(int nodeIndex) throws IOException {
+    private void stopNode(int nodeIndex) throws IOException {
         ProcessHandle process = getNodeProcess(nodeIndex);
-        ProcessHandle.current()
-                .descendants()
-                .filter(candidate -> process.parent().equals(Optional.of(candidate)))
-                .forEach(this::stopProcess);
-        process.descendants().forEach(this::stopProcess);
-        stopProcess(process);
-    }
-
-    private void stopProcess(ProcessHandle process) {
         stoppedProcesses.add(process);
         Signals.stopProcess(process);
     }
@@ -177,7 +171,7 @@ final class StorageTestbed implements Testbed {
     private void resumeProcesses() {
         slowing.set(false);
         slowdown.join();
-        stoppedProcesses.reversed().forEach(Signals::continueProcess);
+        stoppedProcesses.forEach(Signals::continueProcess);
         stoppedProcesses.clear();
     }
 
