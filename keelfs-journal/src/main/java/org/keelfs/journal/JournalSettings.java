@@ -8,9 +8,9 @@ import org.keelfs.core.config.ConfigKey;
 public final class JournalSettings {
     public static final ConfigKey<Duration> ELECTION_TIMEOUT = ConfigKey.ofPositiveDuration(
             "journal.election-timeout",
-            "500ms",
-            "How long the active metadata server may be silent before an election starts. Heartbeats are sent ten"
-                    + " times as often. Must be equal on all nodes.");
+            "250ms",
+            "How long the active metadata server, or one of its threads, may hang before another takes over."
+                    + " Heartbeats are sent five times as often. Must be equal on all nodes.");
 
     public static final ConfigKey<Long> SEGMENT_SIZE = ConfigKey.ofBytes(
             "journal.segment-size", "16MiB", 1024, "The size at which a journal node starts a new log file.");

@@ -79,6 +79,9 @@ final class FaultScenario {
             for (int count = random.nextInt(4); count > 0 && server.isActive(); count--) {
                 var _ = random.nextBoolean() ? cluster.startWrite(server) : server.read();
             }
+            if (simulation.getSeed() % 5 < 3) {
+                server.enableUndo();
+            }
             if (random.nextInt(100) == 0) {
                 var _ = server.writeCheckpoint();
             }

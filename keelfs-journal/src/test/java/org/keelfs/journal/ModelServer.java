@@ -6,9 +6,10 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -29,7 +30,7 @@ final class ModelServer implements JournalListener {
     private final History history;
     private final EventLoop eventLoop;
     private final CheckpointClient checkpoints;
-    private final Queue<Runnable> unconfirmedCommits = new ArrayDeque<>();
+    private final Deque<Runnable> unconfirmedCommits = new ArrayDeque<>();
     private Journal journal;
     private Readiness readiness = Readiness.READY;
     private Duration loadDuration = Duration.ZERO;
@@ -39,6 +40,7 @@ final class ModelServer implements JournalListener {
     private boolean hasQuorum;
     private boolean checkpointing;
     private int reloadCount;
+    private boolean undoEnabled;
 
     ModelServer(NodeRuntime runtime, Configuration configuration, int index, History history) {
         this.runtime = runtime;
@@ -73,6 +75,11 @@ final class ModelServer implements JournalListener {
     void setReadiness(Readiness newReadiness) {
         readiness = newReadiness;
         journal.setReadiness(readiness);
+    }
+
+    /** Lets the server revert uncommitted records instead of reloading. */
+    void enableUndo() {
+        undoEnabled = true;
     }
 
     /** Sets how long loading takes. Call it before the simulation runs again. */
@@ -149,6 +156,16 @@ final class ModelServer implements JournalListener {
     @Override
     public void onDemoted() {
         active = false;
+    }
+
+    @Override
+    public boolean tryUndoRecords(long committedId, long lastId) {
+        if (undoEnabled) {
+            LongStream.range(committedId, lastId).forEach(_ -> unconfirmedCommits.removeLast());
+            onStandby();
+            lastRecordId = committedRecordId;
+        }
+        return undoEnabled;
     }
 
     @Override

@@ -11,7 +11,7 @@ import org.keelfs.journal.protocol.Ticks;
  * prefers starts at once, and any other after a random delay, in case the preferred one cannot.
  */
 final class CandidacyPolicy {
-    private static final int MIN_DELAY_TICK_COUNT = Ticks.PER_ELECTION_TIMEOUT / 2 + 1;
+    private static final int MIN_DELAY_TICK_COUNT = Ticks.PER_ELECTION_TIMEOUT + 1;
 
     private final NodeLinks links;
     private final int serverIndex;

@@ -30,7 +30,7 @@ final class Election {
     }
 
     /** Long enough for a promise to be synced on a very slow disk. */
-    private static final int TIMEOUT_TICK_COUNT = 20 * Ticks.PER_ELECTION_TIMEOUT;
+    private static final int TIMEOUT_TICK_COUNT = 20 * Ticks.PER_LINK_TIMEOUT;
 
     private final NodeLinks links;
     private final long epoch;
@@ -185,7 +185,7 @@ final class Election {
 
     /** An election that cannot be won is repeated early if one in a higher epoch could be. */
     private boolean isTimedOut(BitSet possibleVoters) {
-        if (tickCount <= Ticks.PER_ELECTION_TIMEOUT) {
+        if (tickCount <= Ticks.PER_LINK_TIMEOUT) {
             return false;
         }
         boolean retryCanHelp =

@@ -183,7 +183,7 @@ public final class JournalClient implements Journal {
         EpochAppender ended = requireNonNull(appender);
         long lastId = ended.getLastTransactionId();
         ended.close();
-        if (committedId < lastId) {
+        if (committedId < lastId && !listener.tryUndoRecords(committedId, lastId)) {
             requireReload("epoch " + ended.getEpoch() + " ended with transactions " + (committedId + 1) + " to "
                     + lastId + " not known to be committed");
             return;

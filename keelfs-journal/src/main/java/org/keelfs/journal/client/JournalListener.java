@@ -24,13 +24,21 @@ public interface JournalListener {
     void onPromoted(long epoch);
 
     /**
-     * The active lost its majority for the election timeout, or regained it. It keeps its epoch, and pending actions
+     * The active lost its majority for two election timeouts, or regained it. It keeps its epoch, and pending actions
      * run if the majority returns. It should close its client connections and refuse calls in between.
      */
     void onQuorumChanged(boolean hasQuorum);
 
     /** Appending is no longer allowed. Pending actions may still run. */
     void onDemoted();
+
+    /**
+     * The epoch has ended, and the records after {@code committedId} up to {@code lastId} are not known to be committed. Reverts
+     * all of them, or returns false to get {@link #onReloadRequired}. The successor may still commit any prefix of them.
+     */
+    default boolean tryUndoRecords(long committedId, long lastId) {
+        return false;
+    }
 
     /** Every applied record is committed and tailing resumes. Actions that have not run never will. */
     void onStandby();

@@ -18,7 +18,7 @@ public record JournalStatus(
 
     /** Whether a journal node takes part in quorums. */
     public enum NodeState {
-        /** It has not answered within the election timeout. */
+        /** It has not answered within two election timeouts. */
         UNREACHABLE,
         /** Its disk was empty, old or damaged, and it does not vote until it has caught up. */
         RECOVERING,

@@ -106,8 +106,8 @@ final class QuorumWriter {
 
     /** A writer that needs its watermark and cannot save it has no quorum either, so that another server takes over. */
     boolean hasQuorum() {
-        return unconfirmedTickCount <= Ticks.PER_ELECTION_TIMEOUT
-                && !(watermark.isFailing() && uncommittedTickCount > Ticks.PER_ELECTION_TIMEOUT);
+        return unconfirmedTickCount <= Ticks.PER_LINK_TIMEOUT
+                && !(watermark.isFailing() && uncommittedTickCount > Ticks.PER_LINK_TIMEOUT);
     }
 
     /** Returns whether a node has promised a higher epoch. */
@@ -120,7 +120,7 @@ final class QuorumWriter {
      * which an election that every node answers does not need.
      */
     boolean needsElection() {
-        return unverifiedTickCount > Ticks.PER_ELECTION_TIMEOUT;
+        return unverifiedTickCount > Ticks.PER_LINK_TIMEOUT;
     }
 
     /** Returns whether a majority may still accept this epoch. */

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RoleMachine {
     private static final Logger LOG = LoggerFactory.getLogger(RoleMachine.class);
-    private static final int TICKS_PER_MARK_SAVE = 2 * Ticks.PER_ELECTION_TIMEOUT;
+    private static final int TICKS_PER_MARK_SAVE = 2 * Ticks.PER_LINK_TIMEOUT;
 
     private final NodeRuntime runtime;
     private final EventLoop eventLoop;

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 final class WatermarkStore {
     private static final Logger LOG = LoggerFactory.getLogger(WatermarkStore.class);
-    private static final int SAVE_TIMEOUT_TICK_COUNT = 4 * Ticks.PER_ELECTION_TIMEOUT;
+    private static final int SAVE_TIMEOUT_TICK_COUNT = 4 * Ticks.PER_LINK_TIMEOUT;
 
     private final Disk disk;
     private final EventLoop eventLoop;

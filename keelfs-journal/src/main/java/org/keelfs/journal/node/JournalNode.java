@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /** A running journal node. The log and the checkpoints share no connection, event loop or disk thread. */
 public final class JournalNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(JournalNode.class);
-    private static final int TICKS_PER_STATE_SAVE = 2 * Ticks.PER_ELECTION_TIMEOUT;
+    private static final int TICKS_PER_STATE_SAVE = 2 * Ticks.PER_LINK_TIMEOUT;
 
     private final NodeRuntime runtime;
     private final EventLoop eventLoop;

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class LogService {
     private static final Logger LOG = LoggerFactory.getLogger(LogService.class);
     /** Closes the connections of machines that disappeared without a reset. */
-    private static final int IDLE_TICK_COUNT = 120 * Ticks.PER_ELECTION_TIMEOUT;
+    private static final int IDLE_TICK_COUNT = 120 * Ticks.PER_LINK_TIMEOUT;
 
     private final LogReplica replica;
     private final ReadService reads;

@@ -19,7 +19,7 @@ final class ProcessRegistry {
     private static final int MAX_REPLACED_PROCESS_COUNT = 16;
 
     /** The delayed heartbeats of a process that has ended do not spread over this many ticks. */
-    private static final int CONFLICT_TICK_COUNT = 2 * Ticks.PER_ELECTION_TIMEOUT;
+    private static final int CONFLICT_TICK_COUNT = 2 * Ticks.PER_LINK_TIMEOUT;
 
     private final Map<String, Session> holdersByName = new HashMap<>();
     private final Deque<Long> replacedProcessIds = new ArrayDeque<>();

@@ -44,7 +44,7 @@ final class Session {
     }
 
     boolean isLive() {
-        return silentTickCount <= Ticks.PER_ELECTION_TIMEOUT;
+        return silentTickCount <= Ticks.PER_LINK_TIMEOUT;
     }
 
     void setHeartbeat(Heartbeat heartbeat) {

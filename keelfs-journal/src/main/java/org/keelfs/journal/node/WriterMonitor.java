@@ -51,7 +51,7 @@ final class WriterMonitor {
     boolean tick() {
         tickCount++;
         sessions.forEach(Session::tick);
-        return writer != null && !writer.isLive() && release(writer);
+        return writer != null && writer.getSilentTickCount() > Ticks.PER_ELECTION_TIMEOUT && release(writer);
     }
 
     void completeReport(NodeReport.Builder report) {
@@ -75,7 +75,7 @@ final class WriterMonitor {
     }
 
     private static boolean isElectable(Session session) {
-        return session.getRank() > 0 && session.getSilentTickCount() < Ticks.PER_ELECTION_TIMEOUT / 2;
+        return session.getRank() > 0 && session.getSilentTickCount() < Ticks.PER_ELECTION_TIMEOUT;
     }
 
     private boolean isSuccessor(Session session) {

@@ -8,7 +8,7 @@ import org.keelfs.core.net.Network;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.journal.proto.Heartbeat;
 
-/** The links of an operator command, which waits until a majority has been reachable for one election timeout. */
+/** The links of an operator command, which waits until a majority has been reachable for one link timeout. */
 public final class MajorityWait implements LinkObserver {
     private final Consumer<Heartbeat.Builder> heartbeatEditor;
     private final NodeLinks links;
@@ -43,7 +43,7 @@ public final class MajorityWait implements LinkObserver {
     @Override
     public void onTick() {
         if (links.count(NodeLink::isReachable) >= links.getMajority()
-                && ++connectedTickCount == Ticks.PER_ELECTION_TIMEOUT) {
+                && ++connectedTickCount == Ticks.PER_LINK_TIMEOUT) {
             completion.complete(null);
         }
     }

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** A connection to one journal node that is redialled at every tick, and the node's last report on it. */
 public final class NodeLink implements ConnectionHandler<LogReply> {
     private static final Logger LOG = LoggerFactory.getLogger(NodeLink.class);
-    private static final int REDIAL_TICK_COUNT = 4 * Ticks.PER_ELECTION_TIMEOUT;
+    private static final int REDIAL_TICK_COUNT = 4 * Ticks.PER_LINK_TIMEOUT;
     private static final ReadReply READ_FAILURE = ReadReply.getDefaultInstance();
 
     private final int index;
@@ -127,7 +127,7 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
         sendHeartbeat(heartbeat);
         readWaitTickCount = pendingReads.isEmpty() ? 0 : readWaitTickCount + 1;
         // The timeout grows, so that a read still finishes when every node is slow.
-        if (readWaitTickCount > (long) Ticks.PER_ELECTION_TIMEOUT << readTimeoutCount) {
+        if (readWaitTickCount > (long) Ticks.PER_LINK_TIMEOUT << readTimeoutCount) {
             readTimeoutCount++;
             failReads();
         } else if (!isReachable()) {
@@ -170,7 +170,7 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
     }
 
     private boolean isResponsive() {
-        return hasReport && silentTickCount <= Ticks.PER_ELECTION_TIMEOUT;
+        return hasReport && silentTickCount <= Ticks.PER_LINK_TIMEOUT;
     }
 
     private void handleReport(NodeReport newReport) {

@@ -9,7 +9,11 @@ import org.keelfs.journal.JournalSettings;
  * was paused does not count as another node's silence.
  */
 public final class Ticks {
-    public static final int PER_ELECTION_TIMEOUT = 10;
+    /** How long a journal node waits for a silent writer. */
+    public static final int PER_ELECTION_TIMEOUT = 5;
+
+    /** How long a server waits for a silent node. It is longer, because no other server gains from its giving up. */
+    public static final int PER_LINK_TIMEOUT = 2 * PER_ELECTION_TIMEOUT;
 
     private Ticks() {}
 

@@ -26,6 +26,7 @@ import org.keelfs.metadata.proto.RosterSection;
 import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.proto.ServiceStateChange;
 import org.keelfs.metadata.proto.VolumeSet;
+import org.keelfs.metadata.table.UndoLog;
 
 /**
  * The durable list of every storage node and volume, which is how a server knows what it has not heard from. The apply
@@ -153,6 +154,17 @@ public final class Roster implements DurableState {
                         .setState(state)
                         .setMaintenanceEndMillis(maintenanceEndMillis))
                 .build();
+    }
+
+    /** Lets {@code undoLog} revert an edit that changes only the clock and which volumes are absent. */
+    public void saveAbsencesForUndo(UndoLog undoLog) {
+        RosterVolume[] oldVolumes = volumes;
+        long oldClockMillis = clockMillis;
+        undoLog.addAction(() -> {
+            volumes = oldVolumes;
+            clockMillis = oldClockMillis;
+            listeners.forEach(RosterListener::onRosterChanged);
+        });
     }
 
     public void apply(RosterEdit edit) {

@@ -14,6 +14,7 @@ import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.replication.BalancerState;
 import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.table.TableMemory;
+import org.keelfs.metadata.table.UndoLog;
 import org.keelfs.metadata.upgrade.FeatureState;
 
 /** All state that edit records change, with the replica locations that follow the block table. */
@@ -34,7 +35,7 @@ public record MetadataState(
         BlockTable blocks = new BlockTable(memory);
         Roster roster = new Roster();
         ReplicaLocations locations = new ReplicaLocations(blocks, roster::getNodeIndexOfVolume);
-        return new MetadataState(
+        MetadataState state = new MetadataState(
                 features,
                 blocks,
                 roster,
@@ -43,6 +44,8 @@ public record MetadataState(
                 new NamespaceState(memory, blocks),
                 new AuditTrail(),
                 new BalancerState());
+        state.getDurableComponents().forEach(component -> component.getTables().forEach(blocks.getUndoLog()::addTable));
+        return state;
     }
 
     /** Returns what a checkpoint stores, in dependency order. */
@@ -65,5 +68,35 @@ public record MetadataState(
             }
         }
         auditTrail.apply(record);
+    }
+
+    /** Applies the active's own record {@code transactionId}, so that it can be undone until it has committed. */
+    public void applyUncommitted(EditRecord record, long transactionId, long committedId) {
+        UndoLog undoLog = blocks.getUndoLog();
+        undoLog.discardThrough(committedId);
+        if (isUndoable(record)) {
+            undoLog.beginRecord(transactionId);
+            if (record.hasRoster()) {
+                roster.saveAbsencesForUndo(undoLog);
+            } else {
+                blocks.saveCountersForUndo();
+            }
+        }
+        apply(record);
+        undoLog.endRecord();
+    }
+
+    /** The other records are rare, and have effects that cannot be taken back, such as dropping a lost volume's replicas. */
+    private static boolean isUndoable(EditRecord record) {
+        return !record.hasOperatorAction()
+                && switch (record.getEditCase()) {
+                    case NAMESPACE -> true;
+                    case ROSTER ->
+                        switch (record.getRoster().getChangeCase()) {
+                            case ABSENT, CORRELATED, CHANGE_NOT_SET -> true;
+                            default -> false;
+                        };
+                    default -> false;
+                };
     }
 }

@@ -63,6 +63,9 @@ public final class ScratchServer implements AutoCloseable {
     private static final int ROUTES_PER_HOLD = 256;
 
     private static final Route HOLD = new Route.Hold("held", Duration.ZERO, Duration.ofSeconds(1));
+    /** The commit position trails by a varying number of records, so that every branch of the undo log is taken. */
+    private static final int MAX_COMMIT_LAG = 11;
+
     private static final int BLOCKS_PER_DELAYED_RECEIPT = 16;
 
     private final NodeRuntime runtime;
@@ -190,7 +193,8 @@ public final class ScratchServer implements AutoCloseable {
         public long append(EditRecord.Builder builder) {
             EditRecord record =
                     EditRecords.buildRecord(builder, runtime.getClock().wallTimeMillis());
-            state.apply(record);
+            state.applyUncommitted(
+                    record, transactionId + 1, transactionId - transactionId * transactionId % MAX_COMMIT_LAG);
             var _ = record.toByteString();
             if (record.getNamespace().hasAddBlock()) {
                 scheduleReceipts(state.namespace().getLastOutcome().id());

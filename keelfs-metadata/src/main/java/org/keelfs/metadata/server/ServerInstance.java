@@ -18,6 +18,7 @@ import org.keelfs.metadata.checkpoint.CheckpointScheduler;
 import org.keelfs.metadata.checkpoint.CheckpointStore;
 import org.keelfs.metadata.editlog.JournalEditLog;
 import org.keelfs.metadata.membership.Liveness;
+import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.safemode.SafeModeStatus.StartupPhase;
 import org.keelfs.metadata.server.CallDispatcher.Route;
@@ -176,10 +177,8 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         hasQuorum = true;
         epochSettled = new CompletableFuture<>();
         editLog = new JournalEditLog(
-                context.runtime(), journal, epoch, state.features().getVersion(), record -> {
-                    state.apply(record);
-                    appliedByteCount += record.getSerializedSize();
-                });
+                context.runtime(), journal, epoch, state.features().getVersion(), this::applyOwnRecord);
+
         if (state.roster().getNamespaceId() == 0) {
             // A new file system has no older release to roll back to.
             editLog.append(FeatureState.createUpgradeRecord(
@@ -209,6 +208,19 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         editLog = null;
         activeServices = null;
         commitGate.refuseHeldCalls();
+    }
+
+    @Override
+    public boolean tryUndoRecords(long committedId, long lastId) {
+        if (!state.blocks().getUndoLog().tryUndoRecords(committedId, lastId)) {
+            return false;
+        }
+        LOG.info("Undid the uncommitted transactions {} to {}", committedId + 1, lastId);
+        epochSettled.completeExceptionally(
+                new IllegalStateException("the transactions after " + committedId + " were undone"));
+        epochSettled = new CompletableFuture<>();
+        publishFeatureVersion();
+        return true;
     }
 
     @Override
@@ -292,6 +304,11 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     private void startReplay() {
         server.getTimeline().recordMilestone(Milestone.CHECKPOINT_LOADED);
         journal.startApplying();
+    }
+
+    private void applyOwnRecord(EditRecord record) {
+        state.applyUncommitted(record, journal.getAppliedTransactionId() + 1, journal.getCommittedTransactionId());
+        appliedByteCount += record.getSerializedSize();
     }
 
     private void publishFeatureVersion() {

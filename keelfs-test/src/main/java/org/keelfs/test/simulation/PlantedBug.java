@@ -82,6 +82,11 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "editLog.runWhenCommitted(",
                     "((java.util.concurrent.Executor) Runnable::run).execute("),
             new PlantedBug(
+                    "An undo keeps the issued stamps",
+                    "metadata.block.BlockTable",
+                    "stamps.restoreLastStamp(oldLastStamp);",
+                    ""),
+            new PlantedBug(
                     "A retry runs again",
                     "metadata.namespace.service.NamespaceService",
                     "edits.findEarlierOutcome(call);",
