@@ -3,6 +3,7 @@ package org.keelfs.journal.client;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.keelfs.core.runtime.EventLoop;
 
 /**
@@ -55,12 +56,9 @@ final class EpochAppender {
         pendingActions.add(action);
     }
 
-    void runWhenConfirmed(Runnable action) {
-        journalLoop.execute(() -> writer.runWhenConfirmed(() -> serverLoop.execute(() -> {
-            if (!closed) {
-                action.run();
-            }
-        })));
+    /** Thread-safe. */
+    void runWhenConfirmed(LongConsumer action) {
+        journalLoop.execute(() -> writer.runWhenConfirmed(() -> action.accept(getCommittedTransactionId())));
     }
 
     void submitPending() {

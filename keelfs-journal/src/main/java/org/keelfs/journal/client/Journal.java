@@ -3,6 +3,7 @@ package org.keelfs.journal.client;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.LongConsumer;
 import org.keelfs.journal.proto.ServerHealth;
 
 /**
@@ -47,10 +48,10 @@ public interface Journal extends AutoCloseable {
 
     /**
      * Runs {@code action} once a majority has confirmed this server's epoch in a round that began after this call. The
-     * round has no records, so it waits for no sync. Each call sends a round, so the caller must batch its actions. Allowed
-     * when {@link #append} is. If the epoch ends first, {@code action} never runs.
+     * round has no records, so it waits for no sync. Each call sends a round, so the caller must batch its actions. The action runs
+     * on the journal's thread, and gets the last committed transaction id. It never runs if {@code epoch} ends first. Thread-safe.
      */
-    void runWhenConfirmed(Runnable action);
+    void runWhenConfirmed(long epoch, LongConsumer action);
 
     /** Returns the id of the last transaction that is both applied and known to be committed. */
     long getCommittedTransactionId();

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
@@ -25,7 +26,7 @@ public final class JournalClient implements Journal {
     private final RoleMachine roles;
 
     /** Present from the promotion until the outcome of the epoch is known. */
-    private @Nullable EpochAppender appender;
+    private volatile @Nullable EpochAppender appender;
 
     /** The last applied transaction, while there is no appender. */
     private long appliedId;
@@ -114,8 +115,11 @@ public final class JournalClient implements Journal {
     }
 
     @Override
-    public void runWhenConfirmed(Runnable action) {
-        getActiveAppender().runWhenConfirmed(action);
+    public void runWhenConfirmed(long epoch, LongConsumer action) {
+        EpochAppender current = appender;
+        if (current != null && current.getEpoch() == epoch) {
+            current.runWhenConfirmed(action);
+        }
     }
 
     @Override

@@ -22,14 +22,6 @@ public interface EditLog {
     void runWhenCommitted(Runnable action);
 
     /**
-     * Runs {@code action} on the apply thread once a journal round that began after this call has a majority, and never if
-     * the server is deposed first. Unlike {@link #runWhenCommitted}, it need not wait for any record or sync.
-     */
-    default void runWhenConfirmed(Runnable action) {
-        runWhenCommitted(action);
-    }
-
-    /**
      * Returns whether records may still be appended. During a handover, actions that already wait for a round run after
      * this has turned false, so one that appends must check it.
      */

@@ -1,6 +1,7 @@
 package org.keelfs.metadata.editlog;
 
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.client.Journal;
@@ -13,6 +14,10 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
     private final long epoch;
     private final FeatureVersion featureVersion;
     private final Consumer<EditRecord> applier;
+
+    /** The last record that raised no inode version, and so can have affected any result. */
+    private volatile long lastUnversionedId;
+
     private boolean applying;
     private boolean closed;
 
@@ -35,6 +40,9 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
         if (closed || applying) {
             throw runtime.halt("record appended " + (closed ? "after its epoch" : "within another") + ": " + record);
         }
+        if (!record.hasNamespace()) {
+            lastUnversionedId = journal.getAppliedTransactionId() + 1;
+        }
         // The record is applied first, so that one that cannot be applied never reaches the other servers.
         applying = true;
         try {
@@ -53,11 +61,13 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
         }
     }
 
-    @Override
-    public void runWhenConfirmed(Runnable action) {
-        if (!closed) {
-            journal.runWhenConfirmed(action);
-        }
+    /**
+     * Starts a round that needs no sync, for queries that have already been computed. {@code action} gets the highest transaction
+     * id on which their results may depend, and never runs if the epoch ends first. Thread-safe.
+     */
+    public void confirmResults(LongConsumer action) {
+        long unversionedId = lastUnversionedId;
+        journal.runWhenConfirmed(epoch, committedId -> action.accept(committedId >= unversionedId ? committedId : -1));
     }
 
     @Override

@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +25,8 @@ import org.keelfs.metadata.namespace.read.QueryResult;
  * <p>A client backs off after every refusal, so a server that may be about to become active holds calls instead. The
  * front end bounds the calls in flight, and so the queues. Users share the apply thread's time equally (I14).
  *
- * <p>The apply thread is the bottleneck, and waking another thread costs it as much as an edit. So it passes the queries
- * that the callers' threads have computed through the commit gate as a whole list, and another thread hands out replies.
+ * <p>The apply thread is the bottleneck, and waking another thread costs it as much as an edit. So the queries that the
+ * callers' threads have computed bypass it, and another thread hands out replies.
  */
 final class CallDispatcher implements ClientService {
     private static final Duration HELD_CALL_CHECK_INTERVAL = Duration.ofMillis(2);
@@ -45,16 +44,12 @@ final class CallDispatcher implements ClientService {
 
     private record HeldCall(QueuedCall<?> call, long arrivalNanos) {}
 
-    /** A stack of calls that have a result. */
-    private record ComputedCalls(
-            QueuedCall<?> call, @Nullable ComputedCalls next) {}
-
     private final EventLoop applyLoop;
     private final Executor replyThread;
     private final Clock clock;
     private final Supplier<Route> router;
     private final Queue<QueuedCall<?>> arrivals = new MpscUnboundedAtomicArrayQueue<>(1024);
-    private final AtomicReference<@Nullable ComputedCalls> computedCalls = new AtomicReference<>();
+
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final Queue<HeldCall> heldCalls = new ArrayDeque<>();
     private final FairQueue<String, QueuedCall<?>> callsByUser;
@@ -78,11 +73,11 @@ final class CallDispatcher implements ClientService {
         CommitGate gate = servingGate;
         QueryResult<R> result = gate == null ? null : gate.tryQuery(context, request);
         QueuedCall<R> call = new QueuedCall<>(context, request, reply, gate, result);
-        if (result == null) {
+        if (gate == null || result == null) {
             arrivals.add(call);
             scheduleDrain();
-        } else if (computedCalls.getAndUpdate(next -> new ComputedCalls(call, next)) == null) {
-            scheduleDrain();
+        } else {
+            gate.getConfirmer().addResult(call::releaseResult);
         }
     }
 
@@ -105,7 +100,7 @@ final class CallDispatcher implements ClientService {
         if (servingGate != handler) {
             servingGate = handler;
         }
-        confirmComputedCalls(handler);
+
         for (HeldCall held = heldCalls.poll(); held != null; held = heldCalls.poll()) {
             // The callers' threads work through a backlog of queries in parallel, and within their memory limits.
             if (!held.call().tryResubmit()) {
@@ -124,30 +119,11 @@ final class CallDispatcher implements ClientService {
         }
     }
 
-    private void confirmComputedCalls(CommitGate handler) {
-        ComputedCalls calls = handler.isConfirming() ? null : computedCalls.getAndSet(null);
-        if (calls != null) {
-            handler.confirmResults(committedId -> {
-                replyThread.execute(() -> releaseComputedCalls(calls, handler, committedId));
-                scheduleDrain();
-            });
-        }
-    }
-
-    /** Answers the calls that depend on no record after {@code committedId}, and queues the others. */
-    private void releaseComputedCalls(ComputedCalls calls, CommitGate gate, long committedId) {
-        for (ComputedCalls rest = calls; rest != null; rest = rest.next()) {
-            if (!rest.call().tryRelease(gate, committedId)) {
-                arrivals.add(rest.call());
-                scheduleDrain();
-            }
-        }
-    }
-
     private void holdArrivals(Route.Hold hold) {
+        CommitGate gate = servingGate;
         servingGate = null;
-        for (ComputedCalls rest = computedCalls.getAndSet(null); rest != null; rest = rest.next()) {
-            arrivals.add(rest.call());
+        if (gate != null) {
+            gate.getConfirmer().returnWaitingResults();
         }
         long nowNanos = clock.nowNanos();
         while (!callsByUser.isEmpty()) {
@@ -233,12 +209,14 @@ final class CallDispatcher implements ClientService {
             return true;
         }
 
-        boolean tryRelease(CommitGate confirmedGate, long committedId) {
-            if (result == null || resultGate != confirmedGate || result.transactionId() > committedId) {
-                return false;
+        /** Sends the result unless it depends on a record after {@code committedId}, and otherwise queues the call. */
+        void releaseResult(long committedId) {
+            if (result == null || result.transactionId() > committedId) {
+                arrivals.add(this);
+                scheduleDrain();
+            } else {
+                result.value().run();
             }
-            result.value().run();
-            return true;
         }
 
         void runWith(CommitGate handler) {

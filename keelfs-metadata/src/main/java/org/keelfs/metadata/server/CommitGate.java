@@ -3,7 +3,6 @@ package org.keelfs.metadata.server;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
@@ -24,16 +23,18 @@ final class CommitGate {
 
     private final EditLog editLog;
     private final NamespaceService handler;
+    private final ResultConfirmer confirmer;
     private final Runnable onChangeCommitted;
 
     /** The calls that the handler has not answered yet. */
     private final Set<GatedReply<?>> heldReplies = new LinkedHashSet<>();
 
     private int uncommittedReplyCount;
-    private boolean confirming;
+
     private boolean awaitingJournal;
 
-    CommitGate(EditLog editLog, NamespaceService handler, Runnable onChangeCommitted) {
+    CommitGate(EditLog editLog, NamespaceService handler, ResultConfirmer confirmer, Runnable onChangeCommitted) {
+        this.confirmer = confirmer;
         this.editLog = editLog;
         this.handler = handler;
         this.onChangeCommitted = onChangeCommitted;
@@ -44,18 +45,9 @@ final class CommitGate {
         return handler.tryQuery(context, request);
     }
 
-    /**
-     * Starts a round that needs no sync, for results that {@link #tryQuery} has already returned. {@code action} gets the
-     * highest {@link QueryResult#transactionId} that may then leave. Only one such round runs at a time.
-     */
-    void confirmResults(LongConsumer action) {
-        long unmarkedId = handler.getLastUnmarkedTransactionId();
-        confirming = true;
-        editLog.runWhenConfirmed(() -> {
-            confirming = false;
-            long committedId = editLog.getCommittedTransactionId();
-            action.accept(committedId >= unmarkedId ? committedId : -1);
-        });
+    /** Returns what releases the results of {@link #tryQuery}. Thread-safe. */
+    ResultConfirmer getConfirmer() {
+        return confirmer;
     }
 
     /** Returns whether calls must wait for the journal, and if so runs {@code onCommitted} once it has caught up. */
@@ -69,10 +61,6 @@ final class CommitGate {
             });
         }
         return congested;
-    }
-
-    boolean isConfirming() {
-        return confirming;
     }
 
     /** Runs {@code sender} of a result of this gate's {@link #tryQuery}, once every record applied so far has committed. */
@@ -95,6 +83,7 @@ final class CommitGate {
 
     /** Sends the calls that the handler still holds to another server, once the handler has stopped. */
     void refuseHeldCalls() {
+        confirmer.close();
         for (GatedReply<?> gatedReply : List.copyOf(heldReplies)) {
             gatedReply.answered = true;
             gatedReply.reply.fail(new ClientException(ErrorKind.STANDBY, "This metadata server is no longer active"));
@@ -104,7 +93,7 @@ final class CommitGate {
 
     /** Returns whether a call has run whose outcome is still unknown, so that it can be neither answered nor refused. */
     boolean hasUncommittedReplies() {
-        return uncommittedReplyCount > 0 || confirming;
+        return uncommittedReplyCount > 0;
     }
 
     private final class GatedReply<R> implements Reply<R>, Runnable {

@@ -119,7 +119,10 @@ public final class ScratchServer implements AutoCloseable {
         BlockTokens tokens = new BlockTokens(secret, runtime.getClock(), configuration);
         namespace = new NamespaceService(
                 configuration, state.namespace(), cluster, tokens, editLog, loop, runtime.getClock());
-        gate = new CommitGate(editLog, namespace, () -> {});
+        ResultConfirmer confirmer = new ResultConfirmer(
+                action -> loop.execute(() -> action.accept(editLog.getCommittedTransactionId())),
+                runtime.getEventLoop("reply"));
+        gate = new CommitGate(editLog, namespace, confirmer, () -> {});
         dispatcher = new CallDispatcher(loop, runtime.getEventLoop("reply"), runtime.getClock(), this::chooseRoute);
     }
 

@@ -185,7 +185,11 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
                     context.configuration().get(UpgradeSettings.INITIAL_FEATURE_VERSION)));
         }
         activeServices = new ActiveServices(context, state, standingServices, editLog);
-        commitGate = new CommitGate(editLog, activeServices.getClientService(), this::handleCommittedChange);
+        commitGate = new CommitGate(
+                editLog,
+                activeServices.getClientService(),
+                new ResultConfirmer(editLog::confirmResults, context.runtime().getEventLoop("reply")),
+                this::handleCommittedChange);
         server.handlePromotion(editLog, activeServices);
     }
 

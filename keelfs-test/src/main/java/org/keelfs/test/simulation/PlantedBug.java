@@ -68,8 +68,8 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "run();"),
             new PlantedBug(
                     "Reads do not wait for a journal round",
-                    "metadata.server.CommitGate",
-                    "editLog.runWhenConfirmed(",
+                    "journal.client.EpochAppender",
+                    "writer.runWhenConfirmed(",
                     "((java.util.concurrent.Executor) Runnable::run).execute("),
             new PlantedBug(
                     "Reads do not wait for the records that they saw",

@@ -22,8 +22,6 @@ public final class EditWriter {
     private final EditLog editLog;
     private final EventLoop applyLoop;
     private final InodeVersions versions;
-    private long lastEditId;
-    private long lastUnmarkedId;
 
     public EditWriter(NamespaceState state, EditLog editLog, EventLoop applyLoop) {
         this.applyLoop = applyLoop;
@@ -47,12 +45,6 @@ public final class EditWriter {
             throw new ClientException(
                     ErrorKind.IO, features + " need feature version 2: run keelfs admin upgrade finalize");
         }
-    }
-
-    /** Returns the id of the last record that is not a namespace edit of this epoch, such as a change of the roster. */
-    public long getLastUnmarkedTransactionId() {
-        long lastId = editLog.getLastAppliedTransactionId();
-        return lastId == lastEditId ? lastUnmarkedId : lastId;
     }
 
     /** Appends and applies the one edit that is the effect of {@code call}. */
@@ -118,9 +110,8 @@ public final class EditWriter {
 
     private CallOutcome appendRecord(EditRecord.Builder record, NamespaceEdit.Builder edit) {
         applyLoop.assertInEventLoop();
-        lastUnmarkedId = getLastUnmarkedTransactionId();
         versions.raiseVersions(edit, editLog.getLastAppliedTransactionId() + 1);
-        lastEditId = editLog.append(record);
+        editLog.append(record);
         versions.finishEdit();
         return state.getLastOutcome();
     }

@@ -194,11 +194,6 @@ public final class NamespaceService implements AutoCloseable {
                 : null;
     }
 
-    /** Returns the last record that {@link QueryResult#transactionId} does not account for. */
-    public long getLastUnmarkedTransactionId() {
-        return edits.getLastUnmarkedTransactionId();
-    }
-
     public BlockReplacer getBlockReplacer() {
         return blockReplacer;
     }
