@@ -167,8 +167,8 @@ public final class StorageNode implements AutoCloseable {
 
     /** Returns the random id of this process, which its heartbeats carry. */
     public long getSessionId() {
-return reports.getSessionId();
-}
+        return reports.getSessionId();
+    }
 
     /** Returns the clock by which block tokens expire on this node. */
     public Clock getTokenClock() {
