@@ -46,6 +46,21 @@ record AuditEntry(long timeMillis, boolean allowed, CallContext context, Action 
                 case ClientRequest.GetXAttrs call -> new Action("getXAttrs", call.path());
                 case ClientRequest.GetContentSummary call -> new Action("contentSummary", call.path());
                 case ClientRequest.CheckAccess call -> new Action("checkAccess", call.path());
+                case ClientRequest.GetAclStatus call -> new Action("getAclStatus", call.path());
+                case ClientRequest.SetQuota call ->
+                    new Action(
+                            call.nameCount() == ClientRequest.SetQuota.UNCHANGED ? "setSpaceQuota" : "setQuota",
+                            call.path());
+                case ClientRequest.ChangeAcl call ->
+                    new Action(
+                            switch (call.operation()) {
+                                case REPLACE -> "setAcl";
+                                case MODIFY_ENTRIES -> "modifyAclEntries";
+                                case REMOVE_ENTRIES -> "removeAclEntries";
+                                case REMOVE_DEFAULT -> "removeDefaultAcl";
+                                case REMOVE_ALL -> "removeAcl";
+                            },
+                            call.path());
                 default -> null;
             };
         }

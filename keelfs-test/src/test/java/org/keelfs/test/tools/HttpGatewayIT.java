@@ -27,6 +27,7 @@ import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.AclEntry;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.security.AccessControlException;
 import org.junit.jupiter.api.AutoClose;
@@ -125,6 +126,11 @@ class HttpGatewayIT {
         assertThat(webHdfs.getServerDefaults(file).getBlockSize()).isEqualTo(1 << 20);
         assertThatThrownBy(() -> webHdfs.create(file, false).close()).isInstanceOf(FileAlreadyExistsException.class);
         assertThatThrownBy(() -> webHdfs.getFileStatus(source)).isInstanceOf(FileNotFoundException.class);
+        webHdfs.modifyAclEntries(file, AclEntry.parseAclSpec("user:ben:r--", true));
+        assertThat(webHdfs.getAclStatus(file).getEntries())
+                .isNotEmpty()
+                .isEqualTo(hdfs.getAclStatus(file).getEntries());
+        assertThat(webHdfs.getFileStatus(file).hasAcl()).isTrue();
         assertThat(webHdfs.truncate(file, 10)).isTrue();
         assertThat(webHdfs.delete(file, false)).isTrue();
     }
