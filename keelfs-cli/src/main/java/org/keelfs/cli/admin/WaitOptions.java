@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Optional;
 import org.keelfs.cli.client.AdminException;
 import org.keelfs.cli.support.Polling;
+import org.keelfs.metadata.api.ErrorKind;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -31,7 +32,7 @@ final class WaitOptions {
     private String lastProgress = "";
     private long nextProgressNanos = System.nanoTime();
 
-    /** Waits until {@code finder} finds no reason to wait. An unreachable server is one. */
+    /** Waits until {@code finder} finds no reason to wait. An unreachable server is one, but a refused request fails. */
     void waitUntilClear(String description, WaitReasonFinder finder) throws IOException {
         waitUntilClear(description, POLL_INTERVAL, finder);
     }
@@ -42,6 +43,9 @@ final class WaitOptions {
             try {
                 waitReason = finder.findWaitReason();
             } catch (AdminException e) {
+                if (e.getKind() == ErrorKind.INVALID_ARGUMENT || e.getKind() == ErrorKind.UNSUPPORTED) {
+                    throw e;
+                }
                 waitReason = Optional.of(String.valueOf(e.getMessage()));
             }
             waitReason.ifPresent(this::printProgress);

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.BlockId;
 import org.keelfs.metadata.membership.RosterNode;
 
 /**
@@ -102,7 +103,11 @@ final class MovePlanner {
     private @Nullable ReplicaMove planMove(long blockId) {
         cluster.locations().collectCurrentVolumes(blockId, volumeIndexes);
         long length = cluster.blocks().getLength(blockId);
-        if (length == 0 || countStayingReplicas() != cluster.blocks().getReplication(blockId)) {
+        int slot = BlockId.getSlot(blockId);
+        // A replica that is not current can make the copy fail, or decide its volume.
+        if (length == 0
+                || cluster.locations().findIrregularSlot(slot, slot + 1) >= 0
+                || countStayingReplicas() != cluster.blocks().getReplication(blockId)) {
             return null;
         }
         VolumeUsage bestSource = null;
