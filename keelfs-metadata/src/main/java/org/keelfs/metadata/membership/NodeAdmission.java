@@ -128,7 +128,10 @@ final class NodeAdmission {
                         formatAddress(theirs));
         if (!ours.getNodeName().equals(theirs.getNodeName())) {
             // Version 0.1 registered cloned volumes, and both nodes may since have stored blocks on theirs.
-            boolean admitted = shared.kind().equals(VOLUME_KIND) ? rostered : rival.closed;
+            RosterNode node = roster.findNode(ours.getNodeName());
+            boolean admitted = shared.kind().equals(VOLUME_KIND)
+                    ? node != null && roster.findVolume(node, shared.value()) != null
+                    : rival.closed;
             return admitted ? null : new Refusal(reason + "; give each node its own address and volumes", false);
         }
         // The rival has received a reply that was sent after this process had started, so it is not a predecessor.
