@@ -1,11 +1,14 @@
 package org.keelfs.core.token;
 
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import javax.crypto.Cipher;
 import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
@@ -21,6 +24,10 @@ import org.keelfs.core.runtime.Clock;
  *  2 i64 block id             20 i64 expiry, in milliseconds since the Unix epoch
  * 28     the first 16 bytes of the HMAC-SHA256 of bytes 0 to 27
  * </pre>
+ *
+ * <p>From feature version 2 on, a read token is one AES block: the encryption of the block id and the expiry. A forgery
+ * decrypts to random bytes, which name the requested block and have 16 leading zero bits in the expiry with a probability
+ * of 2^-80.
  */
 public final class BlockTokens implements TokenVerifier {
     public static final ConfigKey<Duration> LIFETIME =
@@ -30,6 +37,8 @@ public final class BlockTokens implements TokenVerifier {
     private static final byte FORMAT_VERSION = 1;
     private static final int BODY_BYTES = 28;
     private static final int SIGNATURE_BYTES = 16;
+    private static final int SHORT_TOKEN_BYTES = 16;
+    private static final long MAX_SHORT_EXPIRY_MILLIS = (1L << 48) - 1;
 
     private final ClusterSecret secret;
     private final Clock clock;
@@ -41,6 +50,12 @@ public final class BlockTokens implements TokenVerifier {
     @SuppressWarnings("ThreadLocalUsage")
     private final ThreadLocal<Mac> macs = ThreadLocal.withInitial(this::createMac);
 
+    @SuppressWarnings("ThreadLocalUsage")
+    private final ThreadLocal<Cipher> encryptors = ThreadLocal.withInitial(() -> createCipher(Cipher.ENCRYPT_MODE));
+
+    @SuppressWarnings("ThreadLocalUsage")
+    private final ThreadLocal<Cipher> decryptors = ThreadLocal.withInitial(() -> createCipher(Cipher.DECRYPT_MODE));
+
     public BlockTokens(ClusterSecret secret, Clock clock, Configuration configuration) {
         this.secret = secret;
         this.clock = clock;
@@ -51,6 +66,17 @@ public final class BlockTokens implements TokenVerifier {
 
     public byte[] issueReadToken(long blockId) {
         return issueToken(blockId, false, 0, 0);
+    }
+
+    /** Issues a read token that is cheaper to sign and to send, and that nodes of feature version 1 refuse. */
+    public byte[] issueShortReadToken(long blockId) {
+        long expiryMillis = Math.min(getIssueMillis() + lifetimeMillis, MAX_SHORT_EXPIRY_MILLIS);
+        return encryptors
+                .get()
+                .update(ByteBuffer.allocate(SHORT_TOKEN_BYTES)
+                        .putLong(blockId)
+                        .putLong(expiryMillis)
+                        .array());
     }
 
     /** Issues a token for a pipeline that may use stamps up to {@code maxGenerationStamp}. */
@@ -65,15 +91,9 @@ public final class BlockTokens implements TokenVerifier {
 
     @Override
     public BlockToken verifyToken(byte[] token, long blockId) throws InvalidTokenException {
-        if (token.length != BODY_BYTES + SIGNATURE_BYTES || token[0] != FORMAT_VERSION) {
-            throw new InvalidTokenException("The token for block " + blockId + " is missing or has an unknown format");
-        }
-        if (!MessageDigest.isEqual(computeSignature(token), Arrays.copyOfRange(token, BODY_BYTES, token.length))) {
-            throw new InvalidTokenException("The token for block " + blockId + " has an invalid signature");
-        }
-        ByteBuffer body = ByteBuffer.wrap(token);
-        BlockToken contents =
-                new BlockToken(body.getLong(2), body.get(1) == 1, body.getLong(10), body.getChar(18), body.getLong(20));
+        BlockToken contents = token.length == SHORT_TOKEN_BYTES
+                ? decodeShortToken(token, blockId)
+                : decodeSignedToken(token, blockId);
         if (contents.blockId() != blockId) {
             throw new InvalidTokenException("The token is for block " + contents.blockId() + ", not " + blockId);
         }
@@ -82,6 +102,27 @@ public final class BlockTokens implements TokenVerifier {
                     "The token for block " + blockId + " expired at " + contents.expiryMillis() + " ms");
         }
         return contents;
+    }
+
+    private BlockToken decodeSignedToken(byte[] token, long blockId) throws InvalidTokenException {
+        if (token.length != BODY_BYTES + SIGNATURE_BYTES || token[0] != FORMAT_VERSION) {
+            throw new InvalidTokenException("The token for block " + blockId + " is missing or has an unknown format");
+        }
+        if (!MessageDigest.isEqual(computeSignature(token), Arrays.copyOfRange(token, BODY_BYTES, token.length))) {
+            throw new InvalidTokenException("The token for block " + blockId + " has an invalid signature");
+        }
+        ByteBuffer body = ByteBuffer.wrap(token);
+        return new BlockToken(body.getLong(2), body.get(1) == 1, body.getLong(10), body.getChar(18), body.getLong(20));
+    }
+
+    /** The error reveals nothing of the decrypted bytes. */
+    private BlockToken decodeShortToken(byte[] token, long blockId) throws InvalidTokenException {
+        ByteBuffer body = ByteBuffer.wrap(decryptors.get().update(token));
+        long expiryMillis = body.getLong(Long.BYTES);
+        if (((body.getLong(0) ^ blockId) | (expiryMillis & ~MAX_SHORT_EXPIRY_MILLIS)) != 0) {
+            throw new InvalidTokenException("The token was not issued for block " + blockId);
+        }
+        return new BlockToken(blockId, false, 0, 0, expiryMillis);
     }
 
     private byte[] issueToken(long blockId, boolean writable, long maxGenerationStamp, int minReplicaCount) {
@@ -108,5 +149,17 @@ public final class BlockTokens implements TokenVerifier {
 
     private Mac createMac() {
         return secret.createMac("block token");
+    }
+
+    @SuppressWarnings("InsecureCryptoUsage") // A message is a single block, so there is no chaining mode to choose.
+    private Cipher createCipher(int mode) {
+        try {
+            Cipher cipher = Cipher.getInstance("AES/ECB/NoPadding");
+            cipher.init(
+                    mode, new SecretKeySpec(secret.createMac("short read token").doFinal(), "AES"));
+            return cipher;
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("AES is unavailable", e);
+        }
     }
 }

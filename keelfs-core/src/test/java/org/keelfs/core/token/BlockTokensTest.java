@@ -47,6 +47,24 @@ final class BlockTokensTest {
     }
 
     @Test
+    void acceptsAShortTokenOnlyUnchangedForItsBlockClusterAndLifetime() throws InvalidTokenException {
+        byte[] token = tokens.issueShortReadToken(5);
+
+        assertThat(tokens.verifyToken(token, 5)).isEqualTo(new BlockToken(5, false, 0, 0, 1000));
+        assertThatThrownBy(() -> tokens.verifyToken(token, 6)).hasMessageContaining("not issued");
+        assertThatThrownBy(() -> createTokens(SECRET, 1001).verifyToken(token, 5))
+                .hasMessageContaining("expired");
+        assertThatThrownBy(
+                        () -> createTokens("the secret of another cluster", 0).verifyToken(token, 5))
+                .hasMessageContaining("not issued");
+        for (int index = 0; index < token.length; index++) {
+            byte[] changed = token.clone();
+            changed[index] ^= 1;
+            assertThatThrownBy(() -> tokens.verifyToken(changed, 5)).hasMessageContaining("not issued");
+        }
+    }
+
+    @Test
     void issuesValidTokenAfterItsClockJumpedBack() throws InvalidTokenException {
         AtomicLong wallMillis = new AtomicLong(50_000);
         BlockTokens issuer = createTokens(SECRET, wallMillis::get);

@@ -1,9 +1,9 @@
 package org.keelfs.hdfs.namenode;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
@@ -15,13 +15,13 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlocksProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.StorageTypeProto;
 import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
-import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.Port;
 import org.keelfs.hdfs.rpc.MessageWriter;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.api.SharedBlockList;
 
 /** Writes the results that several calls share as fields of Hadoop's messages. Thread-safe. */
 final class ResultEncoder {
@@ -94,17 +94,16 @@ final class ResultEncoder {
         LocatedBlock lastBlock = blocks.lastBlock();
         com.google.protobuf.ByteString lastToken =
                 lastBlock == null ? com.google.protobuf.ByteString.EMPTY : lastBlock.issueToken();
-        for (LocatedBlock block : blocks.blocks()) {
-            AtomicReference<byte @Nullable []> encodingCache = block.encodingCache();
-            if (encodingCache != null) {
-                writeSharedBlock(output, block, encodingCache);
-                continue;
+        if (blocks.sharedList() != null) {
+            writeSharedBlocks(output, blocks.blocks(), blocks.sharedList());
+        } else {
+            for (LocatedBlock block : blocks.blocks()) {
+                writeBlock(
+                        output,
+                        LocatedBlocksProto.BLOCKS_FIELD_NUMBER,
+                        block,
+                        block == lastBlock ? lastToken : block.issueToken());
             }
-            writeBlock(
-                    output,
-                    LocatedBlocksProto.BLOCKS_FIELD_NUMBER,
-                    block,
-                    block == lastBlock ? lastToken : block.issueToken());
         }
         output.writeBoolean(LocatedBlocksProto.UNDERCONSTRUCTION_FIELD_NUMBER, blocks.underConstruction());
         if (lastBlock != null) {
@@ -118,16 +117,29 @@ final class ResultEncoder {
         writeBlock(output, fieldNumber, block, block.issueToken());
     }
 
-    private void writeSharedBlock(
-            MessageWriter output, LocatedBlock block, AtomicReference<byte @Nullable []> encodingCache) {
-        byte[] encodedField = encodingCache.getAcquire();
-        if (encodedField != null) {
-            output.writeRawBytes(encodedField);
-            return;
+    /** Copies the runs of {@code blocks} that are shared, and encodes only the others. */
+    private void writeSharedBlocks(MessageWriter output, List<LocatedBlock> blocks, SharedBlockList sharedList) {
+        SharedBlockList.Encoding encoding = sharedList.getEncoding(this::encodeBlocks);
+        int[] offsets = encoding.offsets();
+        int runStart = 0;
+        for (int index = 0; index < blocks.size(); index++) {
+            if (blocks.get(index) != sharedList.getBlocks().get(index)) {
+                output.writeRawBytes(encoding.bytes(), offsets[runStart], offsets[index]);
+                writeBlock(output, LocatedBlocksProto.BLOCKS_FIELD_NUMBER, blocks.get(index));
+                runStart = index + 1;
+            }
         }
-        int startPosition = output.getPosition();
-        writeBlock(output, LocatedBlocksProto.BLOCKS_FIELD_NUMBER, block);
-        encodingCache.setRelease(output.copyBytesFrom(startPosition));
+        output.writeRawBytes(encoding.bytes(), offsets[runStart], offsets[blocks.size()]);
+    }
+
+    private SharedBlockList.Encoding encodeBlocks(List<LocatedBlock> blocks) {
+        MessageWriter output = new MessageWriter();
+        int[] offsets = new int[blocks.size() + 1];
+        for (int index = 0; index < blocks.size(); index++) {
+            writeBlock(output, LocatedBlocksProto.BLOCKS_FIELD_NUMBER, blocks.get(index));
+            offsets[index + 1] = output.getPosition();
+        }
+        return new SharedBlockList.Encoding(output.toByteArray(), offsets);
     }
 
     private void writeBlock(

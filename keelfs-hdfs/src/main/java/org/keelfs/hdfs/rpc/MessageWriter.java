@@ -22,7 +22,7 @@ public final class MessageWriter {
     private byte[] buffer = new byte[INITIAL_BYTES];
     private int position;
 
-    MessageWriter() {}
+    public MessageWriter() {}
 
     /** Writes a field of type uint64, uint32, int32 or enum. A uint32 must not be negative. */
     public void writeInteger(int fieldNumber, long value) {
@@ -52,7 +52,7 @@ public final class MessageWriter {
     /** Writes a field of type bytes, or an encoded nested message. */
     public void writeBytes(int fieldNumber, byte[] value) {
         writeFieldHeader(fieldNumber, value.length);
-        writeRawBytes(value);
+        writeRawBytes(value, 0, value.length);
     }
 
     public void writeBytes(int fieldNumber, ByteString value) {
@@ -69,7 +69,8 @@ public final class MessageWriter {
 
     /** Writes all fields of {@code message} into the current message. */
     public void writeFields(MessageLite message) {
-        writeRawBytes(message.toByteArray());
+        byte[] fields = message.toByteArray();
+        writeRawBytes(fields, 0, fields.length);
     }
 
     /** Starts a nested message, and returns the argument of {@link #endMessage}. */
@@ -117,21 +118,20 @@ public final class MessageWriter {
         position = putVarint(putVarint(position, fieldNumber << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED), length);
     }
 
-    /** Returns the argument of {@link #copyBytesFrom}. */
+    /** Returns the number of bytes written. */
     public int getPosition() {
         return position;
     }
 
-    /** Returns the fields that were written to the current message since {@code startPosition}. */
-    public byte[] copyBytesFrom(int startPosition) {
-        return Arrays.copyOfRange(buffer, startPosition, position);
+    public byte[] toByteArray() {
+        return Arrays.copyOf(buffer, position);
     }
 
-    /** Writes fields that are encoded already. */
-    public void writeRawBytes(byte[] bytes) {
-        ensureCapacity(bytes.length);
-        System.arraycopy(bytes, 0, buffer, position, bytes.length);
-        position += bytes.length;
+    /** Writes {@code bytes[start, end)}, which are encoded fields. */
+    public void writeRawBytes(byte[] bytes, int start, int end) {
+        ensureCapacity(end - start);
+        System.arraycopy(bytes, start, buffer, position, end - start);
+        position += end - start;
     }
 
     /** Returns the offset after the value. */

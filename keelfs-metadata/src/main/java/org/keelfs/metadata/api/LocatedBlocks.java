@@ -8,14 +8,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fileLength the file's length in bytes, without its last block while that is open
  * @param lastBlock the file's last block, whether or not {@code blocks} reaches it
+ * @param sharedList if present, a list as long as {@code blocks} that has the same instance at most indexes
  */
 public record LocatedBlocks(
         long fileLength,
         boolean underConstruction,
         List<LocatedBlock> blocks,
         @Nullable LocatedBlock lastBlock,
-        boolean lastBlockComplete) {
-    public LocatedBlocks withBlocks(List<LocatedBlock> newBlocks) {
-        return new LocatedBlocks(fileLength, underConstruction, newBlocks, lastBlock, lastBlockComplete);
+        boolean lastBlockComplete,
+        @Nullable SharedBlockList sharedList) {
+    public LocatedBlocks(
+            long fileLength,
+            boolean underConstruction,
+            List<LocatedBlock> blocks,
+            @Nullable LocatedBlock lastBlock,
+            boolean lastBlockComplete) {
+        this(fileLength, underConstruction, blocks, lastBlock, lastBlockComplete, null);
+    }
+
+    public LocatedBlocks withBlocks(List<LocatedBlock> newBlocks, @Nullable SharedBlockList newSharedList) {
+        return new LocatedBlocks(fileLength, underConstruction, newBlocks, lastBlock, lastBlockComplete, newSharedList);
     }
 }

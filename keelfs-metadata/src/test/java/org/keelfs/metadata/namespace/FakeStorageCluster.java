@@ -75,8 +75,8 @@ final class FakeStorageCluster implements StorageCluster {
     }
 
     @Override
-    public boolean isLocal(int nodeIndex, String clientHost) {
-        return getLocation(nodeIndex).host().equals(clientHost);
+    public String getIpAddress(int nodeIndex) {
+        return getLocation(nodeIndex).host();
     }
 
     @Override

@@ -32,6 +32,7 @@ import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.service.NamespaceService;
 import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.table.UndoLog;
 import org.keelfs.sim.Simulation;
 
 /** A namespace service on a simulated apply thread, with an in-memory edit log and a {@link FakeStorageCluster}. */
@@ -47,6 +48,7 @@ abstract class NamespaceFixture {
     StateImage image = StateImage.replay(List.of());
     NamespaceService service;
     int maxBlockCount = 20;
+    boolean recordsUndo;
     FeatureVersion featureVersion = FeatureVersion.createNewest();
 
     /** The user whom calls are sent as. */
@@ -221,7 +223,15 @@ abstract class NamespaceFixture {
         public long append(EditRecord.Builder record) {
             records.add(
                     record.setTimeMillis(runtime.getClock().wallTimeMillis()).build());
+            UndoLog undoLog = image.blocks().getUndoLog();
+            if (recordsUndo) {
+                undoLog.beginRecord(records.size());
+                image.blocks().saveCountersForUndo();
+            }
             image.namespace().apply(records.getLast());
+            if (recordsUndo) {
+                undoLog.endRecord();
+            }
             return discardedRecordCount + records.size();
         }
 

@@ -57,12 +57,15 @@ class ReplayTest extends NamespaceFixture {
     void liveReplayedAndCheckpointedStatesAreIdentical(long seed) throws IOException {
         random = new SplittableRandom(seed);
         featureVersion = new FeatureVersion();
+        recordsUndo = true;
         for (int round = 0; round < 10; round++) {
             if (round == 3) {
                 featureVersion.raiseTo(FeatureVersion.V2);
             }
             StateImage checkpointed = image.copyThroughCheckpoint();
             int checkpointedCount = records.size();
+            ByteString sectionBeforeRound = image.namespace().saveSection();
+            image.blocks().getUndoLog().discardThrough(checkpointedCount);
             for (int step = 0; step < 2000; step++) {
                 runRandomStep();
             }
@@ -70,6 +73,9 @@ class ReplayTest extends NamespaceFixture {
             assertThat(image.getContents())
                     .isEqualTo(checkpointed.getContents())
                     .isEqualTo(StateImage.replay(records).getContents());
+            assertThat(image.blocks().getUndoLog().tryUndoRecords(checkpointedCount, records.size()))
+                    .isTrue();
+            assertThat(image.namespace().saveSection()).isEqualTo(sectionBeforeRound);
             failOver(checkpointed);
             recountSubtree("");
         }

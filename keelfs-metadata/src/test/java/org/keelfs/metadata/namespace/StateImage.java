@@ -20,6 +20,7 @@ record StateImage(BlockTable blocks, NamespaceState namespace) {
         TableMemory memory = new HeapTableMemory(2 << 20);
         BlockTable blocks = new BlockTable(memory);
         StateImage image = new StateImage(blocks, new NamespaceState(memory, blocks));
+        image.getComponents().forEach(component -> component.getTables().forEach(blocks.getUndoLog()::addTable));
         records.forEach(image.namespace::apply);
         return image;
     }

@@ -1,10 +1,14 @@
 package org.keelfs.metadata.namespace.location;
 
 import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.metadata.api.BlockTokenSource;
@@ -58,6 +62,23 @@ public final class BlockLocator {
             blockId = blocks.getNextBlock(blockId);
         }
         return null;
+    }
+
+    /** Returns for each IP address the indexes of the closed blocks that have a replica there, but not their first. */
+    Map<String, IntList> indexByOtherHosts(List<LocatedBlock> locatedBlocks) {
+        Map<String, IntList> indexesByHost = new HashMap<>();
+        for (int index = 0; index < locatedBlocks.size(); index++) {
+            LocatedBlock block = locatedBlocks.get(index);
+            String firstHost = block.nodes().getFirst().host();
+            for (int node : cluster.getCurrentNodes(block.block().blockId())) {
+                if (!cluster.getLocation(node).host().equals(firstHost)) {
+                    indexesByHost
+                            .computeIfAbsent(cluster.getIpAddress(node), _ -> new IntArrayList())
+                            .add(index);
+                }
+            }
+        }
+        return indexesByHost;
     }
 
     /** Like {@link #locateBlocks}, but grants no access: the locations are a hint for scheduling. */
@@ -167,7 +188,9 @@ public final class BlockLocator {
             } else if (cluster.isSuspected(node)) {
                 locations.add(responsiveCount++, location);
             } else {
-                locations.add(cluster.isLocal(node, context.clientHost()) ? localCount++ : healthyCount, location);
+                locations.add(
+                        cluster.getIpAddress(node).equals(context.clientHost()) ? localCount++ : healthyCount,
+                        location);
                 healthyCount++;
                 responsiveCount++;
             }

@@ -127,8 +127,8 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
-    public boolean isLocal(int nodeIndex, String clientHost) {
-        return health.getIpAddress(nodeIndex).equals(clientHost);
+    public String getIpAddress(int nodeIndex) {
+        return health.getIpAddress(nodeIndex);
     }
 
     @Override

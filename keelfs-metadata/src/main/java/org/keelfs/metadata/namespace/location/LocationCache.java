@@ -1,20 +1,15 @@
 package org.keelfs.metadata.namespace.location;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
-import org.keelfs.metadata.api.NodeLocation;
 
 /**
  * The block lists of large, closed files that were opened just now. Replies share their {@link LocatedBlock}s, so each is
@@ -36,15 +31,20 @@ final class LocationCache {
      * One file's blocks, ordered for a client on no storage node's host.
      *
      * @param version every edit up to this one was applied before the list was built
-     * @param indexesByHost for each host, the blocks that have a replica there which is not listed first
+     * @param indexesByHost for each IP address, the blocks that have a replica there which is not listed first
      */
     record Entry(long version, LocatedBlocks located, Map<String, IntList> indexesByHost) {}
 
+    /** One file's entry. Its lock lets one thread build the entry while the others that need it wait. */
+    private static final class Slot {
+        @Nullable
+        Entry entry;
+    }
+
     /** The entries that expire together. */
-    private record Generation(
-            long startNanos, Set<Long> openedFileIds, Map<Long, Entry> entriesByFileId, AtomicInteger blockCount) {
+    private record Generation(long startNanos, Map<Long, Slot> slotsByFileId, AtomicInteger blockCount) {
         Generation(long startNanos) {
-            this(startNanos, ConcurrentHashMap.newKeySet(), new ConcurrentHashMap<>(), new AtomicInteger());
+            this(startNanos, new ConcurrentHashMap<>(), new AtomicInteger());
         }
     }
 
@@ -58,39 +58,28 @@ final class LocationCache {
         generation = new Generation(clock.nowNanos());
     }
 
-    /** Returns the entry of a file that was last changed by the edit {@code fileVersion}, or null. */
+    /**
+     * Returns the file's entry, or null if it is not worth one: at its first open, or if the cache is full.
+     *
+     * @param fileVersion the last edit that changed the file
+     * @param builder creates the entry, or returns null if a block has no location
+     */
     @Nullable
-    Entry findEntry(long fileId, long fileVersion) {
-        Entry entry = getGeneration().entriesByFileId().get(fileId);
-        return entry != null && entry.version() >= fileVersion ? entry : null;
-    }
-
-    /** Records an open that found no entry. Returns whether to store one, which is worthwhile from the second open on. */
-    boolean admitFile(long fileId) {
+    Entry findEntry(long fileId, long fileVersion, Supplier<@Nullable Entry> builder) {
         Generation current = getGeneration();
-        return !current.openedFileIds().add(fileId) && current.blockCount().get() < MAX_CACHED_BLOCK_COUNT;
-    }
-
-    /** Stores {@code located}, in which every block has a location. */
-    Entry putEntry(long fileId, long version, LocatedBlocks located) {
-        List<LocatedBlock> sharedBlocks = new ArrayList<>(located.blocks().size());
-        Map<String, IntList> indexesByHost = new HashMap<>();
-        for (LocatedBlock block : located.blocks()) {
-            for (NodeLocation node : block.nodes()) {
-                if (!node.host().equals(block.nodes().getFirst().host())) {
-                    indexesByHost
-                            .computeIfAbsent(node.host(), _ -> new IntArrayList())
-                            .add(sharedBlocks.size());
+        Slot slot = current.slotsByFileId().putIfAbsent(fileId, new Slot());
+        if (slot == null) {
+            return null;
+        }
+        synchronized (slot) {
+            if (slot.entry == null || slot.entry.version() < fileVersion) {
+                slot.entry = current.blockCount().get() < MAX_CACHED_BLOCK_COUNT ? builder.get() : null;
+                if (slot.entry != null) {
+                    current.blockCount().addAndGet(slot.entry.located().blocks().size());
                 }
             }
-            sharedBlocks.add(block.toShared());
+            return slot.entry;
         }
-        Entry entry = new Entry(version, located.withBlocks(sharedBlocks), indexesByHost);
-        Generation current = getGeneration();
-        if (current.entriesByFileId().put(fileId, entry) == null) {
-            current.blockCount().addAndGet(sharedBlocks.size());
-        }
-        return entry;
     }
 
     private Generation getGeneration() {

@@ -15,6 +15,7 @@ import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.api.SharedBlockList;
 import org.keelfs.metadata.namespace.InodeVersions;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.tree.InodeTable;
@@ -40,14 +41,14 @@ public final class ReaderLocations {
             InodeVersions versions,
             BlockLocator locator,
             ReportProgress reports,
-            BlockTokens tokens,
+            BlockTokenSource readTokens,
             Clock clock) {
         this.state = state;
         this.inodes = state.getInodes();
         this.versions = versions;
         this.locator = locator;
         this.reports = reports;
-        this.readTokens = block -> UnsafeByteOperations.unsafeWrap(tokens.issueReadToken(block.blockId()));
+        this.readTokens = readTokens;
         this.cache = new LocationCache(clock);
     }
 
@@ -89,7 +90,7 @@ public final class ReaderLocations {
         blocks.replaceAll(block -> block.nodes().isEmpty() && reports.mayBeUnreported(block.block())
                 ? new LocatedBlock(block.block(), block.offset(), placeholders, PLACEHOLDER_TOKENS)
                 : block);
-        return located.withBlocks(blocks);
+        return located.withBlocks(blocks, null);
     }
 
     /**
@@ -131,20 +132,26 @@ public final class ReaderLocations {
             return locator.locateBlocks(file, offset, endOffset, context, readTokens);
         }
         long appliedVersion = versions.getAppliedVersion();
-        long fileId = inodes.getFileId(file);
-        LocationCache.Entry entry = cache.findEntry(fileId, versions.getVersion(file));
-        if (entry == null) {
-            if (!cache.admitFile(fileId) || locator.findUnlocatedBlock(file, 0, Long.MAX_VALUE) != null) {
-                return locator.locateBlocks(file, 0, Long.MAX_VALUE, context, readTokens);
-            }
-            LocatedBlocks located =
-                    locator.locateBlocks(file, 0, Long.MAX_VALUE, context.withClientHost(""), readTokens);
-            if (!isFullyLocated(located)) {
-                return located;
-            }
-            entry = cache.putEntry(fileId, appliedVersion, located);
+        LocationCache.Entry entry = cache.findEntry(
+                inodes.getFileId(file), versions.getVersion(file), () -> createEntry(file, appliedVersion, context));
+        return entry == null
+                ? locator.locateBlocks(file, 0, Long.MAX_VALUE, context, readTokens)
+                : orderForClient(entry, context);
+    }
+
+    private LocationCache.@Nullable Entry createEntry(int file, long appliedVersion, CallContext context) {
+        if (locator.findUnlocatedBlock(file, 0, Long.MAX_VALUE) != null) {
+            return null;
         }
-        return orderForClient(entry, context);
+        LocatedBlocks located = locator.locateBlocks(file, 0, Long.MAX_VALUE, context.withClientHost(""), readTokens);
+        if (!isFullyLocated(located)) {
+            return null;
+        }
+        List<LocatedBlock> blocks = located.blocks();
+        return new LocationCache.Entry(
+                appliedVersion,
+                located.withBlocks(blocks, new SharedBlockList(blocks)),
+                locator.indexByOtherHosts(blocks));
     }
 
     /** Locates anew the blocks that have a replica on the client's host. */
@@ -156,9 +163,10 @@ public final class ReaderLocations {
         List<LocatedBlock> blocks = new ArrayList<>(entry.located().blocks());
         localIndexes.forEach(index -> {
             LocatedBlock shared = blocks.get(index);
-            blocks.set(index, locator.locateBlock(shared.block().blockId(), shared.offset(), context, readTokens));
+            LocatedBlock ordered = locator.locateBlock(shared.block().blockId(), shared.offset(), context, readTokens);
+            blocks.set(index, ordered.nodes().isEmpty() ? shared : ordered);
         });
-        return entry.located().withBlocks(blocks);
+        return entry.located().withBlocks(blocks, entry.located().sharedList());
     }
 
     private void checkReported(@Nullable BlockVersion unlocatedBlock) throws ClientException {
@@ -168,6 +176,9 @@ public final class ReaderLocations {
     }
 
     private static boolean isFullyLocated(LocatedBlocks located) {
+        if (located.sharedList() != null) {
+            return true;
+        }
         for (LocatedBlock block : located.blocks()) {
             if (block.nodes().isEmpty()) {
                 return false;

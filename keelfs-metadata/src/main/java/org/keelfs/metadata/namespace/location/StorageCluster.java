@@ -35,8 +35,8 @@ public interface StorageCluster {
     /** Returns whether the node heartbeats but seems to serve clients badly. Thread-safe. */
     boolean isSuspected(int nodeIndex);
 
-    /** Returns whether the node is on the machine with the IP address {@code clientHost}. Thread-safe. */
-    boolean isLocal(int nodeIndex, String clientHost);
+    /** Returns the node's IP address, in the form of a client's host. Thread-safe. */
+    String getIpAddress(int nodeIndex);
 
     /** Records that a client has given up a new block on {@code members}. */
     void recordAbandonedPipeline(int[] members);

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace.service;
 
+import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
@@ -7,7 +8,9 @@ import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.token.BlockTokens;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AttemptNumbers;
+import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -148,10 +151,15 @@ public final class NamespaceService implements AutoCloseable {
         CallSupport support = new CallSupport(configuration, state, cluster, permissions, resolver, locator, edits);
         SubtreeChecks subtreeChecks = new SubtreeChecks(state, permissions, loop);
         leaseManager = new LeaseManager(support, clock);
+        FeatureVersion featureVersion = editLog.getFeatureVersion();
+        BlockTokenSource readTokens = block -> UnsafeByteOperations.unsafeWrap(
+                featureVersion.isAtLeast(FeatureVersion.V2)
+                        ? tokens.issueShortReadToken(block.blockId())
+                        : tokens.issueReadToken(block.blockId()));
         queries = new QueryCalls(
                 support,
                 subtreeChecks,
-                new ReaderLocations(state, edits.getVersions(), locator, reports, tokens, clock),
+                new ReaderLocations(state, edits.getVersions(), locator, reports, readTokens, clock),
                 reports);
         concurrentQueries = new ConcurrentQueries(support, queries);
         directories = new DirectoryCalls(support, subtreeChecks);
