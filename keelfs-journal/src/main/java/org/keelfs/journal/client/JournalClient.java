@@ -156,6 +156,7 @@ public final class JournalClient implements Journal {
 
     @Override
     public JournalStatus getStatus() {
+        serverLoop.assertInEventLoop();
         JournalStatus reported = roles.getStatus();
         return new JournalStatus(
                 appender == null ? reported.epoch() : appender.getEpoch(),

@@ -28,7 +28,7 @@ import org.keelfs.journal.protocol.Ticks;
  * node that later returns with an old disk cannot hide it from a majority (invariant I11).
  */
 final class QuorumWriter {
-    /** Further records wait for the next round, so batches grow with load. */
+    /** Further records wait for the next round, so batches grow with load. A gate that a majority has does not count. */
     private static final int MAX_GATES_IN_FLIGHT = 3;
 
     /** How long the slowest node is awaited before the watermark is saved instead. A healthy node answers sooner. */
@@ -137,6 +137,7 @@ final class QuorumWriter {
      * round has a majority.
      */
     void submitRecords(List<ByteString> records, long lastTransactionId, Runnable action) {
+        eventLoop.assertInEventLoop();
         if (closed) {
             return;
         }
@@ -150,6 +151,7 @@ final class QuorumWriter {
     }
 
     void runWhenConfirmed(Runnable action) {
+        eventLoop.assertInEventLoop();
         if (closed) {
             return;
         }
@@ -231,7 +233,7 @@ final class QuorumWriter {
         if (closed) {
             return;
         }
-        if (gates.size() < MAX_GATES_IN_FLIGHT && (!pendingRecords.isEmpty() || !pendingActions.isEmpty())) {
+        if (!pendingActions.isEmpty() && countUnreplicatedGates() < MAX_GATES_IN_FLIGHT) {
             sealBatches();
             gates.add(new Gate(round + 1, getLastTransactionId(), pendingActions));
             pendingActions = new ArrayList<>();
@@ -239,6 +241,14 @@ final class QuorumWriter {
         } else if (followers.values().stream().anyMatch(Follower::hasUnsentBatches)) {
             sendRound(true);
         }
+    }
+
+    private int countUnreplicatedGates() {
+        int count = 0;
+        for (Gate gate : gates) {
+            count += gate.round() > confirmedRound || gate.transactionId() > majorityId ? 1 : 0;
+        }
+        return count;
     }
 
     private void sealBatches() {

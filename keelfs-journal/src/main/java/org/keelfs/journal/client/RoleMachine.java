@@ -204,6 +204,7 @@ final class RoleMachine {
     }
 
     private void advanceRole() {
+        eventLoop.assertInEventLoop();
         role.advance();
     }
 

@@ -124,6 +124,7 @@ final class WatermarkStore {
     }
 
     private void startSave() {
+        eventLoop.assertInEventLoop();
         if (saving || closed || current.equals(durable)) {
             return;
         }

@@ -34,11 +34,13 @@ public final class WriteQueue {
 
     /** Queues {@code operation}. It starts with the next {@link #flush}, at the latest. */
     public void add(Operation operation) {
+        eventLoop.assertInEventLoop();
         operations.add(operation);
     }
 
     /** Runs {@code callback} on the event loop once every operation added so far is durable. */
     public void flush(Runnable callback) {
+        eventLoop.assertInEventLoop();
         callbacks.add(callback);
         if (!running) {
             startGroup();

@@ -69,6 +69,7 @@ public final class NodeLinks {
 
     /** Sends a heartbeat before the next tick, because its contents have changed. */
     public void sendHeartbeats() {
+        eventLoop.assertInEventLoop();
         Heartbeat heartbeat = createHeartbeat();
         links.forEach(link -> link.sendHeartbeat(heartbeat));
     }

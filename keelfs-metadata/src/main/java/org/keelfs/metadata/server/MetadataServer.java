@@ -124,6 +124,7 @@ public final class MetadataServer implements AutoCloseable {
 
     /** Returns the current copy of the state. Apply thread only. */
     public ServerInstance getInstance() {
+        context.getApplyLoop().assertInEventLoop();
         return instance;
     }
 

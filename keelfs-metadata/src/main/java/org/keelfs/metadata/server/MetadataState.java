@@ -93,7 +93,7 @@ public record MetadataState(
                     case NAMESPACE -> true;
                     case ROSTER ->
                         switch (record.getRoster().getChangeCase()) {
-                            case ABSENT, CORRELATED, CHANGE_NOT_SET -> true;
+                            case ABSENT, CORRELATED, RETURNED, CHANGE_NOT_SET -> true;
                             default -> false;
                         };
                     default -> false;

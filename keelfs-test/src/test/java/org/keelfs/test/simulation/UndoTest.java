@@ -60,9 +60,14 @@ class UndoTest {
     }
 
     @Test
-    void undoesAbsencesThatItRecordedWhileIsolated() {
+    void undoesAbsencesAndReturnsThatItRecordedWhileIsolated() {
         network.isolate(first);
-        deposeFirstServer(30);
+        cluster.runSeconds(30);
+        for (SimulatedNode node : cluster.nodes.storageMachines) {
+            network.unblock(node, first);
+            network.unblock(first, node);
+        }
+        deposeFirstServer(10);
 
         assertThat(getInstance(first)).isSameAs(instance);
     }
