@@ -84,6 +84,7 @@ public final class ClientConfiguration {
             String clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
             hdfsProperties.put("dfs.namenode.rpc-address." + clusterId + ".local", localRouter.toString());
             hdfsProperties.compute("dfs.ha.namenodes." + clusterId, (_, names) -> "local," + names);
+            hdfsProperties.put("dfs.client.failover.random.order." + clusterId, "false");
         }
         Files.createDirectories(directory);
         writeFile(directory.resolve("core-site.xml"), coreProperties);

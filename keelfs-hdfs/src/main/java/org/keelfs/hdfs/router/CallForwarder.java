@@ -47,6 +47,8 @@ final class CallForwarder {
     static final Duration REDIRECT_DELAY = Duration.ofMillis(1250);
     /** How long a response waits for the retry of a detached call. */
     static final Duration STORED_RESPONSE_LIFETIME = Duration.ofSeconds(2);
+    /** How long a stopping router waits for a client to stop sending. */
+    private static final Duration MAX_DRAIN_HOLD = Duration.ofMillis(200);
     /** Bounds the load that refused calls put on a server whose state does not change. */
     private static final int MAX_REPEATS_PER_CHECK = 64;
 
@@ -111,7 +113,7 @@ final class CallForwarder {
         call.session.callsById.put(call.callId, call);
         callCount++;
         if (draining) {
-            refuseCall(call, ErrorKind.STANDBY, "This router is stopping");
+            holdCall(call);
         } else {
             sendOrHold(call);
         }
@@ -203,6 +205,9 @@ final class CallForwarder {
         if (CHECK_INTERVAL.multipliedBy(cutOffCheckCount).compareTo(REDIRECT_DELAY) >= 0) {
             redirectCalls();
         }
+        if (draining) {
+            sessionsById.values().forEach(this::drainSession);
+        }
         if (heldCalls.isEmpty()) {
             return;
         }
@@ -213,14 +218,31 @@ final class CallForwarder {
                 if (nowNanos - Math.max(call.holdStartNanos, call.detachNanos) >= STORED_RESPONSE_LIFETIME.toNanos()) {
                     removeCall(call);
                 }
-            } else if (draining && call.canRedirect()) {
-                refuseCall(call, ErrorKind.STANDBY, "This router is stopping");
             } else if (hasExpired(call, nowNanos)) {
                 expireCall(call);
             } else if (activeIndex != NONE
                     && nowNanos - call.holdStartNanos >= CHECK_INTERVAL.toNanos() / 2
                     && repeatCount++ < MAX_REPEATS_PER_CHECK) {
                 repeatCall(call);
+            }
+        }
+    }
+
+    /**
+     * The Rust client keeps sending reads to an address that refuses them, and hangs if the connection closes with one in
+     * flight. So the connection is closed together with the refusals, once all of the client's threads wait for them.
+     */
+    private void drainSession(Session session) {
+        List<RoutedCall> calls = session.callsById.values().stream()
+                .filter(call -> !call.isInFlight() && call.canRedirect())
+                .toList();
+        long nowNanos = nanoClock.getAsLong();
+        if (!calls.isEmpty()
+                && (nowNanos - calls.getLast().arrivalNanos >= CHECK_INTERVAL.toNanos()
+                        || nowNanos - calls.getFirst().arrivalNanos >= MAX_DRAIN_HOLD.toNanos())) {
+            calls.forEach(call -> refuseCall(call, ErrorKind.STANDBY, "This router is stopping"));
+            if (session.callsById.isEmpty()) {
+                session.client.closeWhenWritten();
             }
         }
     }
@@ -276,7 +298,7 @@ final class CallForwarder {
 
     private void sendOrHold(RoutedCall call) {
         int serverIndex = chooseServer(call);
-        if (serverIndex == NONE) {
+        if (serverIndex == NONE || (draining && call.canRedirect())) {
             holdCall(call);
         } else if (selector.findState(serverIndex) == null) {
             refuseCall(call, ErrorKind.IO, "The metadata server at this address does not answer");

@@ -114,6 +114,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
         writeFrame(Unpooled.wrappedBuffer(frame), channel.voidPromise());
     }
 
+    @Override
+    public void closeWhenWritten() {
+        runWhenWritten(channel::close);
+    }
+
     /** Takes a server's response {@code frame}, which is valid only during the call. */
     void handleResponse(int serverIndex, Session session, ByteBuf frame) throws IOException {
         RpcResponseHeaderProto header = CodedInputStream.newInstance(

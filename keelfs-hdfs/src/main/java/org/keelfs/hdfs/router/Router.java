@@ -3,6 +3,7 @@ package org.keelfs.hdfs.router;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -64,7 +65,7 @@ public final class Router implements AutoCloseable {
         return (InetSocketAddress) listener.localAddress();
     }
 
-    /** Sends the clients to another router, and returns when closing their connections will fail no call. */
+    /** Sends the clients to another router, and closes their connections when that fails no call. */
     public void drainClients() throws InterruptedException {
         listener.close().awaitUninterruptibly();
         if (gate.getConnections().isEmpty()) {
@@ -79,6 +80,8 @@ public final class Router implements AutoCloseable {
                 && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(CallForwarder.CHECK_INTERVAL);
         }
+        // The process's exit would leave them open and unread for some milliseconds.
+        gate.getConnections().stream().map(Channel::close).toList().forEach(ChannelFuture::awaitUninterruptibly);
     }
 
     @Override

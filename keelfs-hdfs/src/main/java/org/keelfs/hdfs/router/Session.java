@@ -13,6 +13,8 @@ final class Session {
 
         /** Sends a response frame that was stored for a retry. */
         void sendStoredResponse(byte[] frame);
+
+        void closeWhenWritten();
     }
 
     final long id;

@@ -166,6 +166,24 @@ class CallForwarderTest {
     }
 
     @Test
+    void closesDrainedConnectionOnlyTogetherWithItsLastRefusal() {
+        RoutedCall running = addCall(1, 0, Kind.CHANGE);
+        forwarder.startDraining();
+        addCall(2, 0, Kind.QUERY);
+        advanceTime(Duration.ofMillis(100));
+        assertThat(forwarder.acceptResponse(running, 0, () -> new byte[0])).isTrue();
+        advanceTime(Duration.ofMillis(100));
+        assertThat(sessionEvents).doesNotContain("disconnect");
+
+        addCall(3, 0, Kind.QUERY);
+        advanceTime(Duration.ofMillis(100));
+
+        assertThat(refusals).extracting(Refusal::callId).containsExactly(2, 3);
+        assertThat(sentCalls).hasSize(1);
+        assertThat(sessionEvents).endsWith("disconnect");
+    }
+
+    @Test
     void sendsStatusCallToOwnServer() {
         announceRole(0, Role.STANDBY);
         announceActive(1, 2, SafeModePhase.OFF);
@@ -238,6 +256,11 @@ class CallForwarderTest {
         @Override
         public void sendStoredResponse(byte[] frame) {
             storedResponses.add(frame);
+        }
+
+        @Override
+        public void closeWhenWritten() {
+            sessionEvents.add("disconnect");
         }
     }
 }
