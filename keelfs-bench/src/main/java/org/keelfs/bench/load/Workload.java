@@ -24,8 +24,9 @@ final class Workload {
     private final int firstDirectory;
     private final int directoryCount;
     private final int fileCount;
+    private final int unlistedDirectory;
 
-    /** With {@code sparesLargeDirectory}, it never draws the dataset's last directory or its files. */
+    /** With {@code sparesLargeDirectory}, it never draws the dataset's last directory or its files, nor lists its parent. */
     Workload(Dataset dataset, RandomGenerator random, boolean sparesLargeDirectory) {
         this.dataset = dataset;
         this.random = random;
@@ -34,6 +35,7 @@ final class Workload {
         fileCount = sparesLargeDirectory
                 ? dataset.getFirstFile(dataset.getLargeDirectory())
                 : dataset.getSpec().getFileCount();
+        unlistedDirectory = sparesLargeDirectory ? dataset.getDirectories().getParent(dataset.getLargeDirectory()) : -1;
         fileRanks = RejectionInversionZipfSampler.of(random::nextLong, fileCount, ZIPF_EXPONENT);
         directoryRanks = RejectionInversionZipfSampler.of(random::nextLong, directoryCount, ZIPF_EXPONENT);
         rankOffsets = new SeededHash(dataset.getSpec().seed(), "rank offset");
@@ -62,7 +64,8 @@ final class Workload {
     }
 
     int drawListedDirectory() {
-        return firstDirectory + permuteRank(directoryRanks.sample(), 1, directoryCount);
+        int directory = firstDirectory + permuteRank(directoryRanks.sample(), 1, directoryCount);
+        return directory == unlistedDirectory ? drawListedDirectory() : directory;
     }
 
     /** Returns a directory for a new file. The busiest of these differ from the most listed ones. */
