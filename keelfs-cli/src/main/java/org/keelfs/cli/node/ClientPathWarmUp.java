@@ -3,9 +3,7 @@ package org.keelfs.cli.node;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,13 +15,13 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.hdfs.namenode.NameNodeProtocols;
-import org.keelfs.hdfs.rpc.RpcServer;
+import org.keelfs.hdfs.warmup.LoopbackRouter;
 import org.keelfs.hdfs.warmup.WarmUpClient;
 import org.keelfs.metadata.server.ScratchServer;
 import org.keelfs.metadata.table.NativeTableMemory;
 
 /**
- * Runs client calls against a {@link ScratchServer}, through a temporary loopback port on the real network threads. A
+ * Runs client calls against a {@link ScratchServer}, through a temporary router and the real network threads. A
  * standby gets no calls, and would otherwise compile their path while the backlog of all clients arrives.
  */
 record ClientPathWarmUp(NodeRuntime runtime, EventLoopGroup rpcEventLoops) {
@@ -40,13 +38,12 @@ record ClientPathWarmUp(NodeRuntime runtime, EventLoopGroup rpcEventLoops) {
         ScratchServer server = CompletableFuture.supplyAsync(
                         () -> new ScratchServer(runtime, loop, new NativeTableMemory()), loop)
                 .join();
-        try (RpcServer frontEnd = new RpcServer(
+        try (LoopbackRouter frontEnd = new LoopbackRouter(
                 rpcEventLoops,
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 CONFIGURATION,
-                List.of(NameNodeProtocols.createFileSystemProtocol(CONFIGURATION, server.getClientService())))) {
+                NameNodeProtocols.createFileSystemProtocol(CONFIGURATION, server.getClientService()))) {
             runClients(frontEnd.getAddress(), roundCount, isCancelled);
-            return frontEnd.getStatistics().callCount();
+            return frontEnd.getCallCount();
         } finally {
             CompletableFuture.runAsync(server::close, loop).join();
         }

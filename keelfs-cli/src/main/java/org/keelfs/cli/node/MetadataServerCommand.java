@@ -25,6 +25,7 @@ import org.keelfs.core.supervision.SocketProcessControl;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.hdfs.link.RouterListener;
 import org.keelfs.hdfs.namenode.NameNodeProtocols;
+import org.keelfs.hdfs.router.RouterSpec;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.rpc.RpcSettings;
@@ -54,7 +55,8 @@ public final class MetadataServerCommand extends NodeCommand {
     @Option(
             names = "--behind-router",
             description =
-                    "Leaves the Hadoop RPC port to 'keelfs router', which hides this server's restarts from clients.")
+                    "Leaves the Hadoop RPC port to 'keelfs router', which hides this server's restarts from clients."
+                            + " Without this option, the router runs inside this process.")
     private boolean behindRouter;
 
     @Override
@@ -69,12 +71,13 @@ public final class MetadataServerCommand extends NodeCommand {
                     runtime.getWorkerPool("report-warm-up", ReportWarmUp.THREAD_COUNT), NativeTableMemory::new);
         }
         CompletableFuture<RpcServer> frontEnd = new CompletableFuture<>();
+        ClusterSecret secret = ClusterSecret.load(configuration);
         ServerContext context = new ServerContext(
                 runtime,
                 configuration,
                 NodeKind.METADATA_SERVER.parseIndex(name, configuration),
                 NodeSettings.getDirectory(configuration, name),
-                new BlockTokens(ClusterSecret.load(configuration), runtime.getClock(), configuration));
+                new BlockTokens(secret, runtime.getClock(), configuration));
         MetadataServer server = startServer(context, () -> frontEnd.thenAccept(RpcServer::failPendingCalls));
         List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
                 configuration,
@@ -88,20 +91,17 @@ public final class MetadataServerCommand extends NodeCommand {
                         ACTION_TIMEOUT));
         EventLoopGroup rpcEventLoops = NettyTransport.createGroup(
                 "rpc", RpcSettings.getThreadCount(configuration, runtime.getProcessorCount()));
-        InetSocketAddress rpcAddress = context.getAddress().resolve(Port.MAIN);
-        RpcServer rpcServer = behindRouter
-                ? new RpcServer(rpcAddress, configuration, protocols, rpcEventLoops)
-                : new RpcServer(rpcEventLoops, rpcAddress, configuration, protocols);
-        RouterListener routers =
-                new RouterListener(rpcEventLoops, context.getAddress().resolve(Port.ROUTER), configuration, rpcServer);
+        InetSocketAddress linkAddress = context.getAddress().resolve(Port.ROUTER);
+        RpcServer rpcServer = new RpcServer(linkAddress, configuration, protocols, rpcEventLoops);
+        RouterListener routers = new RouterListener(rpcEventLoops, linkAddress, configuration, secret, rpcServer);
         ServiceStateWatcher.start(server, routers::publishState);
         StorageSupervision.start(
                 server,
-                new SocketProcessControl(
-                        ClusterSecret.load(configuration),
-                        runtime.getWorkerPool("supervisor-probe", PROBE_THREAD_COUNT)));
+                new SocketProcessControl(secret, runtime.getWorkerPool("supervisor-probe", PROBE_THREAD_COUNT)));
         frontEnd.complete(rpcServer);
-        rpcServer.closeListenerFirstOnExit();
+        if (!behindRouter) {
+            RouterCommand.startRouter(RouterSpec.forServer(configuration, context.serverIndex()));
+        }
         runtime.getWorkerPool("class-initializer", 1).execute(AotCache::initializeClasses);
         runtime.getWorkerPool("warm-up", 1).execute(() -> warmUp(server, new ClientPathWarmUp(runtime, rpcEventLoops)));
         rpcEventLoops.forEach(server.getHealthMonitor()::watchNetworkThread);

@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.hdfs.router.Router;
 import org.keelfs.hdfs.router.RouterSpec;
+import org.keelfs.hdfs.warmup.RouterWarmUp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -35,18 +37,33 @@ public final class RouterCommand implements Callable<Integer> {
         return runRouter(RouterSpec.forServer(configuration, kind.parseIndex(node.getName(), configuration)));
     }
 
-    /** Runs until a signal ends the process. SIGTERM and SIGINT first send the clients to another router. */
+    /** Runs a router until a signal ends the process. */
     static int runRouter(RouterSpec spec) throws IOException, InterruptedException {
+        startRouter(spec);
+        int roundCount = spec.configuration().get(NodeSettings.WARM_UP_ROUNDS);
+        if (roundCount > 0 && !spec.isOnClientMachine()) {
+            try {
+                LOG.info("The warm-up made {} calls", RouterWarmUp.runRounds(roundCount));
+            } catch (IOException e) {
+                LOG.warn("The warm-up failed, so the first calls will be slow", e);
+            }
+        }
+        new CountDownLatch(1).await();
+        return ExitCode.SUCCESS;
+    }
+
+    /** Starts a router for the life of the process. SIGTERM and SIGINT first send its clients to another, if there is one. */
+    static void startRouter(RouterSpec spec) throws IOException {
         LOG.info(
                 "Starting a router of cluster {} at {}, pid {}",
                 spec.configuration().get(ClusterSettings.CLUSTER_ID),
                 spec.address(),
                 ProcessHandle.current().pid());
-        try (Router router = new Router(spec)) {
+        Router router = new Router(spec);
+        if (spec.isOnClientMachine()
+                || spec.configuration().get(ClusterSettings.METADATA_SERVERS).size() > 1) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> drainClients(router), "router-drain"));
-            new CountDownLatch(1).await();
         }
-        return ExitCode.SUCCESS;
     }
 
     private static void drainClients(Router router) {

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.netty.NettyTransport;
 import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.hdfs.warmup.RouterWarmUp;
 
 class ClientPathWarmUpTest {
     private static final int MIN_CALLS_PER_ROUND = 10;
@@ -28,6 +29,11 @@ class ClientPathWarmUpTest {
     @Test
     void everyCallOfEveryRoundSucceeds() throws IOException {
         assertThat(warmUp.runRounds(400, () -> false)).isGreaterThan(400 * MIN_CALLS_PER_ROUND);
+    }
+
+    @Test
+    void routerWarmUpOutlastsElectionsAndRefusals() throws IOException {
+        assertThat(RouterWarmUp.runRounds(300)).isGreaterThan(2400);
     }
 
     @Test

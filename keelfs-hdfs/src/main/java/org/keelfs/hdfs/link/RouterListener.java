@@ -50,13 +50,17 @@ public final class RouterListener implements AutoCloseable {
     private final Channel listener;
     private volatile ServiceState state = ServiceState.getDefaultInstance();
 
-    /** Binds {@code address}. {@code configuration} names the secret and the other servers. */
+    /** Binds {@code address}. {@code configuration} names the servers to which it relays links. */
     public RouterListener(
-            EventLoopGroup group, InetSocketAddress address, Configuration configuration, RpcServer rpcServer)
+            EventLoopGroup group,
+            InetSocketAddress address,
+            Configuration configuration,
+            ClusterSecret secret,
+            RpcServer rpcServer)
             throws IOException {
         clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
-        secret = ClusterSecret.load(configuration);
-        servers = configuration.get(ClusterSettings.METADATA_SERVERS);
+        this.secret = secret;
+        servers = configuration.find(ClusterSettings.METADATA_SERVERS).orElse(List.of());
         trustedNetworks = TrustedNetworks.forListener(address, configuration);
         limits = RpcSettings.getLimits(configuration);
         sessionInitializer = Sockets.createInitializer(rpcServer::acceptConnection);
@@ -79,6 +83,10 @@ public final class RouterListener implements AutoCloseable {
     public void publishState(ServiceState newState) {
         state = newState;
         links.keySet().forEach(RouterLink::sendState);
+    }
+
+    public int getPort() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
     public int getLinkCount() {
@@ -124,7 +132,7 @@ public final class RouterListener implements AutoCloseable {
                         LinkEndpoint.computeProof(secret, challenge).toByteArray())) {
             return "the cluster secrets differ";
         }
-        if (hello.getRelayToServer() < 0 || hello.getRelayToServer() >= servers.size()) {
+        if (hello.hasRelayToServer() && (hello.getRelayToServer() < 0 || hello.getRelayToServer() >= servers.size())) {
             return ClusterSettings.METADATA_SERVERS.name() + " has no index " + hello.getRelayToServer();
         }
         return hello.getClusterId().equals(clusterId) ? null : "the router is not in cluster '" + clusterId + "'";

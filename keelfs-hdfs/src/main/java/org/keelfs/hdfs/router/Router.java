@@ -57,6 +57,8 @@ public final class Router implements AutoCloseable {
             threadsByEventLoop.put(eventLoop, new RouterThread(eventLoop, spec, index, serverThreadOffset + index));
         }
         listener = Sockets.listen(eventLoops, spec.address(), this::acceptConnection);
+        // A client that reconnects while a dead process's listener closes can lose its SYN, and then waits for a
+        // second.
         DescriptorTable.closeFirstOnExit(listener);
         threadsByEventLoop.values().forEach(RouterThread::start);
     }

@@ -50,6 +50,10 @@ public record RouterSpec(
         }
     }
 
+    public boolean isOnClientMachine() {
+        return ownServerIndex == ServerSelector.NONE;
+    }
+
     List<NodeAddress> getServers() {
         return configuration.get(ClusterSettings.METADATA_SERVERS);
     }

@@ -24,7 +24,7 @@ final class RouterThread implements CallForwarder.Servers {
     private static final long MAX_ROUTER_REQUEST_BYTES = 256 << 20;
 
     private final EventLoop eventLoop;
-    private final int index;
+    private final boolean loggingLinks;
     private final int serverThreadIndex;
     private final ServerSelector selector;
     private final CallForwarder forwarder;
@@ -40,7 +40,8 @@ final class RouterThread implements CallForwarder.Servers {
 
     RouterThread(EventLoop eventLoop, RouterSpec spec, int index, int serverThreadIndex) {
         this.eventLoop = eventLoop;
-        this.index = index;
+        // All threads see the same events, and a warm-up's ephemeral router sees no real server.
+        loggingLinks = index == 0 && spec.address().getPort() != 0;
         this.serverThreadIndex = serverThreadIndex;
         int serverCount = spec.getServers().size();
         selector = new ServerSelector(serverCount);
@@ -67,8 +68,8 @@ final class RouterThread implements CallForwarder.Servers {
         return eventLoop;
     }
 
-    boolean isFirst() {
-        return index == 0;
+    boolean isLoggingLinks() {
+        return loggingLinks;
     }
 
     int getServerThreadIndex() {

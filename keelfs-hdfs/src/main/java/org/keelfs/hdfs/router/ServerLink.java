@@ -101,7 +101,7 @@ final class ServerLink {
     }
 
     private void logStatus(String status) {
-        if (thread.isFirst() && !status.equals(loggedStatus)) {
+        if (thread.isLoggingLinks() && !status.equals(loggedStatus)) {
             loggedStatus = status;
             LOG.info("metadata-{} is {}", serverIndex, status);
         }

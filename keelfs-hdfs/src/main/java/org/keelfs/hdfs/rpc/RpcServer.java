@@ -14,7 +14,6 @@ import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
-import org.keelfs.core.netty.DescriptorTable;
 
 /** Accepts Hadoop RPC connections on one address. Thread-safe. It has no threads of its own. */
 public final class RpcServer implements AutoCloseable {
@@ -62,16 +61,6 @@ public final class RpcServer implements AutoCloseable {
 
     public InetSocketAddress getAddress() {
         return (InetSocketAddress) requireNonNull(listener).localAddress();
-    }
-
-    /**
-     * Makes the port refuse connections before any client can notice the death of this process. A client that reconnects
-     * while the listener closes can lose its SYN, and then waits for a second.
-     */
-    public void closeListenerFirstOnExit() {
-        if (listener != null) {
-            DescriptorTable.closeFirstOnExit(listener);
-        }
     }
 
     public RpcStatistics getStatistics() {

@@ -11,8 +11,6 @@ import java.nio.channels.SocketChannel;
 import java.util.Set;
 import org.apache.hadoop.ipc.RetriableException;
 import org.apache.hadoop.ipc.StandbyException;
-import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.IpcConnectionContextProto;
-import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.UserInformationProto;
 import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
@@ -20,13 +18,14 @@ import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
 import org.apache.hadoop.thirdparty.protobuf.ExtensionRegistryLite;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 import org.keelfs.hdfs.rpc.RpcFrames;
+import org.keelfs.hdfs.rpc.RpcHandshake;
 
 /**
  * A blocking Hadoop RPC client that connects on demand. It decodes from direct buffers as the server does, so that the
  * code they share is compiled for the same types. Not thread-safe.
  */
 final class WarmUpConnection implements AutoCloseable {
-    private static final String PROTOCOL_NAME = "org.apache.hadoop.hdfs.protocol.ClientProtocol";
+    static final String PROTOCOL_NAME = "org.apache.hadoop.hdfs.protocol.ClientProtocol";
     private static final Set<String> RETRIED_EXCEPTIONS =
             Set.of(StandbyException.class.getName(), RetriableException.class.getName());
     private static final int MAX_RESPONSE_BYTES = 1 << 20;
@@ -117,20 +116,7 @@ final class WarmUpConnection implements AutoCloseable {
 
     private void connect() throws IOException {
         channel.setOption(StandardSocketOptions.TCP_NODELAY, true).connect(address);
-        writeBuffer(ByteBufAllocator.DEFAULT
-                .ioBuffer()
-                .writeInt(RpcFrames.MAGIC)
-                .writeByte(RpcFrames.VERSION)
-                .writeByte(0)
-                .writeByte(RpcFrames.SIMPLE_AUTHENTICATION));
-        IpcConnectionContextProto context = IpcConnectionContextProto.newBuilder()
-                .setProtocol(PROTOCOL_NAME)
-                .setUserInfo(UserInformationProto.newBuilder().setEffectiveUser(user))
-                .build();
-        writeBuffer(RpcFrames.encodeFrame(
-                ByteBufAllocator.DEFAULT,
-                RpcFrames.createRequestHeader(clientId, RpcFrames.CONNECTION_CONTEXT_CALL_ID, -1),
-                context));
+        writeBuffer(RpcHandshake.encodeHandshake(ByteBufAllocator.DEFAULT, user));
     }
 
     private void writeBuffer(ByteBuf buffer) throws IOException {

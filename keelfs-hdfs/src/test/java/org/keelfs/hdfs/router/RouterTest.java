@@ -78,6 +78,7 @@ class RouterTest {
                     eventLoops,
                     address,
                     configuration,
+                    ClusterSecret.load(configuration),
                     new RpcServer(address, configuration, List.of(protocol), eventLoops));
             announce(role, 1);
         }

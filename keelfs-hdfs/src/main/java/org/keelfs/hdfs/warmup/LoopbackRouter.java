@@ -1,0 +1,73 @@
+package org.keelfs.hdfs.warmup;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.UUID;
+import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.net.Port;
+import org.keelfs.hdfs.link.RouterListener;
+import org.keelfs.hdfs.router.Router;
+import org.keelfs.hdfs.router.RouterSpec;
+import org.keelfs.hdfs.rpc.RpcProtocol;
+import org.keelfs.hdfs.rpc.RpcServer;
+import org.keelfs.metadata.api.proto.ServiceState;
+
+/** A temporary router and its server's front end, on ephemeral loopback ports, so that a warm-up takes the path of real calls. */
+public final class LoopbackRouter implements AutoCloseable {
+    private final RpcServer rpcServer;
+    private final RouterListener listener;
+    private final Router router;
+
+    /** Serves {@code protocol} on {@code serverEventLoops}. {@code configuration} needs only a cluster id. */
+    public LoopbackRouter(EventLoopGroup serverEventLoops, Configuration configuration, RpcProtocol protocol)
+            throws IOException {
+        InetSocketAddress ephemeralAddress = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
+        ClusterSecret secret = new ClusterSecret(UUID.randomUUID().toString());
+        rpcServer = new RpcServer(ephemeralAddress, configuration, List.of(protocol), serverEventLoops);
+        listener = new RouterListener(serverEventLoops, ephemeralAddress, configuration, secret, rpcServer);
+        NodeAddress serverAddress = RouterSpec.getLoopbackAddress(listener.getPort() - Port.ROUTER.getOffset());
+        announceEpoch(1);
+        try {
+            router = new Router(new RouterSpec(
+                    configuration.with(ClusterSettings.METADATA_SERVERS, serverAddress),
+                    ephemeralAddress,
+                    0,
+                    secret,
+                    2));
+        } catch (IOException e) {
+            listener.close();
+            throw e;
+        }
+    }
+
+    public InetSocketAddress getAddress() {
+        return router.getAddress();
+    }
+
+    public long getCallCount() {
+        return rpcServer.getStatistics().callCount();
+    }
+
+    void announceEpoch(long epoch) {
+        listener.publishState(ServiceState.newBuilder()
+                .setRole(ServiceState.Role.ACTIVE)
+                .setEpoch(epoch)
+                .build());
+    }
+
+    void announceElection() {
+        listener.publishState(ServiceState.getDefaultInstance());
+    }
+
+    @Override
+    public void close() {
+        router.close();
+        listener.close();
+    }
+}

@@ -1,0 +1,62 @@
+package org.keelfs.hdfs.warmup;
+
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.thirdparty.protobuf.Int32Value;
+import org.apache.hadoop.thirdparty.protobuf.StringValue;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.netty.NettyTransport;
+import org.keelfs.hdfs.namenode.ExceptionClassNames;
+import org.keelfs.hdfs.rpc.RpcCall;
+import org.keelfs.hdfs.rpc.RpcProtocol;
+import org.keelfs.metadata.api.ErrorKind;
+
+/** Has the JVM compile a router's code, which would otherwise happen when all clients of the other router arrive at once. */
+public final class RouterWarmUp {
+    private static final List<String> METHOD_NAMES = List.of("getFileInfo", "create", "renewLease");
+    private static final int CALLS_PER_ROUND = 8;
+    private static final int ROUNDS_PER_EPOCH = 100;
+
+    private RouterWarmUp() {}
+
+    /** Makes {@code roundCount} connections to a temporary router, and returns the number of calls. */
+    public static long runRounds(int roundCount) throws IOException {
+        RpcProtocol protocol = new RpcProtocol(WarmUpConnection.PROTOCOL_NAME);
+        METHOD_NAMES.forEach(name -> protocol.addMethod(name, Int32Value.parser(), RouterWarmUp::answerCall));
+        EventLoopGroup eventLoops = NettyTransport.createGroup("warm-up-server", 1);
+        SplittableRandom random = new SplittableRandom(1);
+        try (LoopbackRouter router = new LoopbackRouter(
+                        eventLoops, Configuration.of(Map.of(ClusterSettings.CLUSTER_ID.name(), "scratch")), protocol);
+                WarmUpConnection connection = new WarmUpConnection(router.getAddress(), "warm-up", new byte[16])) {
+            for (int round = 1; round <= roundCount; round++) {
+                for (int index = 0; index < CALLS_PER_ROUND; index++) {
+                    connection.call(
+                            METHOD_NAMES.get(index % METHOD_NAMES.size()), Int32Value.of(1 << random.nextInt(16)));
+                }
+                if (round % ROUNDS_PER_EPOCH == 0) {
+                    connection.call("create", Int32Value.of(0));
+                    router.announceElection();
+                }
+                connection.abandonCall("create", Int32Value.of(1));
+                router.announceEpoch(1 + round / ROUNDS_PER_EPOCH);
+            }
+            return router.getCallCount();
+        } finally {
+            eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    /** Refuses the first attempt of a call for an empty response, which the router then holds and repeats. */
+    private static void answerCall(RpcCall call, Int32Value responseBytes) {
+        if (responseBytes.getValue() == 0 && call.getHeader().getRetryCount() == 0) {
+            call.fail(ExceptionClassNames.getClassName(ErrorKind.RETRIABLE), "The warm-up refuses the first attempt");
+        } else {
+            call.respond(() -> StringValue.of("x".repeat(responseBytes.getValue())));
+        }
+    }
+}
