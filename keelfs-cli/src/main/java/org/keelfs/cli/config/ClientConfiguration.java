@@ -27,7 +27,7 @@ public final class ClientConfiguration {
 
     static final ConfigKey<Duration> DATA_TIMEOUT = ConfigKey.ofPositiveDuration(
             "client.data-timeout",
-            "2s",
+            "1500ms",
             "How long a client waits for a silent storage node before it uses another. A write pipeline adds 5 s for each node.");
 
     static final ConfigKey<Duration> RECOVERY_TIMEOUT = ConfigKey.ofPositiveDuration(
@@ -36,10 +36,23 @@ public final class ClientConfiguration {
             "How much longer than client.data-timeout a flush or close waits, for a pipeline's recovery or for safe mode to"
                     + " end. A writer that is blocked while it sends to a hung node waits as long.");
 
-    static final List<ConfigKey<?>> KEYS = List.of(RPC_TIMEOUT, DATA_TIMEOUT, RECOVERY_TIMEOUT);
+    /** A larger window is faster, but blocks a sender on Linux's long-standing default. See journal/0432-client-settings-for-dead-machines.md. */
+    static final ConfigKey<Long> WRITE_WINDOW = ConfigKey.ofBytes(
+            "client.write-window",
+            "384KiB",
+            128 << 10,
+            "The unacknowledged bytes of one Java writer. They must fit into twice the client machine's net."
+                    + "core.wmem_max, as the default does on every Linux. Where that is 4194304, 5MiB makes a single stream faster.");
+
+    private static final int PACKET_BYTES = 64 << 10;
+
+    /** As many as {@link #SEND_BUFFER_BYTES} holds. */
+    private static final int MAX_PACKET_COUNT = 100;
+
+    static final List<ConfigKey<?>> KEYS = List.of(RPC_TIMEOUT, DATA_TIMEOUT, RECOVERY_TIMEOUT, WRITE_WINDOW);
 
     /**
-     * Linux doubles it, so that it holds the client's window of 80 packets. A client that blocks while it sends to a hung
+     * Linux doubles it, so that it holds the client's window. A client that blocks while it sends to a hung
      * member only times out together with its flush or close; one that waits for acks replaces the member in time.
      */
     private static final String SEND_BUFFER_BYTES = Integer.toString(4 << 20);
@@ -137,6 +150,10 @@ public final class ClientConfiguration {
         properties.put("dfs.client.block.write.replace-datanode-on-failure.policy", "ALWAYS");
         properties.put("dfs.client.pipeline.recovery.max-retries", "50");
         properties.put("dfs.client.socket.send.buffer.size", SEND_BUFFER_BYTES);
+        // The client queues one packet more than this.
+        properties.put(
+                "dfs.client.write.max-packets-in-flight",
+                Integer.toString(Math.clamp(configuration.get(WRITE_WINDOW) / PACKET_BYTES - 1, 1, MAX_PACKET_COUNT)));
         properties.put("dfs.client.socket-timeout", formatMillis(configuration.get(DATA_TIMEOUT)));
         properties.put(
                 "dfs.datanode.socket.write.timeout",

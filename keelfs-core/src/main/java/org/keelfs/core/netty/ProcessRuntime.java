@@ -210,6 +210,14 @@ public final class ProcessRuntime implements NodeRuntime, Clock, AutoCloseable {
                 .map(eventLoop -> eventLoop.delegate().parent().shutdownGracefully(0, 1, SECONDS))
                 .toList()
                 .forEach(termination -> termination.awaitUninterruptibly(2, SECONDS));
+        // The caller may delete the node's directories next.
+        try {
+            for (ThreadPoolExecutor pool : workerPools.values()) {
+                pool.awaitTermination(2, SECONDS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     void handleUnexpectedFailure(Throwable failure) {

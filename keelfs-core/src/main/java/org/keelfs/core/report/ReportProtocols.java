@@ -28,8 +28,8 @@ public final class ReportProtocols {
     /** A server acknowledges at the latest when it has applied this many further changes. */
     public static final int ACKNOWLEDGEMENT_CHANGE_COUNT = 64;
 
-    /** A node whose {@code disk_wait_millis} is lower is never slow, however fast the other nodes are. */
-    public static final int MIN_SLOW_DISK_WAIT_MILLIS = 150;
+    /** A node whose disk wait or scheduling delay is lower is never slow, however fast the other nodes are. */
+    public static final int MIN_SLOW_MILLIS = 150;
 
     private ReportProtocols() {}
 

@@ -10,6 +10,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,6 +42,7 @@ public final class DataTransferServer implements Closeable {
     private final Selector selector = Selector.open();
     private final SocketWatchdog watchdog = new SocketWatchdog();
     private final IdleConnections idleConnections = new IdleConnections(watchdog);
+    private final SampleWindow checkDelays = new SampleWindow(Duration.ofSeconds(2));
     private final BufferPool buffers = new BufferPool();
     private final Set<Listener> listeners = ConcurrentHashMap.newKeySet();
     private final ExecutorService threads = new ThreadPoolExecutor(
@@ -110,6 +112,7 @@ public final class DataTransferServer implements Closeable {
                             TimeUnit.NANOSECONDS.toMillis(remainingNanos) + 1);
                 } else {
                     lastCheckNanos = System.nanoTime();
+                    checkDelays.addSample(TimeUnit.NANOSECONDS.toMillis(-remainingNanos));
                     runChecks();
                 }
             }
@@ -127,6 +130,7 @@ public final class DataTransferServer implements Closeable {
             for (Listener listener : listeners) {
                 listener.context.peers().checkPeers();
                 listener.context.disks().checkCalls();
+                listener.context.openPipelines().forEach(PacketLoop::extendClientTimeout);
             }
         } catch (OutOfMemoryError e) {
             // The JVM reports the operating system's thread limit so. This thread must outlive it.
@@ -162,6 +166,7 @@ public final class DataTransferServer implements Closeable {
         public DataPathStatus.Builder describeDataPath() {
             DataPathStatus.Builder status = DataPathStatus.newBuilder()
                     .setDiskWaitMillis((int) context.disks().getMedianWaitMillis())
+                    .setSchedulingDelayMillis((int) checkDelays.getMedianMillis())
                     .setSaturated(context.limiter().isSaturated());
             context.peers().fillStatus(status);
             return status;
@@ -171,7 +176,7 @@ public final class DataTransferServer implements Closeable {
         public void announceRestart() throws IOException {
             channel.close();
             selector.wakeup();
-            for (PipelineAcks pipeline : context.openPipelines()) {
+            for (PacketLoop pipeline : context.openPipelines()) {
                 context.openPipelines().remove(pipeline);
                 threads.execute(pipeline::reportRestart);
             }

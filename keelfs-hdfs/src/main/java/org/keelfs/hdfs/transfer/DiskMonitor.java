@@ -1,7 +1,7 @@
 package org.keelfs.hdfs.transfer;
 
 import java.io.IOException;
-import java.util.Arrays;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -24,8 +24,6 @@ final class DiskMonitor {
     private static final long MAX_SAMPLED_WAIT_MILLIS = 15_000;
 
     private static final int PEER_SPEED_FACTOR = 4;
-    private static final int MEDIAN_SAMPLE_COUNT = 15;
-    private static final int PEAK_SAMPLE_COUNT = 50;
 
     private final ReplicaAccess replicas;
     private final PeerMonitor peers;
@@ -33,11 +31,11 @@ final class DiskMonitor {
     private final Set<DiskWatch> watches = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean testing = new AtomicBoolean();
 
-    /** The age of the oldest call at each check, newest first. Only the checking thread uses it. */
-    private final long[] samplesMillis = new long[PEAK_SAMPLE_COUNT];
+    /** The age of the oldest call at each check. */
+    private final SampleWindow recentWaits = new SampleWindow(Duration.ofSeconds(3));
 
-    private volatile long medianWaitMillis;
-    private volatile long peakWaitMillis;
+    private final SampleWindow peakWaits = new SampleWindow(Duration.ofSeconds(10));
+    private long lastWaitMillis;
 
     DiskMonitor(ReplicaAccess replicas, PeerMonitor peers, Executor threads) {
         this.replicas = replicas;
@@ -53,12 +51,12 @@ final class DiskMonitor {
 
     /** Returns the median sample of the last 3 s, which one slow call does not raise. */
     long getMedianWaitMillis() {
-        return medianWaitMillis;
+        return recentWaits.getMedianMillis();
     }
 
     /** Returns the highest sample of the last 10 s. */
     long getPeakWaitMillis() {
-        return peakWaitMillis;
+        return peakWaits.getMaxMillis();
     }
 
     /** One thread calls this every {@link SocketWatchdog#CHECK_INTERVAL}. */
@@ -69,8 +67,10 @@ final class DiskMonitor {
                 .max()
                 .orElse(0);
         // A faster increase means that this process was paused.
-        long waitMillis = Math.min(oldestMillis, samplesMillis[0] + 2 * SocketWatchdog.CHECK_INTERVAL.toMillis());
-        addSample(waitMillis);
+        long waitMillis = Math.min(oldestMillis, lastWaitMillis + 2 * SocketWatchdog.CHECK_INTERVAL.toMillis());
+        lastWaitMillis = waitMillis;
+        recentWaits.addSample(waitMillis);
+        peakWaits.addSample(waitMillis);
         // The peers are asked early, so that their answers are there in time.
         if (waitMillis >= STALL_MILLIS / 2
                 && peers.arePeerDisksFaster(waitMillis / PEER_SPEED_FACTOR)
@@ -80,15 +80,6 @@ final class DiskMonitor {
         if (waitMillis == 0 && needsTest() && testing.compareAndSet(false, true)) {
             threads.execute(this::testVolumes);
         }
-    }
-
-    private void addSample(long waitMillis) {
-        System.arraycopy(samplesMillis, 0, samplesMillis, 1, samplesMillis.length - 1);
-        samplesMillis[0] = waitMillis;
-        long[] recentMillis = Arrays.copyOf(samplesMillis, MEDIAN_SAMPLE_COUNT);
-        Arrays.sort(recentMillis);
-        medianWaitMillis = recentMillis[MEDIAN_SAMPLE_COUNT / 2];
-        peakWaitMillis = Arrays.stream(samplesMillis).max().orElseThrow();
     }
 
     private void endIfStalled(DiskWatch watch) {
@@ -104,7 +95,7 @@ final class DiskMonitor {
     }
 
     private boolean needsTest() {
-        return medianWaitMillis >= ReportProtocols.MIN_SLOW_DISK_WAIT_MILLIS;
+        return getMedianWaitMillis() >= ReportProtocols.MIN_SLOW_MILLIS;
     }
 
     /** A slow node gets no requests, so only test writes show when it has recovered. They end then, or at a request. */
@@ -118,8 +109,7 @@ final class DiskMonitor {
                         watch.runStep(() -> replicas.store().probeVolume(volume.volumeIndex()));
                     }
                 }
-                slow = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
-                        >= ReportProtocols.MIN_SLOW_DISK_WAIT_MILLIS;
+                slow = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= ReportProtocols.MIN_SLOW_MILLIS;
             }
         } catch (IOException e) {
             LOG.debug("A test write failed: {}", e.toString());

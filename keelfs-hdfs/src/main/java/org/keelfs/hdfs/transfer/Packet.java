@@ -19,7 +19,7 @@ public record Packet(PacketHeaderProto header, ByteBuffer frame, ByteBuffer chec
     static final int PREFIX_BYTES = Integer.BYTES + Short.BYTES;
     static final int MAX_HEADER_BYTES = 64;
 
-    private static final long HEARTBEAT_SEQUENCE_NUMBER = -1;
+    static final long HEARTBEAT_SEQUENCE_NUMBER = -1;
 
     /** Returns the size of the packet whose first {@link #PREFIX_BYTES} bytes start {@code buffer}. */
     public static int readFrameLength(ByteBuffer buffer, long maxPacketBytes) throws ProtocolException {

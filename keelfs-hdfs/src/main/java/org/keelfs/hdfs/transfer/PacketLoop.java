@@ -19,10 +19,12 @@ import org.slf4j.LoggerFactory;
 final class PacketLoop {
     private static final Logger LOG = LoggerFactory.getLogger(PacketLoop.class);
 
-    /** Packets that arrive back to back share one ack write, and one sync if they need it. */
+    /** Packets that arrive back to back share one sync. */
     private static final int MAX_BATCH_PACKET_COUNT = 16;
 
     private static final int MIN_STREAMING_PACKET_BYTES = 48 << 10;
+
+    private static final long KEEPALIVE_INTERVAL_MILLIS = 2000;
 
     private final TransferContext context;
     private final long blockId;
@@ -63,7 +65,7 @@ final class PacketLoop {
 
     /** Returns when the connections can be closed, and whether the upstream one can carry another request instead. */
     boolean run() {
-        context.openPipelines().add(acks);
+        context.openPipelines().add(this);
         try (PacketReceiver receiver = new PacketReceiver(upstream, format, context)) {
             try {
                 boolean expectingMore = true;
@@ -89,7 +91,25 @@ final class PacketLoop {
             }
             return true;
         } finally {
-            context.openPipelines().remove(acks);
+            context.openPipelines().remove(this);
+        }
+    }
+
+    /** Ends the pipeline because this node's process is about to exit. Thread-safe. */
+    void reportRestart() {
+        acks.reportRestart();
+    }
+
+    /**
+     * A client that times out its only member fails the write, so while that member waits for its disk it sends heartbeat acks,
+     * until the volume's own timeout. Called at each check of the watchdog; it never blocks.
+     */
+    void extendClientTimeout() {
+        if (firstMember
+                && downstream == null
+                && context.watchdog().getNowMillis() % KEEPALIVE_INTERVAL_MILLIS == 0
+                && disk.getWaitMillis() >= KEEPALIVE_INTERVAL_MILLIS) {
+            context.threads().execute(acks::sendHeartbeatAck);
         }
     }
 
@@ -140,7 +160,7 @@ final class PacketLoop {
         if (packet.header().getLastPacketInBlock()) {
             finalizeReplica(packet);
             acks.markStored();
-        } else if (++batchPacketCount == MAX_BATCH_PACKET_COUNT || !nextPacketStarted) {
+        } else if (!syncRequired || ++batchPacketCount == MAX_BATCH_PACKET_COUNT || !nextPacketStarted) {
             if (syncRequired) {
                 writer.sync();
             }

@@ -128,7 +128,17 @@ final class PipelineAcks {
         return complete;
     }
 
-    /** Ends the pipeline because this node's process is about to exit. */
+    /** Sends an ack that no packet asked for. Clients skip it, and restart their timeout. */
+    synchronized void sendHeartbeatAck() {
+        try {
+            if (!ended) {
+                upstream.writeMessage(createAck(Packet.HEARTBEAT_SEQUENCE_NUMBER, successReplies));
+            }
+        } catch (IOException e) {
+            reportLocalFailure(e);
+        }
+    }
+
     void reportRestart() {
         reportFailure(List.of(Status.OOB_RESTART), "this node is stopping");
     }

@@ -17,7 +17,7 @@ record TransferContext(
         PeerMonitor peers,
         DiskMonitor disks,
         RequestLimiter limiter,
-        Set<PipelineAcks> openPipelines,
+        Set<PacketLoop> openPipelines,
         TransferCounters counters) {
     TransferContext(
             ReplicaAccess replicas,

@@ -31,8 +31,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BaseHeaderProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
@@ -263,17 +265,7 @@ final class DataTransferServerTest {
     @CsvSource({"1s, 2", "60m, 3"})
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void resetsBlockedClientWhileItsDiskHangs(String pipelineTimeout, int memberCount) throws IOException {
-        CountDownLatch diskRecovery = new CountDownLatch(1);
-        ReplicaWriter hungWriter = createProxy(ReplicaWriter.class, (_, method, _) -> {
-            if (method.getName().equals("write")) {
-                diskRecovery.await();
-            }
-            return method.getReturnType() == long.class ? 0L : null;
-        });
-        replaceFirstNode(
-                createProxy(ReplicaStore.class, (_, _, _) -> hungWriter),
-                Map.of(TransferSettings.PIPELINE_TIMEOUT.name(), pipelineTimeout));
-        closeLater(diskRecovery::countDown);
+        replaceFirstNodeWithHungDisk(Map.of(TransferSettings.PIPELINE_TIMEOUT.name(), pipelineTimeout));
         WireClient pipeline = openPipeline(
                 PIPELINE_SETUP_CREATE, 0, 0, IntStream.range(0, memberCount).toArray());
         byte[] packet = pipeline.encodePacket(contents, 0, 65_536);
@@ -287,18 +279,25 @@ final class DataTransferServerTest {
 
     @Test
     void waitsForBusyMemberThatAnswersProbes() throws IOException {
-        ReplicaWriter slowWriter = createProxy(ReplicaWriter.class, (_, method, _) -> {
-            if (method.getName().equals("write")) {
-                Thread.sleep(Duration.ofSeconds(3));
-            }
-            return method.getReturnType() == long.class ? 0L : null;
-        });
-        replaceFirstNode(createProxy(ReplicaStore.class, (_, _, _) -> slowWriter), Map.of());
+        CountDownLatch diskRecovery = replaceFirstNodeWithHungDisk(Map.of());
+        CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS).execute(diskRecovery::countDown);
 
         assertThat(openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 1, 0)
                         .sendPacket(contents, 0, 700)
                         .getReplyList())
                 .containsExactly(SUCCESS, SUCCESS);
+    }
+
+    /** The pipeline of one that HBase's write-ahead log opens to each node, or that of a file with one replica. */
+    @Test
+    void onlyMemberSendsHeartbeatAcksWhileItsDiskStalls() throws IOException {
+        CountDownLatch diskRecovery = replaceFirstNodeWithHungDisk(Map.of());
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0);
+
+        assertThat(pipeline.sendPacket(contents, 0, 700).getSeqno()).isEqualTo(Packet.HEARTBEAT_SEQUENCE_NUMBER);
+        diskRecovery.countDown();
+
+        await().pollDelay(Duration.ZERO).until(() -> pipeline.readAck().getSeqno() == 0);
     }
 
     @Test
@@ -576,6 +575,24 @@ final class DataTransferServerTest {
                         .setInfoPort(0)
                         .setIpcPort(0))
                 .build();
+    }
+
+    /** Returns the latch for which every write of node 0 waits. */
+    private CountDownLatch replaceFirstNodeWithHungDisk(Map<String, String> settings) throws IOException {
+        CountDownLatch diskRecovery = new CountDownLatch(1);
+        ReplicaWriter hungWriter = createProxy(ReplicaWriter.class, (_, method, _) -> {
+            if (method.getName().equals("write")) {
+                diskRecovery.await();
+            }
+            return method.getReturnType() == long.class ? 0L : null;
+        });
+        replaceFirstNode(
+                createProxy(
+                        ReplicaStore.class,
+                        (_, method, _) -> method.getName().equals("getVolumes") ? List.of() : hungWriter),
+                settings);
+        closeLater(diskRecovery::countDown);
+        return diskRecovery;
     }
 
     /** Serves {@code store} as node 0. */

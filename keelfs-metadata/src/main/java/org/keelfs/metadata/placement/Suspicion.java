@@ -11,6 +11,7 @@ public record Suspicion(Cause cause, String detail) {
         STOPPING(true),
         LATE_HEARTBEAT(true),
         UNREACHABLE(true),
+        SLOW_PROCESS(false),
         SLOW_NETWORK(false),
         SLOW_DISK(false),
         SATURATED(false),

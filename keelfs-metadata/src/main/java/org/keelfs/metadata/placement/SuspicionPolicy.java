@@ -7,6 +7,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.DataPathStatus;
@@ -19,7 +21,7 @@ import org.keelfs.metadata.membership.RosterNode;
  * observer, and makes none of them a suspect.
  */
 final class SuspicionPolicy {
-    private static final int SLOW_DISK_FACTOR = 5;
+    private static final int SLOW_FACTOR = 5;
     private static final long MAX_HEARTBEAT_DELAY_MILLIS = 1000;
 
     /** Failures that are reported this soon after a process started may be those of the previous process. */
@@ -52,9 +54,10 @@ final class SuspicionPolicy {
                 node -> "no heartbeat for " + TimeUnit.NANOSECONDS.toMillis(getSilenceNanos(node)) + " ms");
         suspectByLinks(
                 Suspicion.Cause.UNREACHABLE, DataPathStatus::getUnreachablePeersList, "no data connection to or from ");
+        suspectByDelay(Suspicion.Cause.SLOW_PROCESS, DataPathStatus::getSchedulingDelayMillis, "scheduling delay ");
         suspectByLinks(
                 Suspicion.Cause.SLOW_NETWORK, DataPathStatus::getSlowPeersList, "slow data connections to or from ");
-        suspectSlowDisks();
+        suspectByDelay(Suspicion.Cause.SLOW_DISK, DataPathStatus::getDiskWaitMillis, "disk wait ");
         suspectMinority(
                 Suspicion.Cause.SATURATED,
                 node -> getDataPath(node).getSaturated(),
@@ -90,21 +93,22 @@ final class SuspicionPolicy {
                 cause, linkCountsByNode::containsKey, node -> detailPrefix + linkCountsByNode.get(node) + " nodes");
     }
 
-    private void suspectSlowDisks() {
-        long medianMillis = heartbeatsByNode
+    private void suspectByDelay(Suspicion.Cause cause, ToIntFunction<DataPathStatus> field, String detailPrefix) {
+        IntUnaryOperator millisByNode = node -> field.applyAsInt(getDataPath(node));
+        if (heartbeatsByNode
                 .keySet()
                 .intStream()
-                .map(node -> getDataPath(node).getDiskWaitMillis())
-                .sorted()
-                .skip(heartbeatsByNode.size() / 2)
-                .findFirst()
-                .orElse(0);
-        long limitMillis = Math.max(ReportProtocols.MIN_SLOW_DISK_WAIT_MILLIS, SLOW_DISK_FACTOR * medianMillis);
+                .map(millisByNode)
+                .allMatch(millis -> millis < ReportProtocols.MIN_SLOW_MILLIS)) {
+            return;
+        }
+        long medianMillis =
+                heartbeatsByNode.keySet().intStream().map(millisByNode).sorted().toArray()[heartbeatsByNode.size() / 2];
+        long limitMillis = Math.max(ReportProtocols.MIN_SLOW_MILLIS, SLOW_FACTOR * medianMillis);
         suspectMinority(
-                Suspicion.Cause.SLOW_DISK,
-                node -> getDataPath(node).getDiskWaitMillis() >= limitMillis,
-                node -> "disk wait " + getDataPath(node).getDiskWaitMillis() + " ms, cluster median " + medianMillis
-                        + " ms");
+                cause,
+                node -> millisByNode.applyAsInt(node) >= limitMillis,
+                node -> detailPrefix + millisByNode.applyAsInt(node) + " ms, cluster median " + medianMillis + " ms");
     }
 
     private void suspectMinority(Suspicion.Cause cause, IntPredicate hasSymptom, IntFunction<String> detail) {

@@ -103,8 +103,13 @@ final class OpenReplica {
         ByteBuffer newData = data.slice(data.position() + skippedBytes, data.remaining() - skippedBytes);
         long newLength = length + newData.remaining();
         ByteBuffer newChecksums;
-        if (skippedBytes == 0 && offset == format.getChunkStart(offset) && packetFormat.equals(format)) {
-            newChecksums = checksums.slice(checksums.position(), format.getChecksumBytes(newData.remaining()));
+        // After a flush, a client sends the partial last chunk again. If its bytes are the same, the disk need not be
+        // read.
+        if (packetFormat.equals(format)
+                && offset == format.getChunkStart(length)
+                && (skippedBytes == 0
+                        || format.computeChecksum(data.slice(data.position(), skippedBytes)) == tailChecksum)) {
+            newChecksums = checksums.slice(checksums.position(), format.getChecksumBytes(data.remaining()));
         } else {
             ByteBuffer tail = readVerifiedPrefix(file, length);
             newChecksums = format.computeChecksums(ByteBuffer.allocate(tail.remaining() + newData.remaining())

@@ -31,7 +31,7 @@ import org.keelfs.reference.HdfsCluster;
 import org.keelfs.reference.MavenLibraries;
 
 /**
- * Runs Spark, htsjdk and DistCp, each in its own JVM with its own dependencies and only {@code
+ * Runs Spark, htsjdk, HBase's log writer and DistCp, each in its own JVM with its own dependencies and only {@code
  * client-conf/} from KeelFS. {@code -Dintegration.tags=ecosystem} selects it.
  */
 @Tag("ecosystem")
@@ -144,6 +144,11 @@ class EcosystemIT {
                         .isEqualTo(source.getFileStatus(getRunFile(length)).getModificationTime());
             }
         }
+    }
+
+    @Test
+    void hbaseWritesAndRecoversItsLog() throws Exception {
+        jobReadsBackWhatItWrote("WriteAheadLogJob", "hbase", false);
     }
 
     private static org.apache.hadoop.fs.Path getRunFile(int length) {

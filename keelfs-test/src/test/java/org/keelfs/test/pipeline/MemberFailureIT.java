@@ -8,7 +8,6 @@ import static org.keelfs.test.pipeline.PipelineCluster.createContents;
 import static org.keelfs.test.pipeline.PipelineCluster.writeRange;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -133,14 +132,12 @@ class MemberFailureIT {
 
     /**
      * The client itself times out the first member; the member before it times out any other. The sync
-     * waits for as much of the client's window as this machine allows its send buffer to hold.
+     * waits for far more bytes than the client's send buffer holds.
      */
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
     void dropsPausedMemberAndNoOther(int memberIndex) throws IOException {
-        int maxBufferBytes = Integer.parseInt(
-                Files.readAllLines(Path.of("/proc/sys/net/core/wmem_max")).getFirst());
-        int syncedLength = FLUSHED_LENGTH + Math.min(5_000_000, maxBufferBytes + maxBufferBytes / 4);
+        int syncedLength = FLUSHED_LENGTH + 5_000_000;
         DFSOutputStream output = cluster.createFile(path, 4 * BLOCK_BYTES, Map.of("client.data-timeout", "2s"));
         writeRange(output, 0, FLUSHED_LENGTH);
         output.hflush();

@@ -118,12 +118,11 @@ final class PipelineCluster implements AutoCloseable {
                         throw e.getCause();
                     }
                 });
-        writers.add(new DFSClient(
-                null,
-                hookedServer,
-                ClientConfiguration.createHadoopConfiguration(
-                        processes.getConfiguration().with(settings)),
-                null));
+        Configuration writerConfiguration = ClientConfiguration.createHadoopConfiguration(
+                processes.getConfiguration().with(settings));
+        // What the generated size becomes under Linux's default net.core.wmem_max.
+        writerConfiguration.setInt("dfs.client.socket.send.buffer.size", 212_992);
+        writers.add(new DFSClient(null, hookedServer, writerConfiguration, null));
         return writers.getLast();
     }
 

@@ -57,6 +57,14 @@ class SuspicionTest {
     }
 
     @Test
+    void suspectsNodeWhoseThreadsRunLate() {
+        reportStatus(2, DataPathStatus.newBuilder().setSchedulingDelayMillis(300));
+        reportStatus(3, DataPathStatus.newBuilder().setSchedulingDelayMillis(50));
+        cluster.runSeconds(2);
+        assertThat(getCauses()).isEqualTo(Map.of("storage-2", "SLOW_PROCESS"));
+    }
+
+    @Test
     void usesSlowRackRatherThanCopyingLater() throws IOException {
         for (int index : new int[] {0, 3, 6}) {
             reportStatus(index, DataPathStatus.newBuilder().setDiskWaitMillis(800));
