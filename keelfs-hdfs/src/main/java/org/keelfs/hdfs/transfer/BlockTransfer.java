@@ -3,6 +3,7 @@ package org.keelfs.hdfs.transfer;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.regex.Pattern;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BaseHeaderProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpTransferBlockProto;
@@ -28,6 +29,9 @@ import org.keelfs.storage.replica.ReplicaWriter;
 final class BlockTransfer {
     private static final int PACKET_DATA_BYTES = 64 << 10;
 
+    /** On data connections, only hdfs-native names itself with a bare UUID. */
+    private static final Pattern RUST_CLIENT_NAME = Pattern.compile("[0-9a-f-]{36}");
+
     private BlockTransfer() {}
 
     /** The source's side. */
@@ -46,6 +50,16 @@ final class BlockTransfer {
                     throw new ReplicaException(Reason.NOT_FOUND, reader.getReplica() + " has been deleted");
                 }
                 sendReplica(context, request, reader);
+            } catch (ReplicaException e) {
+                // After a failed setup, hdfs-native asks a member that the request never reached, and fails its write
+                // if refused.
+                // There is nothing to send. The recovery creates both replicas, or fails if any byte was acknowledged.
+                if (e.getReason() != Reason.NOT_FOUND
+                        || !RUST_CLIENT_NAME
+                                .matcher(request.getHeader().getClientName())
+                                .matches()) {
+                    throw e;
+                }
             }
         } catch (IOException e) {
             throw RefusedRequestException.sendRefusal(client, WireFormat.encodeError(e));

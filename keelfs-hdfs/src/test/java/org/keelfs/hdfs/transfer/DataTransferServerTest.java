@@ -328,6 +328,12 @@ final class DataTransferServerTest {
         client.sendRequest(WireFormat.WRITE_BLOCK, createWrite(PIPELINE_SETUP_CREATE, 0, 0, addresses.subList(1, 3)));
         assertThat(client.sendPacket(contents, 0, 700).getReplyList()).containsExactly(SUCCESS, ERROR);
 
+        OpTransferBlockProto transfer = OpTransferBlockProto.newBuilder()
+                .setHeader(createHeader(1, 700).toBuilder().setClientName(new UUID(1, 1).toString()))
+                .addTargets(describeNode(addresses.get(1)))
+                .build();
+        assertThat(connect(2).sendRequest(WireFormat.TRANSFER_BLOCK, transfer).getStatus())
+                .isEqualTo(SUCCESS);
         openPipeline(PIPELINE_SETUP_STREAMING_RECOVERY, 2, 0, 0, 2).sendPacket(contents, 0, 700);
 
         assertThat(readRange(2, 2, 0, 700)).isEqualTo(Arrays.copyOf(contents, 700));
