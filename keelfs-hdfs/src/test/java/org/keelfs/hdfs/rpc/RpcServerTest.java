@@ -205,6 +205,18 @@ class RpcServerTest {
     }
 
     @Test
+    void abandonsCallWhenItsClientCloses() throws Exception {
+        RawRpcClient client = connect().sendHandshake("ana");
+        client.sendBytes(encodeCall(1, "hold", ""));
+        RpcCall call = heldCalls.take();
+        assertThat(call.isAbandoned()).isFalse();
+
+        client.close();
+
+        await().until(call::isAbandoned);
+    }
+
+    @Test
     void answersPendingCallsOnceAndKeepsTheirConnections() throws Exception {
         RawRpcClient client = connect().sendHandshake("ana");
         client.sendBytes(encodeCall(1, "hold", ""));

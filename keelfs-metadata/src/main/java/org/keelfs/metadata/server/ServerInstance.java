@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.checkpoint.Checkpoint;
 import org.keelfs.journal.client.Journal;
 import org.keelfs.journal.client.JournalClient;
@@ -179,10 +180,10 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         editLog = new JournalEditLog(
                 context.runtime(), journal, epoch, state.features().getVersion(), this::applyOwnRecord);
 
-        if (state.roster().getNamespaceId() == 0) {
-            // A new file system has no older release to roll back to.
-            editLog.append(FeatureState.createUpgradeRecord(
-                    context.configuration().get(UpgradeSettings.INITIAL_FEATURE_VERSION)));
+        // Release 0.1.0 halts at any upgrade record, so a file system that starts at version 1 gets none.
+        int initialVersion = context.configuration().get(UpgradeSettings.INITIAL_FEATURE_VERSION);
+        if (state.roster().getNamespaceId() == 0 && initialVersion > FeatureVersion.V1) {
+            editLog.append(FeatureState.createUpgradeRecord(initialVersion));
         }
         activeServices = new ActiveServices(context, state, standingServices, editLog);
         commitGate = new CommitGate(

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -64,7 +65,7 @@ class ReplayTest extends NamespaceFixture {
             }
             StateImage checkpointed = image.copyThroughCheckpoint();
             int checkpointedCount = records.size();
-            ByteString sectionBeforeRound = image.namespace().saveSection();
+            Map<String, ByteString> contentsBeforeRound = image.getTrimmedContents();
             image.blocks().getUndoLog().discardThrough(checkpointedCount);
             for (int step = 0; step < 2000; step++) {
                 runRandomStep();
@@ -75,7 +76,7 @@ class ReplayTest extends NamespaceFixture {
                     .isEqualTo(StateImage.replay(records).getContents());
             assertThat(image.blocks().getUndoLog().tryUndoRecords(checkpointedCount, records.size()))
                     .isTrue();
-            assertThat(image.namespace().saveSection()).isEqualTo(sectionBeforeRound);
+            assertThat(image.getTrimmedContents()).isEqualTo(contentsBeforeRound);
             failOver(checkpointed);
             recountSubtree("");
         }

@@ -59,6 +59,19 @@ record StateImage(BlockTable blocks, NamespaceState namespace) {
         return contents;
     }
 
+    /** Returns {@link #getContents} without trailing zeros, because an undo clears the chunks that it does not remove. */
+    Map<String, ByteString> getTrimmedContents() {
+        Map<String, ByteString> contents = getContents();
+        contents.replaceAll((_, bytes) -> {
+            int length = bytes.size();
+            while (length > 0 && bytes.byteAt(length - 1) == 0) {
+                length--;
+            }
+            return bytes.substring(0, length);
+        });
+        return contents;
+    }
+
     private List<DurableState> getComponents() {
         return List.of(blocks, namespace);
     }

@@ -259,6 +259,7 @@ public final class Scenario {
         reference.applyRecord(record);
         disks.observeRecord(record);
         new ServiceStateChecker(reference).observeRecord(record);
+        RecordFormatChecker.checkRecord(record, reference.state.features().getVersion());
         counts.merge(
                 "edit "
                         + (record.hasNamespace()

@@ -1,0 +1,35 @@
+package org.keelfs.test.simulation;
+
+import static org.keelfs.test.simulation.Violations.check;
+
+import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.proto.EditRecord;
+
+/** Checks that a cluster which can still be rolled back commits no field that release 0.1.0 lacks. */
+final class RecordFormatChecker {
+    private RecordFormatChecker() {}
+
+    /** {@code version} is the feature version after {@code record} was applied. */
+    static void checkRecord(EditRecord record, FeatureVersion version) {
+        check(
+                version.isAtLeast(FeatureVersion.V2) || !hasVersion2Field(record),
+                "a record at feature version 1 has a field of version 2: %s",
+                record);
+    }
+
+    private static boolean hasVersion2Field(EditRecord record) {
+        NamespaceEdit edit = record.getNamespace();
+        return record.hasFeatureVersion()
+                || record.hasBalancer()
+                || edit.hasUpdateXattr()
+                || edit.getSetAttributes().hasAcl()
+                || edit.getSetAttributes().hasQuota()
+                || edit.getMkdirs().getPath().getFileIdsCount() > 0
+                || edit.getCreate().getPath().getFileIdsCount() > 0
+                || !edit.getCreate().getLeaseUser().isEmpty()
+                || !edit.getAppend().getLeaseUser().isEmpty()
+                || edit.getAddBlock().getBlockId() != 0
+                || edit.getReserveBlock().getBlockId() != 0;
+    }
+}
