@@ -60,6 +60,11 @@ final class BlockRows {
         return (table.getLong(slot, STAMP_OFFSET) & (STATE_MASK | DECLARED_LOST)) == CLOSED;
     }
 
+    /** Returns whether the block {@link #isExpected} with this version. A stamp identifies its block (I6). */
+    boolean isExpectedWith(int slot, long stamp, long length) {
+        return table.getLong(slot, STAMP_OFFSET) == (stamp << STAMP_SHIFT | CLOSED) && getLength(slot) == length;
+    }
+
     long getBlockId(int slot) {
         return BlockId.of(slot, getReuseCount(slot));
     }

@@ -86,6 +86,14 @@ final class ReplicaMap {
                         || getInlineVolume(word, 2) == volumeIndex);
     }
 
+    static boolean hasInlineCapacity(long word) {
+        return word >>> ((INLINE_COUNT - 1) * VOLUME_BITS) == 0;
+    }
+
+    static long addInlineVolume(long word, int volumeIndex) {
+        return word << VOLUME_BITS | (volumeIndex + 1);
+    }
+
     /** Returns the number of expected blocks that have a current replica. */
     long getCoveredBlockCount() {
         return coveredBlockCount.sum();
@@ -258,7 +266,7 @@ final class ReplicaMap {
         long inlineWord = 0;
         for (Replica replica : replicas.reversed()) {
             matchingCount += rows.describes(slot, replica) ? 1 : 0;
-            inlineWord = inlineWord << VOLUME_BITS | (replica.volumeIndex() + 1);
+            inlineWord = addInlineVolume(inlineWord, replica.volumeIndex());
         }
         int otherCount = replicas.size() - matchingCount;
         if (otherCount == 0 && matchingCount <= INLINE_COUNT) {

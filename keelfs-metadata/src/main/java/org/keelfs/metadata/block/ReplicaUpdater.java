@@ -59,7 +59,7 @@ public final class ReplicaUpdater {
             }
             // Nearly every entry misses the cache twice, and misses that an atomic instruction separates do not
             // overlap.
-            prefetchedSum = map.prefetchSlots(slots, end - start);
+            prefetchSlots(slots, end - start);
             applyEntries(volumeIndex, batch, start, end, skippedBlockIds, volumeDigest);
         }
         return batchDigest;
@@ -80,14 +80,18 @@ public final class ReplicaUpdater {
         for (int index = 0; index < group.size(); index++) {
             slots[index] = locations.getMapSlot(slots[index]);
         }
-        prefetchedSum = map.prefetchSlots(slots, group.size());
+        prefetchSlots(slots, group.size());
         ReplicaDigest rowDigest = readRows(slots, group.size(), buffer);
         if (!group.matches(rowDigest)) {
 
             return false;
         }
         volumeDigest.addAll(rowDigest);
-        applyEntries(volumeIndex, buffer, 0, buffer.size(), skippedBlockIds, volumeDigest);
+        if (skippedBlockIds.isEmpty()) {
+            attachReplicas(volumeIndex, slots, buffer, volumeDigest);
+        } else {
+            applyEntries(volumeIndex, buffer, 0, buffer.size(), skippedBlockIds, volumeDigest);
+        }
         return true;
     }
 
@@ -116,6 +120,33 @@ public final class ReplicaUpdater {
         if (replaceAndUnlock(slot, map.lock(slot), removal, volumeDigest)) {
             notifyLoss(removal);
         }
+    }
+
+    private void prefetchSlots(int[] slots, int slotCount) {
+        long sum = map.prefetchSlots(slots, slotCount);
+        // An unconditional store would invalidate this object's cache line for every other report thread.
+        if (sum == Long.MIN_VALUE) {
+            prefetchedSum = sum;
+        }
+    }
+
+    /** Like {@link #applyEntries}, with a shorter loop for the entries that were just read from the rows in {@code slots}. */
+    private void attachReplicas(int volumeIndex, int[] slots, ReplicaBatch batch, ReplicaDigest volumeDigest) {
+        int coveredCount = 0;
+        for (int index = 0, count = batch.size(); index < count; index++) {
+            int slot = slots[index];
+            long word = map.lock(slot);
+            if (ReplicaMap.hasInlineCapacity(word)
+                    && !ReplicaMap.hasInlineVolume(word, volumeIndex)
+                    && rows.isExpectedWith(slot, batch.getStamp(index), batch.getLength(index))) {
+                map.unlock(slot, ReplicaMap.addInlineVolume(word, volumeIndex));
+                coveredCount += word == 0 ? 1 : 0;
+            } else {
+                map.unlock(slot, word);
+                coveredCount += applyEntry(volumeIndex, batch, index, volumeDigest);
+            }
+        }
+        map.addCoveredBlocks(coveredCount);
     }
 
     private ReplicaDigest readRows(int[] slots, int slotCount, ReplicaBatch buffer) {
@@ -164,8 +195,8 @@ public final class ReplicaUpdater {
                 volumeDigest.remove(blockId, batch.getStamp(index), batch.getLength(index), batch.getStatus(index));
                 return 0;
             }
-            if (word >>> ((ReplicaMap.INLINE_COUNT - 1) * ReplicaMap.VOLUME_BITS) == 0) {
-                map.unlock(slot, word << ReplicaMap.VOLUME_BITS | (volumeIndex + 1));
+            if (ReplicaMap.hasInlineCapacity(word)) {
+                map.unlock(slot, ReplicaMap.addInlineVolume(word, volumeIndex));
                 return word == 0 ? 1 : 0;
             }
             ReplicaMap.Addition addition = map.addMatchingReplica(slot, word, volumeIndex);
