@@ -31,6 +31,7 @@ import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.rpc.RpcSettings;
 import org.keelfs.metadata.admin.ClusterAdminService;
 import org.keelfs.metadata.block.ReportWarmUp;
+import org.keelfs.metadata.checkpoint.CheckpointWarmUp;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.server.ServerContext;
 import org.keelfs.metadata.server.ServiceStateWatcher;
@@ -67,6 +68,7 @@ public final class MetadataServerCommand extends NodeCommand {
     @Override
     NodeMonitor startNode(ProcessRuntime runtime, Configuration configuration, String name) throws IOException {
         if (configuration.get(NodeSettings.WARM_UP_ROUNDS) > 0) {
+            runtime.getWorkerPool("checkpoint-warm-up", 1).execute(CheckpointWarmUp::runRounds);
             ReportWarmUp.start(
                     runtime.getWorkerPool("report-warm-up", ReportWarmUp.THREAD_COUNT), NativeTableMemory::new);
         }
