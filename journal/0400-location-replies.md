@@ -27,11 +27,18 @@ A reply is never shorter than its range. It is longer only from offset 0 with a 
 for every block size that is a multiple of 64 MiB. The generated configuration sets P to 10 PiB, such a multiple: for that length
 the whole file *is* the exact range, whatever `dfs.blocksize` a program sets, and 0.1.0 recognizes it too after a rollback.
 
+The configurations that 0.1.0 generated set P only through `client.block-size`, which the first version overlooked until a review. So ten
+times that size also counts, but only on a file system that was created at feature version 1. A newer one never had such configurations,
+and gives that prefix its right checksum.
+
 Streams keep the placeholders of [0240](0240-placeholders-for-unreported-blocks.md). A later range goes without tokens only to a
 caller that sends a retry count, which libhdfs3 does not.
 
-Other callers never ask again. They get a retryable error while coverage has risen in the last 2 s, or if no block of the range is
-readable. After that an unreported block is listed without locations, so the reported ones can be read.
+Other callers never ask again. They get a retryable error while routers hold calls for a start-up safe mode, for 2 s after it, and if no
+block of the range is readable. Otherwise an unreported block is listed without locations, so the reported ones can be read.
+
+The first version judged by itself whether reports had stalled, after 2 s, while routers gave up after 0.9 s. In between, rclone and
+hdfs-native got the retryable error, which they do not retry. Both now use the one judgement of `ServiceStateWatcher`.
 
 ## Conflicts that remain
 

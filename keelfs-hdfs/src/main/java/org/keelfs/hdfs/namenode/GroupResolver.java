@@ -70,11 +70,11 @@ final class GroupResolver {
                     service.submit(context.withGroups(groups), request, reply);
                     return;
                 }
-                resolveUser(context.user(), reply::fail, user -> {
-                    if (!reply.tryResubmit()) {
-                        service.submit(context.withGroups(user.groups()), request, reply);
-                    }
-                });
+                resolveUser(
+                        context.user(),
+                        reply::fail,
+                        user -> reply.runWhenWritable(
+                                () -> service.submit(context.withGroups(user.groups()), request, reply)));
             }
         };
     }

@@ -50,7 +50,7 @@ public final class NameNodeProtocols {
         RpcProtocol clientProtocol = new RpcProtocol("org.apache.hadoop.hdfs.protocol.ClientProtocol");
         CallRouter router = new CallRouter(clientProtocol, clientService);
         ResultEncoder encoder = new ResultEncoder(configuration.get(ClusterSettings.CLUSTER_ID));
-        new ReadCalls(router, encoder).addMethods();
+        new ReadCalls(router, encoder, configuration.get(NameNodeSettings.BLOCK_SIZE)).addMethods();
         new WriteCalls(router, encoder).addMethods();
         new NamespaceCalls(router).addMethods();
         new AclCalls(router).addMethods();

@@ -39,8 +39,10 @@ final class ReadCalls {
 
     private final CallRouter router;
     private final ResultEncoder encoder;
+    private final long defaultBlockSize;
 
-    ReadCalls(CallRouter router, ResultEncoder encoder) {
+    ReadCalls(CallRouter router, ResultEncoder encoder, long defaultBlockSize) {
+        this.defaultBlockSize = defaultBlockSize;
         this.router = router;
         this.encoder = encoder;
     }
@@ -51,8 +53,11 @@ final class ReadCalls {
         router.addFieldMethod(
                 "getBlockLocations",
                 GetBlockLocationsRequestProto.parser(),
-                request ->
-                        new ClientRequest.GetBlockLocations(request.getSrc(), request.getOffset(), request.getLength()),
+                request -> new ClientRequest.GetBlockLocations(
+                        request.getSrc(),
+                        request.getOffset(),
+                        request.getLength(),
+                        request.getLength() == 10 * defaultBlockSize),
                 (output, blocks) ->
                         encoder.writeBlocks(output, GetBlockLocationsResponseProto.LOCATIONS_FIELD_NUMBER, blocks));
         router.addFieldMethod(

@@ -30,12 +30,18 @@ public sealed interface ClientRequest<R> {
     record GetListing(String path, ByteString startAfter, boolean needLocations)
             implements Query<Optional<DirectoryListing>> {}
 
-    record GetBlockLocations(String path, long offset, long length) implements Query<LocatedBlocks> {
+    /** {@code tenBlocksLong} tells whether {@code length} is ten times the cluster's {@code client.block-size}. */
+    record GetBlockLocations(String path, long offset, long length, boolean tenBlocksLong)
+            implements Query<LocatedBlocks> {
         /** By default a stream asks for ten times its client's block size setting, which is a multiple of 64 MiB. */
         private static final long PREFETCH_UNIT = 10 * (64L << 20);
 
         /** The prefetch size of the generated client configuration: 10 PiB, which exceeds the length of any file. */
         public static final long WHOLE_FILE_PREFETCH_LENGTH = PREFETCH_UNIT << 24;
+
+        public GetBlockLocations(String path, long offset, long length) {
+            this(path, offset, length, false);
+        }
 
         /** Returns whether the request is taken to come from an input stream. */
         public boolean hasPrefetchLength() {

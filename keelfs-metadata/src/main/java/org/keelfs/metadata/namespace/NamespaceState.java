@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.lease.LeaseTable;
@@ -40,13 +41,15 @@ public final class NamespaceState implements DurableState {
     /** Held while an edit is applied. Readers on other threads only validate against it, and never block. */
     private final StampedLock editLock = new StampedLock();
 
+    private final UndoLog undoLog;
+    private int firstFeatureVersion;
     private CallOutcome lastOutcome = new CallOutcome(0, 0, 0, 0);
 
     public NamespaceState(TableMemory memory, BlockTable blocks) {
         tree = new DirectoryTree(memory);
         fileBlocks = new FileBlocks(tree.getInodes(), blocks);
         retryCache = new RetryCache(memory);
-        UndoLog undoLog = blocks.getUndoLog();
+        undoLog = blocks.getUndoLog();
         ownerships = new OwnershipTable(undoLog);
         leases = new LeaseTable(undoLog);
         acls = new AclTable(tree.getInodes(), undoLog);
@@ -89,6 +92,11 @@ public final class NamespaceState implements DurableState {
         return fileBlocks;
     }
 
+    /** Returns whether the file system was created at feature version 1, whatever its version is now. */
+    public boolean isFormattedAtVersion1() {
+        return firstFeatureVersion < FeatureVersion.V2;
+    }
+
     public boolean isOpenForWriting(int inode) {
         return leases.findLease(inode) != null;
     }
@@ -116,7 +124,7 @@ public final class NamespaceState implements DurableState {
 
     @Override
     public Supplier<ByteString> captureSection() {
-        NamespaceSection.Builder section = NamespaceSection.newBuilder();
+        NamespaceSection.Builder section = NamespaceSection.newBuilder().setFirstFeatureVersion(firstFeatureVersion);
         for (Ownership ownership : ownerships.getOwnerships()) {
             section.addOwnerships(
                     StoredOwnership.newBuilder().setOwner(ownership.owner()).setGroup(ownership.group()));
@@ -137,6 +145,7 @@ public final class NamespaceState implements DurableState {
             ownerships.internOwnership(new Ownership(stored.getOwner(), stored.getGroup()));
         }
         section.getLeasesList().forEach(leases::putLease);
+        firstFeatureVersion = section.getFirstFeatureVersion();
         acls.loadAcls(section.getAclsList());
         quotas.loadQuotas(section.getQuotasList());
         fileBlocks.restoreReservedBlocks(section.getReservedBlockIdsList());
@@ -182,6 +191,8 @@ public final class NamespaceState implements DurableState {
         int detail = 0;
         switch (edit.getChangeCase()) {
             case FORMAT -> {
+                undoLog.addAction(() -> firstFeatureVersion = 0);
+                firstFeatureVersion = edit.getFormat().getFeatureVersion();
                 treeEdits.format(edit.getFormat(), timeMillis);
                 retryCache.setCapacity(edit.getFormat().getRetryCacheCapacity());
             }

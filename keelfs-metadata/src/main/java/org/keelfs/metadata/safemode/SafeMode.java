@@ -57,6 +57,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
     private BooleanSupplier allVolumesAccounted = () -> false;
     private IntSupplier foreignMajorityCount = () -> 0;
     private boolean foreignNodesIgnored;
+    private volatile boolean endingSoon;
 
     public SafeMode(
             Configuration configuration,
@@ -111,6 +112,15 @@ public final class SafeMode implements DurableState, AutoCloseable {
                 || manualEntry != null
                 || findRollbackEvidence() != null
                 || getBlockingForeignNodeCount() > 0;
+    }
+
+    /** Returns whether routers are holding refused calls until a start-up safe mode ends. Thread-safe. */
+    public boolean isEndingSoon() {
+        return endingSoon;
+    }
+
+    public void setEndingSoon(boolean endingSoon) {
+        this.endingSoon = endingSoon;
     }
 
     public StartupPhase getStartupPhase() {

@@ -53,6 +53,10 @@ public final class ServiceStateWatcher {
                 .setEpoch(role == Role.ACTIVE ? journal.epoch() : 0)
                 .setSafeMode(getSafeModePhase(instance))
                 .build();
+        instance.getState()
+                .safeMode()
+                .setEndingSoon(state.getSafeMode() == SafeModePhase.REPORTING
+                        || state.getSafeMode() == SafeModePhase.GRACE_PERIOD);
         if (!state.equals(lastState)) {
             lastState = state;
             listener.accept(state);

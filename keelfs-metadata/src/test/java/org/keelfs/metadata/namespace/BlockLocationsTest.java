@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.token.BlockTokens;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
@@ -48,19 +49,38 @@ class BlockLocationsTest extends NamespaceFixture {
         cluster.safeMode = true;
         cluster.unaccountedVolume = true;
         GetBlockLocations wholeFile = new GetBlockLocations("/f", 0, Long.MAX_VALUE);
-        for (int second = 0; second < 10; second++) {
-            cluster.coveredBlockCount++;
-            simulation.runFor(Duration.ofSeconds(1));
-            assertRefused(RETRIABLE, wholeFile);
-        }
+        cluster.safeModeEndingSoon = true;
+        simulation.runFor(Duration.ofSeconds(10));
+        assertRefused(RETRIABLE, wholeFile);
 
-        simulation.runFor(Duration.ofSeconds(2));
+        cluster.safeModeEndingSoon = false;
 
         assertThat(call(wholeFile).blocks())
                 .extracting(block -> block.nodes().size())
                 .containsExactly(3, 0, 3);
         simulation.runFor(Duration.ofMinutes(1));
         assertRefused(RETRIABLE, new GetBlockLocations("/f", BLOCK_SIZE, 1));
+    }
+
+    @Test
+    void takesTenDefaultBlocksForAnOpenOnlyWhereOldClientConfigurationsCanExist() {
+        GetBlockLocations tenBlocks = new GetBlockLocations("/f", 0, 10 * BLOCK_SIZE, true);
+        writeFile("/f", 14 * BLOCK_SIZE);
+        failOver(image.copyThroughCheckpoint());
+        assertThat(call(tenBlocks).blocks()).hasSize(10);
+
+        featureVersion = new FeatureVersion();
+        records.clear();
+        failOver();
+        featureVersion.raiseTo(FeatureVersion.V2);
+        writeFile("/f", 14 * BLOCK_SIZE);
+        failOver(image.copyThroughCheckpoint());
+
+        assertThat(call(tenBlocks).blocks()).hasSize(14);
+        assertThat(call(new GetBlockLocations("/f", BLOCK_SIZE, 10 * BLOCK_SIZE, true))
+                        .blocks())
+                .hasSize(10)
+                .allMatch(block -> block.issueToken().isEmpty());
     }
 
     @Test

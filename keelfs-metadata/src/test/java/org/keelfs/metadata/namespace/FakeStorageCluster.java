@@ -34,7 +34,7 @@ final class FakeStorageCluster implements StorageCluster {
     boolean safeMode;
     boolean unaccountedVolume;
     int reconnectingNodeCount;
-    long coveredBlockCount;
+    boolean safeModeEndingSoon;
 
     /** The holders of every block that is not in {@link #nodesByBlock}. */
     int[] defaultNodes = {0, 1, 2};
@@ -55,8 +55,8 @@ final class FakeStorageCluster implements StorageCluster {
     }
 
     @Override
-    public long getCoveredBlockCount() {
-        return coveredBlockCount;
+    public boolean isSafeModeEndingSoon() {
+        return safeModeEndingSoon;
     }
 
     @Override

@@ -82,8 +82,8 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
-    public long getCoveredBlockCount() {
-        return locations.getCoveredBlockCount();
+    public boolean isSafeModeEndingSoon() {
+        return safeMode.isEndingSoon();
     }
 
     @Override

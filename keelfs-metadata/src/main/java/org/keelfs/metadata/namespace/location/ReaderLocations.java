@@ -61,10 +61,12 @@ public final class ReaderLocations {
     public LocatedBlocks locateBlocks(int file, GetBlockLocations request, CallContext context) throws ClientException {
         long offset = request.offset();
         long endOffset = offset + Math.min(request.length(), Long.MAX_VALUE - offset);
-        if (request.hasPrefetchLength() && offset == 0) {
+        // The client configurations that release 0.1.0 generated set a block size, but no prefetch size.
+        boolean fromStream = request.hasPrefetchLength() || (request.tenBlocksLong() && state.isFormattedAtVersion1());
+        if (fromStream && offset == 0) {
             return locateForStream(file, context);
         }
-        if (request.hasPrefetchLength() && context.retryCount() >= 0) {
+        if (fromStream && context.retryCount() >= 0) {
             checkReported(locator.findUnlocatedBlock(file, offset, offset));
             return locator.locateForScheduling(file, offset, endOffset, context);
         }

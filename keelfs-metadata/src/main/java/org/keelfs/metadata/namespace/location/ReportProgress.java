@@ -11,8 +11,8 @@ public final class ReportProgress {
     private static final long INCREMENTAL_REPORT_TIMEOUT_NANOS =
             Duration.ofSeconds(5).toNanos();
 
-    /** Full reports count as stalled when the coverage has not risen for this long. It spans two refreshes. */
-    private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+    /** The last full reports get this long after a promotion or a safe mode. */
+    private static final long LATE_REPORT_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
     private static final int MAX_SHORTAGE_COUNT = 100_000;
 
@@ -22,25 +22,22 @@ public final class ReportProgress {
     /** For blocks that a call found short of replicas, when that first happened; oldest first. */
     private final LinkedHashMap<BlockVersion, Long> shortageNanosByBlock = new LinkedHashMap<>();
 
-    private long coveredBlockCount;
-    private volatile long progressNanos;
+    private volatile boolean inSafeMode;
+    private volatile long writableSinceNanos;
     private volatile boolean unaccountedVolume = true;
 
     public ReportProgress(StorageCluster cluster, Clock clock) {
         this.cluster = cluster;
         this.clock = clock;
-        coveredBlockCount = cluster.getCoveredBlockCount();
-        progressNanos = clock.nowNanos();
+        writableSinceNanos = clock.nowNanos();
     }
 
     /** Publishes the state of the reports. The apply thread calls it each second, and before it locates blocks. */
     public void refresh() {
         unaccountedVolume = cluster.hasUnaccountedVolume();
-        long previousCount = coveredBlockCount;
-        coveredBlockCount = cluster.getCoveredBlockCount();
-        // Outside safe mode, new blocks raise the count too.
-        if (coveredBlockCount > previousCount && cluster.findSafeModeReason() != null) {
-            progressNanos = clock.nowNanos();
+        inSafeMode = cluster.findSafeModeReason() != null;
+        if (inSafeMode) {
+            writableSinceNanos = clock.nowNanos();
         }
     }
 
@@ -56,7 +53,9 @@ public final class ReportProgress {
 
     /** Returns whether {@link #isReportImminent} is true for every block. */
     boolean areFullReportsArriving() {
-        return unaccountedVolume && clock.nowNanos() - progressNanos < STALL_TIMEOUT_NANOS;
+        return unaccountedVolume
+                && (cluster.isSafeModeEndingSoon()
+                        || (!inSafeMode && clock.nowNanos() - writableSinceNanos < LATE_REPORT_TIMEOUT_NANOS));
     }
 
     private synchronized boolean isRecentShortage(BlockVersion block) {

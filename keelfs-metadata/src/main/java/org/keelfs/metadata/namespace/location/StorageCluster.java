@@ -20,8 +20,8 @@ public interface StorageCluster {
     /** Returns whether a volume may hold replicas that this server has not heard of (I8). */
     boolean hasUnaccountedVolume();
 
-    /** Returns the number of blocks with a reported replica. */
-    long getCoveredBlockCount();
+    /** Returns whether a start-up safe mode is on, and its reports have not stalled. Thread-safe. */
+    boolean isSafeModeEndingSoon();
 
     /** Returns the index of the node called {@code name}, or -1. */
     int findNode(String name);

@@ -180,6 +180,7 @@ public final class NamespaceService implements AutoCloseable {
                     .setFormat(FormatEdit.newBuilder()
                             .setOwner(users.getRootOwnership().owner())
                             .setGroup(users.getRootOwnership().group())
+                            .setFeatureVersion(edits.isVersion2() ? featureVersion.getNumber() : 0)
                             .setRetryCacheCapacity(configuration.get(NamespaceSettings.RETRY_CACHE_CAPACITY))));
         }
         maintenanceTask = loop.scheduleRepeating(MAINTENANCE_INTERVAL, this::runMaintenance);
