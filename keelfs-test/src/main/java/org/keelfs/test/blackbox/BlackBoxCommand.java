@@ -3,12 +3,16 @@ package org.keelfs.test.blackbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.keelfs.core.config.ConfigKey;
+import org.keelfs.reference.client.ClientSettings;
 import org.keelfs.test.blackbox.checker.ClusterParameters;
 import org.keelfs.test.blackbox.checker.Findings;
+import org.keelfs.test.blackbox.workload.LoadParameters;
+import org.keelfs.test.blackbox.workload.Overload;
 import org.keelfs.test.blackbox.workload.Workload;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -18,7 +22,8 @@ import picocli.CommandLine.Option;
 /** The entry point of {@code bin/keelfs-blackbox}. */
 @Command(
         name = "keelfs-blackbox",
-        description = "Records Hadoop clients under faults and checks the promises. Exits with 1 on a violation.",
+        description =
+                "Records Java, Go and Rust clients under faults and checks the promises. Exits with 1 on a violation.",
         scope = CommandLine.ScopeType.INHERIT,
         showDefaultValues = true)
 public final class BlackBoxCommand {
@@ -28,6 +33,21 @@ public final class BlackBoxCommand {
 
         @Option(names = "--think-time", defaultValue = "20ms", description = "A client's longest pause between calls.")
         Duration maxThinkTime;
+
+        @Option(
+                names = "--replication",
+                paramLabel = "N",
+                split = ",",
+                defaultValue = "3",
+                description = "Of new files, for each Java writer in turn. Some files later get one more.")
+        List<Short> replications;
+
+        @Option(names = "--large-files", description = "Adds files with 128 MiB blocks, and with a thousand blocks.")
+        boolean hasLargeFiles;
+
+        LoadParameters toParameters() {
+            return new LoadParameters(seed, maxThinkTime, replications, hasLargeFiles);
+        }
     }
 
     @Option(
@@ -57,11 +77,10 @@ public final class BlackBoxCommand {
                             names = "--rounds",
                             paramLabel = "N",
                             defaultValue = "5",
-                            description = "A round has about 18 faults and takes about a minute.")
+                            description = "A round has about 25 faults and takes about 90 s.")
                     int roundCount)
             throws IOException, InterruptedException {
-        return printFindings(
-                LocalRun.runAndCheck(new RunDirectory(directory), roundCount, load.maxThinkTime, load.seed));
+        return printFindings(LocalRun.runAndCheck(new RunDirectory(directory), roundCount, load.toParameters()));
     }
 
     @Command(name = "record", description = "Records load on a running cluster, while something else injects faults.")
@@ -78,29 +97,43 @@ public final class BlackBoxCommand {
                             paramLabel = "DURATION",
                             required = true,
                             description = "All faults must be undone by then.")
-                    Duration duration,
-            @Option(
-                            names = "--replication",
-                            paramLabel = "N",
-                            split = ",",
-                            defaultValue = "3",
-                            description = "Of new files, for each writer in turn. Some files later get one more.")
-                    List<Short> replications)
+                    Duration duration)
             throws IOException, InterruptedException {
-        Configuration configuration = new Configuration();
-        for (String name : List.of("core-site.xml", "hdfs-site.xml")) {
-            configuration.addResource(clientConfigurationDirectory
-                    .resolve(name)
-                    .toRealPath()
-                    .toUri()
-                    .toURL());
-        }
-        Path historyFile = new RunDirectory(Files.createDirectories(directory)).getHistoryFile();
-        try (Workload workload = new Workload(configuration, "/blackbox-" + load.seed, historyFile, load.seed)) {
-            workload.startClients(load.maxThinkTime, replications);
+        RunDirectory run = new RunDirectory(Files.createDirectories(directory));
+        try (Workload workload = new Workload(
+                readConfiguration(clientConfigurationDirectory),
+                "/blackbox-" + load.seed,
+                run.getHistoryFile(),
+                load.seed)) {
+            workload.startClients(load.maxThinkTime, load.replications);
+            workload.startMixedClients(
+                    load.toParameters(),
+                    ClientSettings.readSiteFiles(clientConfigurationDirectory),
+                    run.getDriverDirectory());
             Thread.sleep(duration);
             workload.finishRun();
         }
+    }
+
+    @Command(
+            name = "overload",
+            description = "Saturates a running cluster as one other user, and appends a summary to overload.log.")
+    void overloadCluster(
+            @Option(
+                            names = "--client-conf",
+                            paramLabel = "DIR",
+                            required = true,
+                            description = "Holds core-site.xml and hdfs-site.xml.")
+                    Path clientConfigurationDirectory,
+            @Option(names = "--duration", paramLabel = "DURATION", required = true, description = "Of the load.")
+                    Duration duration)
+            throws IOException, InterruptedException {
+        String summary = new Overload().sendCalls(readConfiguration(clientConfigurationDirectory), duration);
+        Files.write(
+                Files.createDirectories(directory).resolve("overload.log"),
+                List.of(summary),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.APPEND);
     }
 
     @Command(name = "check", description = "Checks history.jsonl, faults.jsonl and cluster/storage-N/node.log.")
@@ -126,6 +159,12 @@ public final class BlackBoxCommand {
             throws IOException {
         return printFindings(new RunDirectory(directory)
                 .checkRun(new ClusterParameters(rackCount, absenceTimeout, repairBytesPerSecond)));
+    }
+
+    private static Configuration readConfiguration(Path clientConfigurationDirectory) throws IOException {
+        Configuration configuration = new Configuration();
+        ClientSettings.readSiteFiles(clientConfigurationDirectory).forEach(configuration::set);
+        return configuration;
     }
 
     private static int printFindings(Findings findings) {

@@ -17,7 +17,6 @@ import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.cluster.NodeProcess;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.test.blackbox.checker.ClusterParameters;
-import org.keelfs.test.blackbox.history.Content;
 import org.keelfs.test.blackbox.history.Fault;
 import org.keelfs.test.blackbox.history.Fault.Kind;
 import org.keelfs.test.blackbox.history.HistoryClock;
@@ -38,8 +37,10 @@ final class FaultInjector {
     private final LocalCluster cluster;
     private final JsonLines<Fault> faultLog;
     private final Random random;
+    private final boolean mayDestroyReplicas;
 
-    FaultInjector(LocalCluster cluster, JsonLines<Fault> faultLog, long seed) {
+    FaultInjector(LocalCluster cluster, JsonLines<Fault> faultLog, long seed, boolean mayDestroyReplicas) {
+        this.mayDestroyReplicas = mayDestroyReplicas;
         this.cluster = cluster;
         this.faultLog = faultLog;
         this.random = new Random(seed);
@@ -53,7 +54,11 @@ final class FaultInjector {
         List<Step> steps = new ArrayList<>(List.of(
                 () -> killNodes(this::waitBriefly, cluster.getActiveServerName()),
                 () -> pauseNodes(() -> Thread.sleep(2500), cluster.getActiveServerName()),
-                () -> killNodes(this::waitBriefly, drawNodes(NodeKind.METADATA_SERVER, 2)),
+                () -> killNodes(() -> logPeriod(Kind.NO_SERVER), drawNodes(NodeKind.METADATA_SERVER, 2)),
+                () -> pauseNodes(
+                        () -> killNodes(this::waitBriefly, cluster.getActiveServerName()),
+                        drawNodes(NodeKind.ROUTER, 1)),
+                this::restartServersWithoutMostReports,
                 () -> killNodes(
                         () -> killNodes(this::waitBriefly, cluster.getActiveServerName()),
                         drawNodes(NodeKind.JOURNAL_NODE, 1)),
@@ -67,10 +72,13 @@ final class FaultInjector {
                         this::waitBriefly,
                         cluster.getNodes().stream().map(NodeProcess::getName).toArray(String[]::new)),
                 () -> replaceDisk(drawNodes(NodeKind.METADATA_SERVER, 1)[0]),
-                () -> replaceDisk(drawNodes(NodeKind.STORAGE_NODE, 1)[0]),
                 this::damageJournalDisk,
                 this::holdSafeMode,
                 this::checkpointAndFailOver));
+        if (mayDestroyReplicas) {
+            steps.add(() -> replaceDisk(drawNodes(NodeKind.STORAGE_NODE, 1)[0]));
+        }
+        steps.add(() -> killNodes(this::waitBriefly, drawNodes(NodeKind.ROUTER, 1)));
         Collections.shuffle(steps, random);
         for (Step step : steps) {
             Thread.sleep(random.nextInt(MAX_GAP_MILLIS));
@@ -78,13 +86,33 @@ final class FaultInjector {
             cluster.waitUntilWritable();
             requireAllRunning();
         }
+        List<String> storageNodes = List.of(drawNodes(
+                NodeKind.STORAGE_NODE,
+                cluster.getNodeNames(NodeKind.STORAGE_NODE).size()));
         // A node has at most one replica of each block.
         Duration repairTime = parameters.computeRepairTime(
-                cluster.getAdminClient().getActiveStatus().getBlockCount() * Content.BLOCK_BYTES,
-                cluster.getNodeNames(NodeKind.STORAGE_NODE).size() - 1);
-        killNodes(() -> Thread.sleep(repairTime.plus(DEADLINE_MARGIN)), drawNodes(NodeKind.STORAGE_NODE, 1));
+                cluster.getAdminClient().getActiveStatus().getBlockCount() * ClusterParameters.MIN_REPLICA_BYTES,
+                storageNodes.subList(1, storageNodes.size()));
+        killNodes(() -> Thread.sleep(repairTime.plus(DEADLINE_MARGIN)), storageNodes.getFirst());
         cluster.waitUntilWritable();
         requireAllRunning();
+    }
+
+    /** Leaves many files with both reported and unreported blocks. */
+    private void restartServersWithoutMostReports() throws IOException, InterruptedException {
+        killNodes(
+                () -> {
+                    killNodes(() -> {}, drawNodes(NodeKind.METADATA_SERVER, 2));
+                    var _ = cluster.getActiveServerName();
+                    Thread.sleep(MAX_FAULT_MILLIS);
+                },
+                drawNodes(
+                        NodeKind.STORAGE_NODE,
+                        cluster.getNodeNames(NodeKind.STORAGE_NODE).size() - 1));
+    }
+
+    private void logPeriod(Kind kind) throws IOException, InterruptedException {
+        logFault(kind, List.of(), () -> Thread.sleep(2 * MAX_FAULT_MILLIS));
     }
 
     private void killNodes(Step whileDown, String... nodes) throws IOException, InterruptedException {

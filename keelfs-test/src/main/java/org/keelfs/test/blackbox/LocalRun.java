@@ -3,13 +3,16 @@ package org.keelfs.test.blackbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
+import org.keelfs.reference.client.ClientSettings;
 import org.keelfs.test.blackbox.checker.ClusterParameters;
 import org.keelfs.test.blackbox.checker.Findings;
 import org.keelfs.test.blackbox.history.Fault;
 import org.keelfs.test.blackbox.history.JsonLines;
+import org.keelfs.test.blackbox.workload.LoadParameters;
 import org.keelfs.test.blackbox.workload.Workload;
 
 /** The black-box test on one machine. */
@@ -30,16 +33,21 @@ final class LocalRun {
     private LocalRun() {}
 
     /** Runs {@code roundCount} rounds of {@link FaultInjector} on a new cluster, and checks the record. */
-    static Findings runAndCheck(RunDirectory directory, int roundCount, Duration maxThinkTime, long seed)
+    static Findings runAndCheck(RunDirectory directory, int roundCount, LoadParameters load)
             throws IOException, InterruptedException {
         Files.createDirectories(directory.path());
         try (JsonLines<Fault> faultLog = new JsonLines<>(directory.getFaultFile());
                 LocalCluster cluster = LocalCluster.start(
                         directory.getClusterDirectory(), ClusterSpec.DEFAULT.withSettings(SETTINGS));
                 Workload workload = new Workload(
-                        cluster.createClientConfiguration(), "/blackbox", directory.getHistoryFile(), seed)) {
-            workload.startClients(maxThinkTime);
-            FaultInjector injector = new FaultInjector(cluster, faultLog, seed);
+                        cluster.createClientConfiguration(), "/blackbox", directory.getHistoryFile(), load.seed())) {
+            workload.startClients(load.maxThinkTime(), load.replications());
+            workload.startMixedClients(
+                    load,
+                    ClientSettings.readSiteFiles(cluster.getDirectory().resolve("client-conf")),
+                    directory.getDriverDirectory());
+            FaultInjector injector =
+                    new FaultInjector(cluster, faultLog, load.seed(), Collections.min(load.replications()) >= 3);
             for (int round = 0; round < roundCount; round++) {
                 injector.runRound(PARAMETERS);
             }

@@ -21,6 +21,8 @@ import org.keelfs.test.blackbox.history.Operation;
  * history.jsonl               every call, as an {@link Operation}
  * faults.jsonl                every fault, as a {@link Fault}
  * cluster/storage-N/node.log  each storage node's log since its format
+ * clients/                    the logs of the Go and Rust clients
+ * violations.txt              every violation of the last check
  * </pre>
  */
 record RunDirectory(Path path) {
@@ -36,6 +38,10 @@ record RunDirectory(Path path) {
         return path.resolve("cluster");
     }
 
+    Path getDriverDirectory() {
+        return path.resolve("clients");
+    }
+
     Findings checkRun(ClusterParameters parameters) throws IOException {
         List<StorageEvent> events = new ArrayList<>();
         try (DirectoryStream<Path> nodes = Files.newDirectoryStream(getClusterDirectory(), "storage-*")) {
@@ -47,10 +53,16 @@ record RunDirectory(Path path) {
             throw new IOException("no storage node log under " + getClusterDirectory()
                     + " has a REPLICA line; the nodes need storage.log-replica-changes = true");
         }
-        return HistoryChecker.checkRun(
+        Findings findings = HistoryChecker.checkRun(
                 JsonLines.readAll(getHistoryFile(), Operation.class),
                 JsonLines.readAll(getFaultFile(), Fault.class),
                 events,
                 parameters);
+        Files.write(
+                path.resolve("violations.txt"),
+                findings.getViolations().entrySet().stream()
+                        .flatMap(entry -> entry.getValue().stream().map(evidence -> entry.getKey() + " " + evidence))
+                        .toList());
+        return findings;
     }
 }

@@ -9,12 +9,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelfs.test.blackbox.checker.Findings;
+import org.keelfs.test.blackbox.workload.LoadParameters;
 
 class BlackBoxIT {
     @Test
     void keepsEveryPromiseThroughOneRoundOfFaults(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws Exception {
-        Findings findings = LocalRun.runAndCheck(new RunDirectory(directory), 1, Duration.ofMillis(50), 1);
+        Findings findings = LocalRun.runAndCheck(
+                new RunDirectory(directory),
+                1,
+                new LoadParameters(1, Duration.ofMillis(50), List.of((short) 3), false));
 
         assertThat(findings.getViolations().keySet())
                 .as("%s%n%s", directory, findings.formatReport())
@@ -23,6 +27,9 @@ class BlackBoxIT {
                         "calls: NAMESPACE_CHANGE OK",
                         "calls: FILE_STREAM OK",
                         "calls: FILE_READ OK",
+                        "whole answers checked: GO GET",
+                        "whole answers checked: RUST GET",
+                        "whole answers checked: DEFAULTS GET_PREFIX_CHECKSUM",
                         "closed blocks checked",
                         "copies of current blocks checked",
                         "blocks that needed repair before a deadline"))

@@ -1,6 +1,8 @@
 package org.keelfs.test.blackbox.checker;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * The settings of the tested cluster on which P3 and P5 depend.
@@ -16,12 +18,27 @@ public record ClusterParameters(int rackCount, Duration absenceTimeout, long rep
     /** The longest time from a decision to the execution of its order: a paused node delays it. */
     static final long ORDER_DELAY_MICROS = 20_000_000;
 
+    /** The least that a missing replica counts for in P5's formula. */
+    public static final long MIN_REPLICA_BYTES = 256 * 1024;
+
+    private static final int USUAL_REPLICATION = 3;
     private static final Duration REACTION_TIME = Duration.ofSeconds(10);
     private static final double BANDWIDTH_MARGIN = 1.25;
 
-    /** Returns the time that P5 states for copying {@code missingBytes} among {@code runningNodeCount} nodes. */
-    public Duration computeRepairTime(long missingBytes, int runningNodeCount) {
-        double copySeconds = BANDWIDTH_MARGIN * missingBytes / repairBytesPerSecond / runningNodeCount;
+    /**
+     * Returns the time that P5 states for copying {@code missingBytes}. With no more racks than the usual three replicas,
+     * only the nodes of one rack take part.
+     */
+    public Duration computeRepairTime(long missingBytes, List<String> runningNodes) {
+        long nodeCount = rackCount > USUAL_REPLICATION
+                ? runningNodes.size()
+                : runningNodes.stream()
+                        .collect(Collectors.groupingBy(this::getRack, Collectors.counting()))
+                        .values()
+                        .stream()
+                        .min(Long::compare)
+                        .orElse(1L);
+        double copySeconds = BANDWIDTH_MARGIN * missingBytes / repairBytesPerSecond / nodeCount;
         return absenceTimeout.plus(REACTION_TIME).plusMillis((long) (1000 * copySeconds));
     }
 

@@ -20,7 +20,9 @@ record CurrentBlock(Block block, long fromMicros, long untilMicros, List<Operati
     /** Returns the intervals of one file, whose {@code history} is sorted by start time. */
     static List<CurrentBlock> deriveFromHistory(List<Operation> history) {
         List<Operation> replicationChanges = history.stream()
-                .filter(operation -> operation.kind() == Kind.CREATE || operation.kind() == Kind.SET_REPLICATION)
+                .filter(operation -> operation.kind() == Kind.CREATE
+                        || operation.kind() == Kind.PUT
+                        || operation.kind() == Kind.SET_REPLICATION)
                 .toList();
         Map<Block, CurrentBlock> intervals = new HashMap<>();
         List<Block> listedBlocks = List.of();

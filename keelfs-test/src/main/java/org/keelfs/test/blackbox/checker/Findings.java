@@ -17,9 +17,11 @@ public final class Findings {
         SAFE_MODE_REFUSES_CHANGES,
         SAFE_MODE_SERVES_READS,
         SAFE_MODE_SENDS_NO_ORDERS,
+        WAITS_ARE_BOUNDED,
         SAVED_BYTES_SURVIVE,
         CLOSED_BLOCKS_HAVE_MINIMUM_REPLICAS,
         READS_ARE_CURRENT,
+        ANSWERS_ARE_WHOLE,
         WRITER_IS_FENCED,
         RECOVERY_FINISHES,
         COPIES_ARE_JUSTIFIED,
@@ -38,6 +40,10 @@ public final class Findings {
 
     void incrementCount(String name) {
         counts.merge(name, 1L, Long::sum);
+    }
+
+    void updateMaximum(String name, long value) {
+        counts.merge(name, value, Long::max);
     }
 
     public Map<Promise, List<String>> getViolations() {

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import org.keelfs.test.blackbox.checker.Findings.Promise;
 import org.keelfs.test.blackbox.history.Fault;
 import org.keelfs.test.blackbox.history.Operation;
+import org.keelfs.test.blackbox.history.Request;
 
 /** Runs every checker on a recorded run. */
 public final class HistoryChecker {
@@ -20,6 +21,7 @@ public final class HistoryChecker {
         faults.forEach(fault -> findings.incrementCount("faults: " + fault.kind()));
         List<CurrentBlock> blocks = new ArrayList<>();
         history.stream()
+                .map(call -> WaitingChecker.markIfDropped(call, faults, findings))
                 .sorted(Comparator.comparingLong(Operation::startMicros))
                 .collect(Collectors.groupingBy(
                         operation -> operation.request().subject(), TreeMap::new, Collectors.toList()))
@@ -29,7 +31,11 @@ public final class HistoryChecker {
                     if (operations.getFirst().kind().isNamespaceCall()) {
                         LinearizabilityChecker.checkDirectory(operations, findings);
                     } else {
-                        FileChecker.checkFile(operations, faults, findings);
+                        if (operations.getFirst().kind() == Request.Kind.PUT) {
+                            new WholeFileChecker(operations, findings).checkFile();
+                        } else {
+                            FileChecker.checkFile(operations, faults, findings);
+                        }
                         blocks.addAll(CurrentBlock.deriveFromHistory(operations));
                     }
                 });
@@ -38,16 +44,21 @@ public final class HistoryChecker {
         faults.stream()
                 .filter(fault -> fault.kind() == Fault.Kind.MANUAL_SAFE_MODE)
                 .forEach(safeMode -> new SafeModeChecker(safeMode, faults).checkSafeMode(history, events, findings));
+        new WaitingChecker(history, faults, findings).checkCalls();
 
         ReplicaTimeline timeline = new ReplicaTimeline(events, faults);
         blocks.forEach(current -> checkMinimumReplicas(current, timeline, findings));
         new OrderChecker(parameters, blocks, timeline, events, faults).checkOrders(findings);
         long runEndMicros =
                 history.stream().mapToLong(Operation::endMicros).max().orElse(0);
-        int storageNodeCount =
-                (int) events.stream().map(StorageEvent::node).distinct().count();
-        RepairChecker repairChecker = new RepairChecker(parameters, blocks, timeline, faults);
-        repairChecker.checkRepairs(storageNodeCount, runEndMicros, findings);
+        List<String> storageNodes =
+                events.stream().map(StorageEvent::node).distinct().toList();
+        RepairChecker repairChecker = new RepairChecker(
+                parameters,
+                blocks,
+                timeline,
+                faults.stream().filter(Fault::affectsReplication).toList());
+        repairChecker.checkRepairs(storageNodes, runEndMicros, findings);
         faults.stream()
                 .filter(fault -> fault.kind() == Fault.Kind.DECOMMISSIONED)
                 .forEach(decommissioned -> repairChecker.checkDecommissioning(decommissioned, findings));

@@ -28,6 +28,7 @@ record NamespaceModel(NavigableMap<String, Integer> permissions) {
         String name = request.name();
         return Optional.of(
                 switch (request.kind()) {
+                    case RENEW_LEASE -> new Result(this, "");
                     case STAT -> new Result(this, describeEntry(name));
                     case LIST ->
                         new Result(

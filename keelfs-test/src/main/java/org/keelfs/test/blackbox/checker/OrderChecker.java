@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.keelfs.test.blackbox.checker.Findings.Promise;
 import org.keelfs.test.blackbox.checker.ReplicaTimeline.Ending;
 import org.keelfs.test.blackbox.checker.ReplicaTimeline.Replica;
@@ -61,6 +62,7 @@ final class OrderChecker {
                 .filter(event -> event.type() == StorageEvent.Type.INVENTORY)
                 .toList();
         List<Fault> sortedFaults = faults.stream()
+                .filter(Fault::affectsReplication)
                 .sorted(Comparator.comparingLong(Fault::startMicros))
                 .toList();
         for (Fault fault : sortedFaults) {
@@ -150,12 +152,25 @@ final class OrderChecker {
                                 && startMicros <= loss.untilMicros))
                 .toList();
         int target = current.getTargets(startMicros, endMicros).getMax();
-        long rackCount = holders.stream().map(parameters::getRack).distinct().count();
-        if (holders.size() >= target && rackCount >= Math.min(target, parameters.rackCount())) {
+        if (holders.size() < target || countRacks(holders.stream()) < Math.min(target, parameters.rackCount())) {
+            return;
+        }
+        if (holders.size() == target && isBalancing(order.timeMicros())) {
+            findings.incrementCount("copies accepted as moves of the balancer");
+        } else {
             findings.addViolation(
                     Promise.COPIES_ARE_JUSTIFIED,
                     "%s has target %d and is on %s, but: %s".formatted(current, target, holders, order));
         }
+    }
+
+    private boolean isBalancing(long timeMicros) {
+        return faults.stream()
+                .anyMatch(fault -> fault.kind() == Fault.Kind.BALANCING && fault.overlaps(timeMicros, timeMicros));
+    }
+
+    private long countRacks(Stream<String> nodes) {
+        return nodes.map(parameters::getRack).distinct().count();
     }
 
     /** An order that was sent into a partition arrives only after the partition has healed. */
@@ -189,7 +204,11 @@ final class OrderChecker {
             int target = current.getTargets(timeMicros - ORDER_DELAY_MICROS, timeMicros)
                     .getMin();
             boolean isReplacedByCopy = isStale && wasOrdered(removed, "copy");
-            if (survivors.size() < target && !isReplacedByCopy) {
+            boolean losesRack = !isStale
+                    && countRacks(survivors.stream())
+                            < Math.min(
+                                    target, countRacks(Stream.concat(survivors.stream(), Stream.of(removed.node()))));
+            if ((survivors.size() < target || losesRack) && !isReplacedByCopy) {
                 findings.addViolation(
                         Promise.DELETES_ARE_JUSTIFIED,
                         "%s has target %d and remains on %s after %s".formatted(current, target, survivors, removed));

@@ -15,9 +15,9 @@ import org.keelfs.test.blackbox.history.Fault;
  */
 record RepairChecker(
         ClusterParameters parameters, List<CurrentBlock> blocks, ReplicaTimeline timeline, List<Fault> faults) {
-    /** A slow or full disk is outside P5's assumptions, and the replicas of a node in maintenance are not repaired. */
+    /** A slow network and a slow or full disk are outside P5's assumptions, and the replicas of a node in maintenance are not repaired. */
     private static final Set<Fault.Kind> KINDS_WITHOUT_DEADLINE =
-            Set.of(Fault.Kind.SLOW_DISK, Fault.Kind.FULL_DISK, Fault.Kind.MAINTENANCE);
+            Set.of(Fault.Kind.SLOW_DISK, Fault.Kind.DELAY, Fault.Kind.FULL_DISK, Fault.Kind.MAINTENANCE);
 
     /** Checks that each block of a node that shows as decommissioned has its target on the other nodes. */
     void checkDecommissioning(Fault decommissioned, Findings findings) {
@@ -36,7 +36,7 @@ record RepairChecker(
         }
     }
 
-    void checkRepairs(int storageNodeCount, long runEndMicros, Findings findings) {
+    void checkRepairs(List<String> storageNodes, long runEndMicros, Findings findings) {
         long[] boundaries = LongStream.concat(
                         faults.stream().flatMapToLong(fault -> LongStream.of(fault.startMicros(), fault.endMicros())),
                         LongStream.of(runEndMicros))
@@ -63,7 +63,7 @@ record RepairChecker(
                                     fault.affectsOnlyStorage() && !KINDS_WITHOUT_DEADLINE.contains(fault.kind()))
                     && downNodes.stream().map(parameters::getRack).distinct().count() <= 1
                     && endMicros - startMicros > periodParameters.getAbsenceTimeoutMicros()) {
-                checkPeriod(periodParameters, startMicros, endMicros, downNodes, storageNodeCount, findings);
+                checkPeriod(periodParameters, startMicros, endMicros, downNodes, storageNodes, findings);
             }
         }
     }
@@ -73,14 +73,16 @@ record RepairChecker(
             long startMicros,
             long endMicros,
             Set<String> downNodes,
-            int storageNodeCount,
+            List<String> storageNodes,
             Findings findings) {
         long missingBytes = blocks.stream()
                 .filter(current -> current.contains(startMicros))
-                .mapToLong(current ->
-                        current.block().length() * countMissing(current, startMicros, startMicros, downNodes))
+                .mapToLong(current -> Math.max(current.block().length(), ClusterParameters.MIN_REPLICA_BYTES)
+                        * countMissing(current, startMicros, startMicros, downNodes))
                 .sum();
-        Duration statedTime = periodParameters.computeRepairTime(missingBytes, storageNodeCount - downNodes.size());
+        Duration statedTime = periodParameters.computeRepairTime(
+                missingBytes,
+                storageNodes.stream().filter(node -> !downNodes.contains(node)).toList());
         long statedMicros = statedTime.toNanos() / 1000;
         for (CurrentBlock current : blocks) {
             long sinceMicros = Math.max(startMicros, current.fromMicros());
@@ -91,6 +93,7 @@ record RepairChecker(
                 findings.incrementCount("blocks checked at a repair deadline");
                 if (countMissing(current, sinceMicros, sinceMicros, downNodes) > 0) {
                     findings.incrementCount("blocks that needed repair before a deadline");
+                    findings.updateMaximum("longest stated repair time that was checked, in ms", statedTime.toMillis());
                 }
                 if (countMissing(current, sinceMicros, deadlineMicros, downNodes) > 0) {
                     findings.addViolation(

@@ -33,7 +33,8 @@ record SafeModeChecker(Fault safeMode, List<Fault> faults) {
         findings.incrementCount("calls in manual safe mode: " + call.outcome());
         Role role = call.kind().getRole();
         boolean isEvaluated = call.succeeded() || call.outcome() == Outcome.REJECTED;
-        if ((role == Role.NAMESPACE_CHANGE || role == Role.FILE_CHANGE) && (isEvaluated || !call.usesPinnedClient())) {
+        if ((role == Role.NAMESPACE_CHANGE || role == Role.FILE_CHANGE)
+                && (isEvaluated || call.clientType().retriesCalls())) {
             findings.addViolation(Promise.SAFE_MODE_REFUSES_CHANGES, "not refused in safe mode: " + call);
         }
     }

@@ -5,7 +5,8 @@ import java.util.List;
 /**
  * An injected fault. Times are microseconds since the epoch.
  *
- * @param nodes the affected nodes; for a partition, those that are cut off from the clients
+ * @param nodes the affected nodes; for a partition, those on its smaller side, and each storage node that it cuts off from a
+ *     metadata server. A fault of a metadata machine also names its router.
  * @param startMicros a time at or before the injection (for safe mode: after it was acknowledged)
  * @param endMicros a time at or after the undoing (for safe mode: before that was requested)
  */
@@ -20,7 +21,11 @@ public record Fault(Kind kind, List<String> nodes, long startMicros, long endMic
         /** Also drops writes that were not synced. */
         POWER_LOSS,
         PARTITION,
+        /** The nodes' packets are delayed or partly lost. */
+        DELAY,
         SLOW_DISK,
+        /** Writes to the node's disk block until the fault ends. */
+        HUNG_DISK,
         /** The node returns with an empty disk, or with an earlier copy of its disk. */
         REPLACE,
         /** Bytes of replica files are changed while the node runs. */
@@ -38,7 +43,17 @@ public record Fault(Kind kind, List<String> nodes, long startMicros, long endMic
         /** One step of a rolling restart: from before the node stops until the cluster is healthy. */
         ROLLING_RESTART,
         PLANNED_FAILOVER,
-        MANUAL_SAFE_MODE
+        MANUAL_SAFE_MODE,
+        /** From before {@code admin balancer start} until after the balancer has ended. */
+        BALANCING,
+        /** Another user saturates the metadata server. */
+        OVERLOAD,
+        /** A metadata server runs without a router, as before an upgrade from 0.1.0. */
+        NO_ROUTER,
+        /** Within a {@link #KILL}: from after every metadata server has exited until before one is started. */
+        NO_SERVER,
+        /** Within a {@link #KILL} of storage nodes: a server is active in start-up safe mode, and no further report can come. */
+        STALLED_REPORTS
     }
 
     public boolean overlaps(long fromMicros, long untilMicros) {
@@ -54,10 +69,32 @@ public record Fault(Kind kind, List<String> nodes, long startMicros, long endMic
                     DECLARED_LOST,
                     ROLLING_RESTART,
                     PLANNED_FAILOVER,
-                    MANUAL_SAFE_MODE -> true;
-            case KILL, PAUSE, POWER_LOSS, PARTITION, SLOW_DISK, REPLACE, CORRUPTION, FULL_DISK -> false;
+                    MANUAL_SAFE_MODE,
+                    BALANCING,
+                    OVERLOAD,
+                    NO_ROUTER,
+                    NO_SERVER,
+                    STALLED_REPORTS -> true;
+            case KILL, PAUSE, POWER_LOSS, PARTITION, DELAY, SLOW_DISK, HUNG_DISK, REPLACE, CORRUPTION, FULL_DISK ->
+                false;
         };
-        return !isPlanned && overlaps(fromMicros - RECOVERY_MICROS, untilMicros);
+        return !isPlanned && overlapsWithRecovery(fromMicros, untilMicros);
+    }
+
+    public boolean overlapsWithRecovery(long fromMicros, long untilMicros) {
+        return overlaps(fromMicros - RECOVERY_MICROS, untilMicros);
+    }
+
+    /** Returns whether the fault can delay a block report or a repair. */
+    public boolean affectsReplication() {
+        return switch (kind) {
+            case BALANCING, OVERLOAD, NO_ROUTER, NO_SERVER, STALLED_REPORTS -> false;
+            default -> nodes.isEmpty() || !nodes.stream().allMatch(Fault::isRouter);
+        };
+    }
+
+    public boolean affectsRouter() {
+        return nodes.stream().anyMatch(Fault::isRouter);
     }
 
     public boolean affectsStorage() {
@@ -70,5 +107,9 @@ public record Fault(Kind kind, List<String> nodes, long startMicros, long endMic
 
     public static boolean isStorageNode(String node) {
         return node.startsWith("storage-");
+    }
+
+    private static boolean isRouter(String node) {
+        return node.startsWith("router-");
     }
 }

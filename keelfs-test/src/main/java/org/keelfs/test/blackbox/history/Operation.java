@@ -16,7 +16,16 @@ public record Operation(String client, long startMicros, long endMicros, Request
 
     /** Returns whether the client sends each call once to one server, instead of retrying and failing over. */
     public boolean usesPinnedClient() {
-        return client.startsWith("pinned");
+        ClientType type = clientType();
+        return type == ClientType.PINNED || type == ClientType.WAITING;
+    }
+
+    public ClientType clientType() {
+        return ClientType.parseName(client);
+    }
+
+    public long durationMicros() {
+        return endMicros - startMicros;
     }
 
     /** Returns the time by which the call has had its effect, if it ever has one. */

@@ -1,16 +1,22 @@
 package org.keelfs.test.blackbox.history;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.List;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 
 /**
  * What a call returned. Components that the call does not return are empty or zero.
  *
- * @param text the result of a namespace read, or the exception
+ * @param text the result of a namespace read, a file checksum, block ranges, or the exception
  * @param length the length of the file that was read or recovered
- * @param checksums the CRC32C of each {@link Content#BLOCK_BYTES} that were read
+ * @param checksums the CRC32C of each {@link Content#BLOCK_BYTES} that were read, or of all bytes read from a {@link WholeFile}
  */
 public record Reply(Outcome outcome, String text, int length, List<Integer> checksums, List<Block> blocks) {
     public static final Reply OK = ofText(Outcome.OK, "");
+    public static final String RETRYABLE_ERROR = "org.apache.hadoop.ipc.RetriableException";
 
     /** What a reply says about the effect of its call. */
     public enum Outcome {
@@ -32,6 +38,19 @@ public record Reply(Outcome outcome, String text, int length, List<Integer> chec
 
     public static Reply ofFile(int length, List<Integer> checksums) {
         return new Reply(Outcome.OK, "", length, checksums, List.of());
+    }
+
+    public static Reply ofBytes(byte[] bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return ofFile(bytes.length, List.of((int) checksum.getValue()));
+    }
+
+    /** Like {@link #ofBytes}, for the rest of {@code input}. */
+    public static Reply ofStream(InputStream input) throws IOException {
+        CRC32C checksum = new CRC32C();
+        long length = input.transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+        return ofFile(Math.toIntExact(length), List.of((int) checksum.getValue()));
     }
 
     public static Reply ofBlocks(List<Block> blocks) {

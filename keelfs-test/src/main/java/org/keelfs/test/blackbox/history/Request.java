@@ -1,16 +1,18 @@
 package org.keelfs.test.blackbox.history;
 
 /**
- * One call of the Hadoop client.
+ * One call of a client.
  *
  * @param subject the directory of a namespace call or the file of a data call; calls on different
  *     subjects are independent
- * @param name for a namespace call, the path relative to {@code subject}
+ * @param name for a namespace call or a {@link WholeFile}, the path relative to {@code subject}
  * @param destination for a rename, the new path relative to {@code subject}
  * @param argument the permission bits, replication or {@link Content} offset, as {@link Kind} states
- * @param length the byte count of a write, or the new length of a truncate
+ * @param length the byte count of a write, or of a range, or the new length of a truncate
+ * @param blockBytes the block size of a {@link WholeFile}, otherwise 0
  */
-public record Request(Kind kind, String subject, String name, String destination, int argument, int length) {
+public record Request(
+        Kind kind, String subject, String name, String destination, int argument, int length, int blockBytes) {
     /** The part of the workload that sends a call. */
     public enum Role {
         NAMESPACE_CHANGE,
@@ -37,6 +39,7 @@ public record Request(Kind kind, String subject, String name, String destination
         REMOVE(Role.NAMESPACE_CHANGE),
         STAT(Role.NAMESPACE_READ),
         LIST(Role.NAMESPACE_READ),
+        RENEW_LEASE(Role.NAMESPACE_READ),
         /** Creates or overwrites. The argument is the replication. */
         CREATE(Role.FILE_CHANGE),
         APPEND(Role.FILE_CHANGE),
@@ -57,7 +60,19 @@ public record Request(Kind kind, String subject, String name, String destination
         /** Lists the blocks of a closed file. */
         LOCATE(Role.FILE_PROBE),
         /** A write and hsync on a stream whose lease was recovered, which must fail. */
-        FENCED_WRITE(Role.FILE_PROBE);
+        FENCED_WRITE(Role.FILE_PROBE),
+        /** Creates, writes and closes a {@link WholeFile}. The argument is the replication. */
+        PUT(Role.FILE_CHANGE),
+        /** Gives a {@link WholeFile} its final name. */
+        MOVE(Role.FILE_CHANGE),
+        GET(Role.FILE_READ),
+        GET_LENGTH(Role.FILE_READ),
+        /** A positional read. The argument is the offset. */
+        GET_RANGE(Role.FILE_READ),
+        GET_CHECKSUM(Role.FILE_READ),
+        GET_PREFIX_CHECKSUM(Role.FILE_READ),
+        /** The argument is the offset. */
+        GET_LOCATIONS(Role.FILE_READ);
 
         private final Role role;
 
@@ -72,6 +87,10 @@ public record Request(Kind kind, String subject, String name, String destination
         public boolean isNamespaceCall() {
             return role == Role.NAMESPACE_CHANGE || role == Role.NAMESPACE_READ;
         }
+    }
+
+    public Request(Kind kind, String subject, String name, String destination, int argument, int length) {
+        this(kind, subject, name, destination, argument, length, 0);
     }
 
     public static Request forFile(Kind kind, String path, int argument, int length) {

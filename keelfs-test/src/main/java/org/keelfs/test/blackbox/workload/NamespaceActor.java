@@ -34,7 +34,7 @@ final class NamespaceActor implements Actor {
     private final NamespaceDirectories directories;
     private final RandomGenerator random;
     private @Nullable Closeable createdFile;
-    private boolean wasLastCallAnswered;
+    private boolean wasLastOutcomeUnknown;
 
     NamespaceActor(RecordingClient client, NamespaceDirectories directories, RandomGenerator random) {
         this.client = client;
@@ -53,11 +53,11 @@ final class NamespaceActor implements Actor {
             }
             return;
         }
-        // A pinned client only reads while its server is a standby or down, which limits unknown outcomes.
-        boolean isChange = wasLastCallAnswered && !directory.isExhausted() && random.nextBoolean();
+        // A client sends few changes while its calls time out, which limits unknown outcomes.
+        boolean isChange = !directory.isExhausted() && random.nextInt(wasLastOutcomeUnknown ? 8 : 2) == 0;
         Outcome outcome = sendRequest(isChange ? drawChange(directory) : drawRead(directory));
-        wasLastCallAnswered = outcome == Outcome.OK || outcome == Outcome.REJECTED;
-        if (wasLastCallAnswered) {
+        wasLastOutcomeUnknown = outcome == Outcome.UNKNOWN;
+        if (outcome == Outcome.OK || outcome == Outcome.REJECTED) {
             directory.callCount().incrementAndGet();
         } else {
             if (isChange && outcome == Outcome.UNKNOWN) {
@@ -77,9 +77,10 @@ final class NamespaceActor implements Actor {
     }
 
     private Request drawRead(Directory directory) {
-        return switch (random.nextInt(3)) {
-            case 0 -> new Request(Kind.LIST, directory.path(), "", "", 0, 0);
-            case 1 -> new Request(Kind.LIST, directory.path(), drawSubdirectory(), "", 0, 0);
+        return switch (random.nextInt(10)) {
+            case 0 -> new Request(Kind.RENEW_LEASE, directory.path(), "", "", 0, 0);
+            case 1, 2, 3 -> new Request(Kind.LIST, directory.path(), "", "", 0, 0);
+            case 4, 5, 6 -> new Request(Kind.LIST, directory.path(), drawSubdirectory(), "", 0, 0);
             default -> new Request(Kind.STAT, directory.path(), drawFile(), "", 0, 0);
         };
     }
@@ -132,6 +133,11 @@ final class NamespaceActor implements Actor {
             case REMOVE -> {
                 return fileSystem.delete(path, true) ? Reply.OK : Reply.ofText(Outcome.REJECTED, "false");
             }
+            case RENEW_LEASE ->
+                fileSystem
+                        .getClient()
+                        .getNamenode()
+                        .renewLease(fileSystem.getClient().getClientName(), null);
             case STAT -> {
                 return describeEntries(fileSystem.getFileStatus(path));
             }

@@ -3,32 +3,16 @@ package org.keelfs.test.blackbox.workload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
-import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
-import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.security.UserGroupInformation;
-import org.keelfs.test.blackbox.history.HistoryClock;
-import org.keelfs.test.blackbox.history.JsonLines;
-import org.keelfs.test.blackbox.history.Operation;
 import org.keelfs.test.blackbox.history.Reply;
 import org.keelfs.test.blackbox.history.Reply.Outcome;
 import org.keelfs.test.blackbox.history.Request;
 
 /** An unmodified Hadoop client with its own connections, whose calls are appended to the history. */
 final class RecordingClient implements Closeable {
-    private static final Set<String> REJECTIONS = Set.of(
-            "java.io.FileNotFoundException",
-            "org.apache.hadoop.fs.FileAlreadyExistsException",
-            "org.apache.hadoop.hdfs.protocol.AlreadyBeingCreatedException");
-
-    /** StandbyException is absent: a server that is deposed may have sent the change to the journal. */
-    private static final Set<String> REFUSALS = Set.of(
-            "org.apache.hadoop.ipc.RetriableException",
-            "java.net.ConnectException",
-            "org.apache.hadoop.net.ConnectTimeoutException");
-
     /** The code that performs a request. */
     interface Call {
         Reply invoke(DistributedFileSystem fileSystem) throws IOException, InterruptedException;
@@ -39,31 +23,26 @@ final class RecordingClient implements Closeable {
         void invoke(DistributedFileSystem fileSystem) throws IOException, InterruptedException;
     }
 
-    private final String name;
-    private final boolean retries;
+    private final CallRecorder recorder;
     private final DistributedFileSystem fileSystem;
-    private final JsonLines<Operation> history;
 
-    private RecordingClient(
-            String name, boolean retries, URI uri, Configuration configuration, JsonLines<Operation> history)
+    private RecordingClient(CallRecorder recorder, URI uri, Configuration configuration)
             throws IOException, InterruptedException {
-        this.name = name;
-        this.retries = retries;
-        this.history = history;
+        this.recorder = recorder;
         // Hadoop shares connections per UserGroupInformation, and this overload creates a new one.
         String user = UserGroupInformation.getCurrentUser().getShortUserName();
         fileSystem = (DistributedFileSystem) FileSystem.newInstance(uri, configuration, user);
     }
 
     /** Returns a client that retries and fails over as {@code configuration} says. */
-    static RecordingClient connect(String name, Configuration configuration, JsonLines<Operation> history)
+    static RecordingClient connect(CallRecorder recorder, Configuration configuration)
             throws IOException, InterruptedException {
-        return new RecordingClient(name, true, FileSystem.getDefaultUri(configuration), configuration, history);
+        return new RecordingClient(recorder, FileSystem.getDefaultUri(configuration), configuration);
     }
 
     /** Returns a client that sends each call once, to {@code server} whether it is active or not. */
     static RecordingClient connectPinned(
-            String name, URI server, int timeoutMillis, Configuration configuration, JsonLines<Operation> history)
+            CallRecorder recorder, URI server, int timeoutMillis, Configuration configuration)
             throws IOException, InterruptedException {
         Configuration pinned = new Configuration(configuration);
         pinned.setBoolean("dfs.client.retry.policy.enabled", false);
@@ -71,11 +50,11 @@ final class RecordingClient implements Closeable {
         pinned.setInt("ipc.client.connect.max.retries.on.timeouts", 0);
         pinned.setBoolean("ipc.client.ping", false);
         pinned.setInt("ipc.client.rpc-timeout.ms", timeoutMillis);
-        return new RecordingClient(name, false, server, pinned, history);
+        return new RecordingClient(recorder, server, pinned);
     }
 
     boolean retriesCalls() {
-        return retries;
+        return recorder.retriesCalls();
     }
 
     /** Returns the client, for set-up and clean-up calls that the checkers do not model. */
@@ -84,15 +63,21 @@ final class RecordingClient implements Closeable {
     }
 
     Reply recordCall(Request request, Call call) throws InterruptedException {
-        long startMicros = HistoryClock.readMicros();
-        Reply reply;
-        try {
-            reply = call.invoke(fileSystem);
-        } catch (IOException | RuntimeException error) {
-            reply = describeFailure(error);
-        }
-        history.append(new Operation(name, startMicros, HistoryClock.readMicros(), request, reply));
-        return reply;
+        return recorder.recordCall(request, () -> call.invoke(fileSystem));
+    }
+
+    /** Records the blocks of the closed file that {@code request} names. */
+    void recordBlocks(Request request) throws InterruptedException {
+        String path = request.subject() + request.name();
+        recorder.recordCall(
+                request,
+                () -> Reply.ofBlocks(
+                        fileSystem.getClient().getLocatedBlocks(path, 0, Long.MAX_VALUE).getLocatedBlocks().stream()
+                                .map(located -> new Reply.Block(
+                                        located.getBlock().getBlockId(),
+                                        located.getBlock().getGenerationStamp(),
+                                        located.getBlockSize()))
+                                .toList()));
     }
 
     /** Returns whether the action succeeded. */
@@ -107,22 +92,5 @@ final class RecordingClient implements Closeable {
     @Override
     public void close() throws IOException {
         fileSystem.close();
-    }
-
-    private Reply describeFailure(Exception error) {
-        String className = error instanceof RemoteException remote
-                ? remote.getClassName()
-                : error.getClass().getName();
-        Outcome outcome = Outcome.UNKNOWN;
-        if (REJECTIONS.contains(className)) {
-            outcome = Outcome.REJECTED;
-        } else if (!retries
-                && REFUSALS.contains(className)
-                && !String.valueOf(error.getMessage()).contains("The call may still take effect")) {
-            outcome = Outcome.REFUSED;
-        }
-        String firstLine =
-                String.valueOf(error.getMessage()).lines().findFirst().orElse("");
-        return Reply.ofText(outcome, className + ": " + firstLine);
     }
 }

@@ -17,21 +17,30 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.io.IOUtils;
+import org.keelfs.reference.client.ClientDriver;
+import org.keelfs.reference.client.ClientKind;
+import org.keelfs.reference.client.ClientSettings;
+import org.keelfs.test.blackbox.history.ClientType;
 import org.keelfs.test.blackbox.history.JsonLines;
 import org.keelfs.test.blackbox.history.Operation;
 import org.keelfs.test.blackbox.history.Request.Kind;
+import org.keelfs.test.blackbox.history.WholeFile;
+import org.keelfs.test.blackbox.workload.WholeFileWriter.Shape;
 
-/** Runs all clients of the black-box test in this process, so that one clock orders their calls. */
+/** Drives all clients of the black-box test from this process, so that one clock orders their calls. */
 public final class Workload implements Closeable {
     private static final int NAMESPACE_CLIENT_COUNT = 6;
     private static final int WRITER_COUNT = 8;
     private static final int READER_COUNT = 6;
+    private static final int READERS_PER_CLIENT_KIND = 2;
     private static final int FINAL_READ_THREAD_COUNT = 8;
+    private static final Duration LARGE_FILE_THINK_TIME = Duration.ofSeconds(20);
     private static final Duration STOP_TIMEOUT = Duration.ofMinutes(5);
 
     /**
@@ -39,6 +48,16 @@ public final class Workload implements Closeable {
      * wrong only if its call started after the successor's changes, which needs a timeout below the pause.
      */
     private static final List<Integer> PINNED_TIMEOUTS_MILLIS = List.of(400, 500, 600, 700, 5000);
+
+    private static final int WAITING_TIMEOUT_MILLIS = 40_000;
+    private static final int THREADS_PER_WAITING_CLIENT = 3;
+
+    /** The cluster's {@code client.replication}, which the Go and Rust clients use. */
+    private static final short DEFAULT_REPLICATION = 3;
+
+    private interface ClientFactory {
+        WholeFileClient createClient() throws IOException, InterruptedException;
+    }
 
     private final Configuration configuration;
     private final JsonLines<Operation> history;
@@ -49,6 +68,10 @@ public final class Workload implements Closeable {
     private final List<Future<?>> actorResults = new ArrayList<>();
     private final NamespaceDirectories directories;
     private final DataFiles files;
+    private final WholeFiles smallFiles;
+    private final WholeFiles largeFiles;
+    private final List<ClientDriver> drivers = new ArrayList<>();
+    private int clientCount;
     private volatile boolean isStopping;
 
     /**
@@ -69,11 +92,13 @@ public final class Workload implements Closeable {
         }
         directories = new NamespaceDirectories(fileSystem, rootPath + "/namespace");
         files = new DataFiles(rootPath + "/data");
+        smallFiles = new WholeFiles(rootPath + "/small");
+        largeFiles = new WholeFiles(rootPath + "/large");
     }
 
     /** Starts the clients, whose new files have replication 3. */
     public void startClients(Duration maxThinkTime) throws IOException, InterruptedException {
-        startClients(maxThinkTime, List.of((short) 3));
+        startClients(maxThinkTime, List.of(DEFAULT_REPLICATION));
     }
 
     /** Starts the clients. Each pauses for up to {@code maxThinkTime}, and the writers take {@code replications} in turn. */
@@ -83,9 +108,10 @@ public final class Workload implements Closeable {
         }
         for (URI server : listMetadataServers()) {
             for (int timeoutMillis : PINNED_TIMEOUTS_MILLIS) {
-                clients.add(RecordingClient.connectPinned(
-                        "pinned-" + clients.size(), server, timeoutMillis, configuration, history));
-                startActor(new NamespaceActor(clients.getLast(), directories, random.split()), maxThinkTime);
+                startActor(
+                        new NamespaceActor(
+                                connectPinned(ClientType.PINNED, server, timeoutMillis), directories, random.split()),
+                        maxThinkTime);
             }
         }
         for (int index = 0; index < WRITER_COUNT; index++) {
@@ -101,6 +127,80 @@ public final class Workload implements Closeable {
         }
         for (int index = 0; index < READER_COUNT; index++) {
             startActor(new ReaderActor(connectClient("reader"), files, random.split()), maxThinkTime);
+        }
+    }
+
+    /**
+     * Adds the clients that wait for held calls, Hadoop's client with its defaults, the Go and Rust clients, and the
+     * writers and readers of whole files.
+     *
+     * @param settings the generated client configuration, with its variables unexpanded
+     * @param driverDirectory receives the files of the Go and Rust clients' processes
+     */
+    public void startMixedClients(LoadParameters load, Map<String, String> settings, Path driverDirectory)
+            throws IOException, InterruptedException {
+        Duration thinkTime = load.maxThinkTime();
+        for (URI server : listMetadataServers()) {
+            RecordingClient client = connectPinned(ClientType.WAITING, server, WAITING_TIMEOUT_MILLIS);
+            for (int index = 0; index < THREADS_PER_WAITING_CLIENT; index++) {
+                startActor(new NamespaceActor(client, directories, random.split()), thinkTime.multipliedBy(4));
+            }
+        }
+        Configuration defaults = new Configuration();
+        ClientSettings.selectAddressSettings(settings).forEach(defaults::set);
+        String defaultsPrefix = ClientType.DEFAULTS.getPrefix();
+        startActor(
+                new WriterActor(
+                        connectClient(defaultsPrefix + "writer", defaults),
+                        connectClient("recovery"),
+                        files,
+                        DEFAULT_REPLICATION,
+                        random.split()),
+                thinkTime.multipliedBy(4));
+        startActor(
+                new ReaderActor(connectClient(defaultsPrefix + "reader", defaults), files, random.split()),
+                thinkTime.multipliedBy(4));
+
+        Configuration compositeCrc = new Configuration(configuration);
+        compositeCrc.set("dfs.checksum.combine.mode", "COMPOSITE_CRC");
+        startWholeFileActors(
+                () -> new HadoopFileClient(connectClient("md5")),
+                Shape.MANY_BLOCKS,
+                load.replications().getFirst(),
+                load);
+        startWholeFileActors(
+                () -> new HadoopFileClient(connectClient("composite", compositeCrc)),
+                Shape.MANY_BLOCKS,
+                load.replications().getLast(),
+                load);
+        startWholeFileActors(
+                () -> new HadoopFileClient(connectClient(defaultsPrefix + "md5", defaults)),
+                Shape.MANY_BLOCKS,
+                DEFAULT_REPLICATION,
+                load);
+        for (ClientKind kind : List.of(ClientKind.GO, ClientKind.RUST, ClientKind.RUST_GENERATED)) {
+            ClientDriver driver = kind.startDriver(
+                    settings, System.getProperty("user.name"), driverDirectory.resolve(kind.toString()));
+            drivers.add(driver);
+            startWholeFileActors(
+                    () -> new DriverFileClient(driver, createRecorder(kind.toString())),
+                    Shape.ONE_BLOCK,
+                    DEFAULT_REPLICATION,
+                    load);
+        }
+        if (load.hasLargeFiles()) {
+            for (Shape shape : List.of(Shape.THOUSAND_BLOCKS, Shape.LARGE_BLOCKS)) {
+                RecordingClient client = connectClient("large");
+                startActor(
+                        new WholeFileWriter(
+                                new HadoopFileClient(client),
+                                client,
+                                largeFiles,
+                                shape,
+                                DEFAULT_REPLICATION,
+                                random.split()),
+                        LARGE_FILE_THINK_TIME);
+            }
         }
     }
 
@@ -120,6 +220,12 @@ public final class Workload implements Closeable {
             awaitResults(files.getAllPaths().stream()
                     .map(path -> readers.submit(() -> reader.readFile(Kind.FINAL_READ, path)))
                     .toList());
+            WholeFileClient wholeFileClient = new HadoopFileClient(client);
+            awaitResults(Stream.concat(smallFiles.getAllFiles().stream(), largeFiles.getAllFiles().stream())
+                    .flatMap(file -> Stream.of(WholeFile.STAGING_NAME, WholeFile.FINAL_NAME)
+                            .map(name -> file.createRequest(Kind.FINAL_READ, name, 0, file.length())))
+                    .map(request -> readers.submit(() -> wholeFileClient.recordCall(request)))
+                    .toList());
         }
     }
 
@@ -128,6 +234,7 @@ public final class Workload implements Closeable {
         isStopping = true;
         threads.shutdownNow();
         clients.forEach(IOUtils::closeStream);
+        drivers.forEach(IOUtils::closeStream);
         history.close();
     }
 
@@ -139,9 +246,46 @@ public final class Workload implements Closeable {
                 .toList();
     }
 
+    private void startWholeFileActors(ClientFactory factory, Shape shape, short replication, LoadParameters load)
+            throws IOException, InterruptedException {
+        startActor(
+                new WholeFileWriter(
+                        factory.createClient(),
+                        connectClient("locator"),
+                        smallFiles,
+                        shape,
+                        replication,
+                        random.split()),
+                load.maxThinkTime().multipliedBy(shape == Shape.ONE_BLOCK ? 10 : 40));
+        for (int index = 0; index < READERS_PER_CLIENT_KIND; index++) {
+            startActor(
+                    new WholeFileReader(factory.createClient(), smallFiles, random.split()),
+                    load.maxThinkTime().multipliedBy(10));
+        }
+        if (load.hasLargeFiles()) {
+            startActor(new WholeFileReader(factory.createClient(), largeFiles, random.split()), LARGE_FILE_THINK_TIME);
+        }
+    }
+
     private RecordingClient connectClient(String role) throws IOException, InterruptedException {
-        clients.add(RecordingClient.connect(role + "-" + clients.size(), configuration, history));
+        return connectClient(role, configuration);
+    }
+
+    private RecordingClient connectClient(String role, Configuration clientConfiguration)
+            throws IOException, InterruptedException {
+        clients.add(RecordingClient.connect(createRecorder(role), clientConfiguration));
         return clients.getLast();
+    }
+
+    private RecordingClient connectPinned(ClientType type, URI server, int timeoutMillis)
+            throws IOException, InterruptedException {
+        clients.add(RecordingClient.connectPinned(
+                createRecorder(type.getPrefix() + server.getAuthority()), server, timeoutMillis, configuration));
+        return clients.getLast();
+    }
+
+    private CallRecorder createRecorder(String role) {
+        return new CallRecorder(role + "-" + clientCount++, history);
     }
 
     private void startActor(Actor actor, Duration maxThinkTime) {

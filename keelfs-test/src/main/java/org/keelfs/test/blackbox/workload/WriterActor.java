@@ -197,15 +197,7 @@ final class WriterActor implements Actor {
     }
 
     private void locateBlocks() throws InterruptedException {
-        client.recordCall(
-                Request.forFile(Kind.LOCATE, path),
-                fileSystem -> Reply.ofBlocks(
-                        fileSystem.getClient().getLocatedBlocks(path, 0, Long.MAX_VALUE).getLocatedBlocks().stream()
-                                .map(located -> new Reply.Block(
-                                        located.getBlock().getBlockId(),
-                                        located.getBlock().getGenerationStamp(),
-                                        located.getBlockSize()))
-                                .toList()));
+        client.recordBlocks(Request.forFile(Kind.LOCATE, path));
     }
 
     private void moveToNewPath() {

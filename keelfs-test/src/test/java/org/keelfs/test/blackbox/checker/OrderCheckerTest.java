@@ -8,6 +8,7 @@ import static org.keelfs.test.blackbox.checker.Findings.Promise.DELETES_ARE_JUST
 import static org.keelfs.test.blackbox.checker.Findings.Promise.REPAIR_IS_ON_TIME;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +102,41 @@ class OrderCheckerTest {
         run.addFault(10, 100, Fault.Kind.KILL, "storage-0");
         addCopy(41, 3);
         assertThat(run.findViolatedPromises()).containsExactly(REPAIR_IS_ON_TIME);
+    }
+
+    /** Sixteen small replicas count as 4 MiB, which the one remaining node of the rack copies in 1.25 × 4 s. */
+    @ParameterizedTest
+    @CsvSource({"45, false", "46, true"})
+    void countsEachMissingReplicaAsAtLeast256KiB(int copyTime, boolean isLate) {
+        List<Reply.Block> blocks = LongStream.rangeClosed(2, 16)
+                .mapToObj(id -> new Reply.Block(id, 1, 9))
+                .toList();
+        run.addCall(1, Request.forFile(Kind.CREATE, "/small", 3, 0), Reply.OK);
+        run.addCall(2, Request.forFile(Kind.CLOSE, "/small"), Reply.OK);
+        run.addCall(3, Request.forFile(Kind.LOCATE, "/small"), Reply.ofBlocks(blocks));
+        for (Reply.Block block : blocks) {
+            for (int node = 0; node < 4; node++) {
+                run.addLogLine(
+                        node < 3 ? 2 : 31,
+                        node,
+                        "REPLICA",
+                        "block=" + block.id() + " generation=1 length=9 state=finalized");
+            }
+        }
+        run.addFault(10, 100, Fault.Kind.KILL, "storage-0");
+        addCopy(copyTime, 3);
+        assertThat(run.findViolatedPromises().contains(REPAIR_IS_ON_TIME)).isEqualTo(isLate);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"15, 0,", "15, 1, DELETES_ARE_JUSTIFIED", "25, 0, COPIES_ARE_JUSTIFIED"})
+    void acceptsOnlyMovesThatKeepTheRacksWhileTheBalancerRuns(
+            int copyTime, int sourceNode, @Nullable Promise expected) {
+        run.addFault(10, 20, Fault.Kind.BALANCING);
+        addCopy(copyTime, 3);
+        addDelete(copyTime + 1, sourceNode, GENERATION);
+        assertThat(run.findViolatedPromises())
+                .containsExactlyElementsOf(Stream.ofNullable(expected).toList());
     }
 
     @Test

@@ -19,7 +19,11 @@ final class ScriptedRun {
     private final List<StorageEvent> events = new ArrayList<>();
 
     void addCall(int start, int end, Request request, Reply reply) {
-        history.add(new Operation("client", start * SECOND_MICROS, end * SECOND_MICROS, request, reply));
+        addCall("client", start, end, request, reply);
+    }
+
+    void addCall(String client, int start, int end, Request request, Reply reply) {
+        history.add(new Operation(client, start * SECOND_MICROS, end * SECOND_MICROS, request, reply));
     }
 
     /** Adds a call that starts at {@code time} and ends before the next second. */
