@@ -1,9 +1,14 @@
 package org.keelfs.cli.gateway;
 
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.hadoop.fs.permission.FsCreateModes;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.eclipse.jetty.server.Request;
 
@@ -44,10 +49,27 @@ final class QueryParameters {
     }
 
     FsPermission getPermission(String defaultMode) {
-        return new FsPermission(Short.parseShort(
-                findMatch("permission", "0*1?[0-7]{1,3}", "an octal mode up to 1777")
-                        .orElse(defaultMode),
-                8));
+        return findMode("permission").orElseGet(() -> parseMode(defaultMode));
+    }
+
+    /** Adds the mode before the client's umask, which applies below a default ACL. */
+    FsPermission getCreatePermission(String defaultMode) {
+        FsPermission masked = getPermission(defaultMode);
+        return FsCreateModes.create(masked, findMode("unmaskedpermission").orElse(masked));
+    }
+
+    <E extends Enum<E>> EnumSet<E> getFlags(String name, String defaultFlags, Class<E> type) {
+        return Arrays.stream(findText(name).orElse(defaultFlags).split(","))
+                .map(flag -> Enum.valueOf(type, flag.strip().toUpperCase(Locale.ROOT)))
+                .collect(Collectors.toCollection(() -> EnumSet.noneOf(type)));
+    }
+
+    private Optional<FsPermission> findMode(String name) {
+        return findMatch(name, "0*1?[0-7]{1,3}", "an octal mode up to 1777").map(QueryParameters::parseMode);
+    }
+
+    private static FsPermission parseMode(String octalDigits) {
+        return new FsPermission(Short.parseShort(octalDigits, 8));
     }
 
     Optional<String> findMatch(String name, String pattern, String expected) {

@@ -2,7 +2,9 @@ package org.keelfs.cli.gateway;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.EnumSet;
 import java.util.UUID;
+import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
@@ -25,20 +27,22 @@ final class Uploads {
         Path path = exchange.path();
         checkTarget(exchange);
         Path temporaryPath = new Path(path.getParent(), "." + UUID.randomUUID() + "._COPYING_");
-        OutputStream output = fileSystem.create(
-                temporaryPath,
-                parameters.getPermission("644"),
-                false,
-                BUFFER_BYTES,
-                parameters.getReplication(fileSystem.getDefaultReplication()),
-                parameters.getLong("blocksize", fileSystem.getDefaultBlockSize()),
-                null);
+        OutputStream output = fileSystem
+                .getClient()
+                .create(
+                        temporaryPath.toString(),
+                        parameters.getCreatePermission("644"),
+                        EnumSet.of(CreateFlag.CREATE),
+                        parameters.findText("createparent").isEmpty() || parameters.getBoolean("createparent"),
+                        parameters.getReplication(fileSystem.getDefaultReplication()),
+                        parameters.getLong("blocksize", fileSystem.getDefaultBlockSize()),
+                        null,
+                        BUFFER_BYTES,
+                        null);
         try {
             copyBody(exchange, output);
             fileSystem.rename(
-                    temporaryPath,
-                    path,
-                    parameters.getBoolean("overwrite") ? Options.Rename.OVERWRITE : Options.Rename.NONE);
+                    temporaryPath, path, allowsOverwrite(parameters) ? Options.Rename.OVERWRITE : Options.Rename.NONE);
         } catch (IOException | RuntimeException e) {
             fileSystem.delete(temporaryPath, false);
             throw e;
@@ -51,7 +55,7 @@ final class Uploads {
         HdfsFileStatus existing =
                 exchange.fileSystem().getClient().getFileInfo(exchange.path().toString());
         if (existing != null) {
-            if (existing.isDirectory() || !exchange.parameters().getBoolean("overwrite")) {
+            if (existing.isDirectory() || !allowsOverwrite(exchange.parameters())) {
                 throw new FileAlreadyExistsException(exchange.path() + " already exists");
             }
             exchange.fileSystem().access(exchange.path(), FsAction.WRITE);
@@ -60,6 +64,12 @@ final class Uploads {
 
     static void appendToFile(Exchange exchange) throws IOException {
         copyBody(exchange, exchange.fileSystem().append(exchange.path()));
+    }
+
+    /** Hadoop's {@code createNonRecursive} sends {@code createflag} instead of {@code overwrite}. */
+    private static boolean allowsOverwrite(QueryParameters parameters) {
+        return parameters.getBoolean("overwrite")
+                || parameters.getFlags("createflag", "CREATE", CreateFlag.class).contains(CreateFlag.OVERWRITE);
     }
 
     private static void copyBody(Exchange exchange, OutputStream output) throws IOException {

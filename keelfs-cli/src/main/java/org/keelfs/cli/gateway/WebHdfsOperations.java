@@ -5,11 +5,8 @@ import static org.keelfs.cli.gateway.JsonResponses.sendValue;
 import com.google.gson.Gson;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
-import java.util.stream.Collectors;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.XAttrCodec;
@@ -128,7 +125,7 @@ final class WebHdfsOperations {
             case "PUT CREATE" -> Uploads.createFile(exchange);
             case "POST APPEND" -> Uploads.appendToFile(exchange);
             case "PUT MKDIRS" ->
-                sendValue(response, "boolean", fileSystem.mkdirs(path, parameters.getPermission("755")));
+                sendValue(response, "boolean", fileSystem.mkdirs(path, parameters.getCreatePermission("755")));
             case "PUT RENAME" -> renamePath(exchange);
             case "DELETE DELETE" ->
                 sendValue(response, "boolean", fileSystem.delete(path, parameters.getBoolean("recursive")));
@@ -171,15 +168,16 @@ final class WebHdfsOperations {
 
     private static void renamePath(Exchange exchange) throws IOException {
         Path destination = parsePath(exchange.parameters().requireText("destination"));
-        Optional<String> options = exchange.parameters().findText("renameoptions");
-        if (options.isEmpty()) {
+        if (exchange.parameters().findText("renameoptions").isEmpty()) {
             sendValue(exchange.response(), "boolean", exchange.fileSystem().rename(exchange.path(), destination));
         } else {
             exchange.fileSystem()
                     .rename(
                             exchange.path(),
                             destination,
-                            parseFlags(options.get(), Options.Rename.class).toArray(Options.Rename[]::new));
+                            exchange.parameters()
+                                    .getFlags("renameoptions", "NONE", Options.Rename.class)
+                                    .toArray(Options.Rename[]::new));
         }
     }
 
@@ -191,13 +189,7 @@ final class WebHdfsOperations {
                         parameters.requireText("xattr.name"),
                         XAttrCodec.decodeValue(
                                 parameters.findText("xattr.value").orElse(null)),
-                        parseFlags(parameters.findText("flag").orElse("CREATE,REPLACE"), XAttrSetFlag.class));
-    }
-
-    private static <E extends Enum<E>> EnumSet<E> parseFlags(String text, Class<E> type) {
-        return Arrays.stream(text.split(","))
-                .map(name -> Enum.valueOf(type, name.strip().toUpperCase(Locale.ROOT)))
-                .collect(Collectors.toCollection(() -> EnumSet.noneOf(type)));
+                        parameters.getFlags("flag", "CREATE,REPLACE", XAttrSetFlag.class));
     }
 
     /** Returns an absolute path, in which no character has a URI's meaning. */

@@ -136,6 +136,35 @@ class HttpGatewayIT {
     }
 
     @Test
+    void nonRecursiveCreateNeedsItsParentAndCanOverwrite() throws IOException {
+        Path file = new Path("/user/ana/non-recursive/file");
+        assertThatThrownBy(() -> webHdfs.createNonRecursive(file, true, 4096, (short) 3, 1 << 20, null)
+                        .close())
+                .isInstanceOf(FileNotFoundException.class);
+        assertThat(hdfs.exists(file.getParent())).isFalse();
+
+        webHdfs.create(file).close();
+        try (OutputStream output = webHdfs.createNonRecursive(file, true, 4096, (short) 3, 1 << 20, null)) {
+            output.write(1);
+        }
+        assertThat(hdfs.getFileStatus(file).getLen()).isOne();
+    }
+
+    @Test
+    void defaultAclReplacesTheClientsUmask() throws IOException {
+        Path parent = new Path("/user/ana/inheriting");
+        webHdfs.mkdirs(parent);
+        webHdfs.modifyAclEntries(parent, AclEntry.parseAclSpec("default:user:ben:rwx", true));
+
+        webHdfs.create(new Path(parent, "file")).close();
+        webHdfs.mkdirs(new Path(parent, "directory"));
+
+        assertThat(hdfs.listStatus(parent))
+                .extracting(status -> status.getPermission().toString())
+                .containsExactly("rwxrwxr-x", "rw-rw-r--");
+    }
+
+    @Test
     void auditsChangesReadsAndDenials() throws Exception {
         webHdfs.mkdirs(new Path("/user/ana/audited"));
         webHdfs.listStatus(new Path("/user/ana/audited"));
