@@ -158,6 +158,12 @@ hidden byte commit_length;
         (LAST_EPOCH(N.log) == LAST_EPOCH(S.log) && N.log.length > S.log.length))
 #endif
 
+#ifdef BUG_COUNT_EVERY_LATE_PROMISE
+#define LATE_PROMISE_COUNTS true
+#else
+#define LATE_PROMISE_COUNTS (!NODE_IS_MORE_RECENT)
+#endif
+
 #ifdef BUG_ADMIT_WITHOUT_ROUND
 #define EPOCH_IS_CONFIRMED true
 #else
@@ -283,9 +289,9 @@ end:
         skip
     }
     #ifdef OLD_DISK
-    :: d_step { /* Election.promisedLate: the node's log is not compared, and it is not asked to confirm. */
+    :: d_step { /* Election.promisedLate: the node's log is not adopted, and it is not asked to confirm. */
         S.phase == CONFIRMING && !S.epoch_recorded && IS_VOTING(n) && GRANTS_EPOCH &&
-        (S.connections | BIT(n)) == ALL_NODES ->
+        (S.connections | BIT(n)) == ALL_NODES && LATE_PROMISE_COUNTS ->
         N.promised = S.epoch; S.epoch_recorded = 1
     }
 #endif

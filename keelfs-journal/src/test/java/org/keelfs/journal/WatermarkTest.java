@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,7 @@ import org.keelfs.journal.client.JournalStatus.NodeStatus;
 import org.keelfs.journal.client.WatermarkWaiver;
 import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.sim.SimulatedDisk;
+import org.keelfs.sim.SimulatedNetwork;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
 
@@ -57,6 +59,42 @@ class WatermarkTest {
 
         cluster.startJournalNode(2);
         assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+    /**
+     * journal-2 acknowledges a record of epoch 1, and promises epoch 2 only after that has been won without the record. If
+     * journal-0 then forgets its promise, only the winner's watermark keeps it from completing the record's majority.
+     */
+    @Test
+    void latePromiseWithLongerLogDoesNotReplaceTheWatermark() {
+        SimulatedNetwork links = simulation.getNetwork();
+        List<SimulatedNode> journalNodes = cluster.journalMachines;
+        SimulatedNode oldWriter = cluster.serverMachines.get(0);
+        SimulatedNode candidate = cluster.serverMachines.get(1);
+        cluster.runPastTimeouts();
+        SimulatedDisk.Snapshot oldDisk = journalNodes.get(0).getDisk().createSnapshot();
+        links.partition(List.of(oldWriter), journalNodes.subList(0, 2));
+        CompletableFuture<Long> oldWrite = cluster.startWrite(cluster.getServer(0));
+        simulation.runFor(Duration.ofMillis(20));
+        links.isolate(oldWriter);
+        journalNodes.get(2).setWorkerDelay(Duration.ofMillis(100), Duration.ofMillis(101));
+        candidate.pause();
+        simulation.runFor(Duration.ofMillis(350));
+        candidate.setWorkerDelay(Duration.ofHours(1), Duration.ofHours(2));
+        candidate.resume();
+        boolean elected = simulation.tryRunUntil(cluster.getServer(1)::isActive, Duration.ofMillis(800));
+
+        candidate.losePower();
+        candidate.setWorkerDelay(Duration.ZERO, Duration.ofMillis(1));
+        journalNodes.get(0).losePower();
+        journalNodes.get(0).getDisk().restore(oldDisk);
+        links.heal();
+        links.partition(List.of(oldWriter, candidate, journalNodes.get(0)), journalNodes.subList(1, 3));
+        cluster.startStoppedNodes();
+        cluster.runPastTimeouts();
+
+        assertThat(oldWrite).isCompleted();
+        assertThat(elected).as("epoch 2 was won without the committed record").isFalse();
     }
 
     @Test

@@ -19,7 +19,8 @@ import org.keelfs.journal.protocol.Ticks;
  * <p>A majority promises the epoch, and then confirms it on the same connections. Without the confirmation, a node could
  * promise, lose its disk and be readmitted by the old writer before the rest of the majority had promised.
  *
- * <p>Unless every node has promised, the epoch is won only once the server's watermark covers it.
+ * <p>Unless every node has promised and none has a log beyond the adopted one, the epoch is won only once
+ * the server's watermark covers it.
  */
 final class Election {
     enum Phase {
@@ -131,7 +132,9 @@ final class Election {
         } else if (phase == Phase.PREPARING) {
             promised.set(index);
             bestPosition = Positions.max(bestPosition, promise.getLast());
-        } else {
+        } else if (!Positions.isBefore(bestPosition, promise.getLast())) {
+            // A longer log has acknowledged records that are not adopted, and one old disk could complete their
+            // majority.
             promisedLate.set(index);
         }
         updatePhase();

@@ -1,5 +1,6 @@
 package org.keelfs.journal.client;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -21,12 +22,18 @@ final class HandoverPolicy {
     private static final int MAX_BACKOFF_TICK_COUNT = 1280;
     private static final int BACKOFF_FACTOR = 4;
 
+    private final Duration tickInterval;
+
     /** The ticks since the election, or since a deficit last outlasted its confirmation time. */
     private long stableTickCount;
 
     private boolean onProbation;
     private long deficitTickCount;
     private int backoffTickCount = MIN_BACKOFF_TICK_COUNT;
+
+    HandoverPolicy(Duration tickInterval) {
+        this.tickInterval = tickInterval;
+    }
 
     /** Returns the best of {@code peers} that does better than {@code health} in something and worse in nothing. */
     static Optional<Successor> findSuccessor(ServerHealth health, List<ServerHealth> peers) {
@@ -59,7 +66,7 @@ final class HandoverPolicy {
     }
 
     boolean isHandoverDue(ServerHealth health, Successor successor) {
-        int requiredTickCount = getConfirmationTickCount(health);
+        long requiredTickCount = getConfirmationTickCount(health);
         if (onProbation || successor.health().getRank() < Readiness.READY.getRank()) {
             requiredTickCount += backoffTickCount;
         }
@@ -72,8 +79,11 @@ final class HandoverPolicy {
         }
     }
 
-    /** The watchdog has already waited for a stuck thread. */
-    private static int getConfirmationTickCount(ServerHealth health) {
-        return Impairments.isStuck(health) ? 0 : CONFIRMATION_TICK_COUNT;
+    /** The watchdog has already waited for a stuck thread. That a peer has an equally slow link takes a round trip to arrive. */
+    private long getConfirmationTickCount(ServerHealth health) {
+        return Impairments.isStuck(health)
+                ? 0
+                : CONFIRMATION_TICK_COUNT
+                        + Duration.ofMillis(health.getJournalRoundTripMillis()).dividedBy(tickInterval);
     }
 }

@@ -51,7 +51,7 @@ final class RoleMachine {
     private final Tailer tailer;
     private final CandidacyPolicy candidacy;
     private final HealthExchange health;
-    private final HandoverPolicy handover = new HandoverPolicy();
+    private final HandoverPolicy handover;
     private Role role = new Inactive();
     private int featureVersion = FeatureVersion.V1;
     private Readiness readiness = Readiness.NOT_ELIGIBLE;
@@ -81,6 +81,7 @@ final class RoleMachine {
         reader = new LogReader(links);
         tailer = new Tailer(reader, listener, this::advanceRole, this::handleTailingFailure);
         candidacy = new CandidacyPolicy(links, serverIndex, runtime.createRandom());
+        handover = new HandoverPolicy(Ticks.getInterval(configuration));
         health = new HealthExchange(runtime.getClock(), links, serverIndex);
         status = createStatus();
     }

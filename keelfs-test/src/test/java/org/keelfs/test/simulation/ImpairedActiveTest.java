@@ -106,6 +106,18 @@ class ImpairedActiveTest {
         assertThat(cluster.getStatus().getImpairment()).startsWith("a round trip to the journal takes 40");
     }
 
+    @Test
+    void staysActiveWhenBothServersAreDelayedAtOnce() {
+        // The journal nodes do not count the gap in the heartbeats while they are paused.
+        cluster.nodes.journalMachines.forEach(SimulatedNode::pause);
+        servers.forEach(server -> server.setSendDelay(Duration.ofMillis(420)));
+        simulation.runFor(Duration.ofMillis(350));
+        cluster.nodes.journalMachines.forEach(SimulatedNode::resume);
+        cluster.runSeconds(30);
+
+        assertThat(countElections()).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"apply", "reply", "journal-client"})
     void handsOverWhenThreadIsStuck(String loopName) {
