@@ -17,8 +17,10 @@ import picocli.CommandLine.Spec;
         description =
                 "Runs Hadoop's file system shell against the cluster, for example: fs --dir D -put local /remote. '-help' lists its commands.")
 final class FsCommand implements Callable<Integer> {
-    /** About 30 s: a person at a terminal should see why a call is refused sooner than a batch job needs to. */
-    private static final int MAX_ATTEMPTS = 600;
+    /** About 30 s, or 60 s if a router holds each attempt: a person at a terminal should see why a call is refused sooner than a batch job needs to. */
+    private static final int MAX_ATTEMPTS = 150;
+
+    private static final int MAX_SLEEP_MILLIS = 200;
 
     @Mixin
     private ClusterOptions cluster;
@@ -41,6 +43,7 @@ final class FsCommand implements Callable<Integer> {
                 ClientConfiguration.createHadoopConfiguration(cluster.loadConfiguration());
         configuration.setInt("dfs.client.failover.max.attempts", MAX_ATTEMPTS);
         configuration.setInt("dfs.client.retry.max.attempts", MAX_ATTEMPTS);
+        configuration.setInt("dfs.client.failover.sleep.max.millis", MAX_SLEEP_MILLIS);
         FsShell shell = new FsShell(configuration);
         try {
             int exitCode = org.apache.hadoop.util.ToolRunner.run(shell, arguments);

@@ -127,7 +127,7 @@ final class CallForwarder {
     void handlePing(Session session) {
         RoutedCall newest = null;
         for (RoutedCall call : session.callsById.values()) {
-            if (!call.detached && call.retryCount >= 0) {
+            if (!call.detached && call.isRetriedByClient()) {
                 newest = call;
             }
         }

@@ -10,12 +10,15 @@ final class RoutedCall {
         /** It may be repeated under any identity. */
         QUERY,
         CHANGE,
+        /** An action of {@code dfsadmin}, which retries nothing. */
+        ADMIN,
         /** It asks about the server at the address that the client used, as {@code haadmin} does. */
         SERVER_STATUS;
 
         static Kind ofMethod(String name) {
             return switch (name) {
                 case "getServiceStatus", "getHAServiceState", "monitorHealth" -> SERVER_STATUS;
+                case "saveNamespace", "setSafeMode", "refreshUserToGroupsMappings" -> ADMIN;
                 default -> RpcCall.isQuery(name) ? QUERY : CHANGE;
             };
         }
@@ -59,6 +62,11 @@ final class RoutedCall {
         this.retryCount = retryCount;
         this.kind = kind;
         this.request = request;
+    }
+
+    /** Returns whether a Java client that pings will retry the call after a retryable error. */
+    boolean isRetriedByClient() {
+        return retryCount >= 0 && (kind == Kind.QUERY || kind == Kind.CHANGE);
     }
 
     boolean isInFlight() {

@@ -184,6 +184,15 @@ class CallForwarderTest {
     }
 
     @Test
+    void ignoresPingOfAdminTool() {
+        addCall(1, 0, Kind.ofMethod("saveNamespace"));
+
+        forwarder.handlePing(session);
+
+        assertThat(refusals).isEmpty();
+    }
+
+    @Test
     void sendsStatusCallToOwnServer() {
         announceRole(0, Role.STANDBY);
         announceActive(1, 2, SafeModePhase.OFF);
