@@ -223,6 +223,8 @@
             <argLine>${test.jvm.options}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
+            <!-- One test class, with its cluster, for every ten cores. -->
+            <forkCount>0.1C</forkCount>
           </configuration>
           <executions>
             <execution>

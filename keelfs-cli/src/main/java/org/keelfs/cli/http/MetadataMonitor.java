@@ -13,6 +13,7 @@ import org.keelfs.cli.support.StatusText;
 import org.keelfs.hdfs.rpc.RpcStatistics;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.AdminService;
+import org.keelfs.metadata.admin.Blockers;
 import org.keelfs.metadata.admin.proto.Blocker;
 import org.keelfs.metadata.admin.proto.JournalNodeHealth;
 import org.keelfs.metadata.admin.proto.RepairProgress;
@@ -105,7 +106,13 @@ public final class MetadataMonitor implements NodeMonitor {
                         "blocked",
                         "A condition that stops service until an operator acts.",
                         "condition",
-                        status.getBlockersList().stream().collect(Collectors.toMap(Blocker::getName, _ -> 1)))
+                        Blockers.NAMES.stream()
+                                .collect(Collectors.toMap(
+                                        name -> name,
+                                        name -> status.getBlockersList().stream()
+                                                .map(Blocker::getName)
+                                                .filter(name::equals)
+                                                .count())))
                 .addGauge("inodes", "Files and directories.", status.getInodeCount())
                 .addGauge("open_files", "Files that are open for writing.", status.getOpenFileCount())
                 .addGauge("rpc_connections", "Open Hadoop RPC connections.", rpc.connectionCount())

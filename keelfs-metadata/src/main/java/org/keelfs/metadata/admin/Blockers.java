@@ -10,6 +10,12 @@ import org.keelfs.metadata.safemode.SafeModeStatus;
 
 /** Recognizes the conditions that stop service until an operator acts, and states each one's cause and remedy. */
 public final class Blockers {
+    private static final String UNLOADABLE_CHECKPOINTS = "unloadable_checkpoints";
+    private static final String UNVERIFIED_JOURNAL = "unverified_journal";
+    private static final String FOREIGN_NAMESPACE = "foreign_namespace";
+
+    public static final List<String> NAMES = List.of(UNLOADABLE_CHECKPOINTS, UNVERIFIED_JOURNAL, FOREIGN_NAMESPACE);
+
     private Blockers() {}
 
     /** {@code loadFailure} is why no checkpoint could be loaded, if so. */
@@ -25,7 +31,7 @@ public final class Blockers {
 
     private static Blocker describeLoadFailure(String failure) {
         return createBlocker(
-                "unloadable_checkpoints",
+                UNLOADABLE_CHECKPOINTS,
                 "No checkpoint can be loaded, and the edit log does not reach back to its first record (" + failure
                         + ").",
                 "If another server is active, keep it running and run 'keelfs admin checkpoint'. Otherwise start every journal node; if none has an intact copy, use 'keelfs backup restore'.");
@@ -41,7 +47,7 @@ public final class Blockers {
         }
         return Optional.of(
                 createBlocker(
-                        "unverified_journal",
+                        UNVERIFIED_JOURNAL,
                         "No server can be elected: " + String.join(", ", unverified)
                                 + " restarted, and cannot rule out an old disk while " + String.join(", ", unreachable)
                                 + " and a metadata server are both missing.",
@@ -54,7 +60,7 @@ public final class Blockers {
         }
         return Optional.of(
                 createBlocker(
-                        "foreign_namespace",
+                        FOREIGN_NAMESPACE,
                         "This namespace is newly formatted, but " + safeMode.foreignNodeCount()
                                 + " storage nodes hold the blocks of another, and are refused.",
                         "Start the journal nodes on their original directories, or use 'keelfs backup restore'. If the new namespace is intended, give those storage nodes new volumes, or run 'keelfs admin safemode leave'."));
