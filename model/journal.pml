@@ -288,7 +288,7 @@ end:
         fi;
         skip
     }
-    #ifdef OLD_DISK
+#ifdef OLD_DISK
     :: d_step { /* Election.promisedLate: the node's log is not adopted, and it is not asked to confirm. */
         S.phase == CONFIRMING && !S.epoch_recorded && IS_VOTING(n) && GRANTS_EPOCH &&
         (S.connections | BIT(n)) == ALL_NODES && LATE_PROMISE_COUNTS ->
@@ -320,6 +320,15 @@ end:
         fi;
         skip
     }
+#ifdef BUG_ADMIT_AFTER_PROMISE
+    :: d_step { S.phase == PREPARING && HAS(S.connections, n) -> record_answer() }
+#endif
+#ifdef BUG_VERIFY_IN_LATER_EPOCH
+    :: d_step { /* Follower.isVoter. With ACCEPTS_EPOCH, counting an earlier acknowledgement equals another append. */
+        S.phase == WRITING && N.restarted && IS_VOTER(n) && LAST_EPOCH(N.log) == S.epoch ->
+        S.matched[n] = N.log.length
+    }
+#endif
     :: d_step { /* acknowledge a round */
         S.round_open && ACCEPTS_EPOCH && IS_VOTER(n) ->
         raise_promise(S.epoch);

@@ -61,6 +61,64 @@ class WatermarkTest {
         assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
     }
 
+    /** journal-0 forgets that it has promised epoch 2, promises it again, and is then admitted by the first winner. */
+    @Test
+    void admissionAfterPromiseDoesNotVerifyIt() {
+        SimulatedNetwork links = simulation.getNetwork();
+        List<SimulatedNode> journalNodes = cluster.journalMachines;
+        SimulatedNode candidate = cluster.serverMachines.get(0);
+        SimulatedNode winner = cluster.serverMachines.get(1);
+        cluster.runPastTimeouts();
+        SimulatedDisk.Snapshot oldDisk = journalNodes.get(0).getDisk().createSnapshot();
+        links.isolate(journalNodes.get(2));
+        candidate.crash();
+        simulation.runUntil(cluster.getServer(1)::isActive);
+
+        winner.pause();
+        journalNodes.get(0).losePower();
+        journalNodes.get(0).getDisk().restore(oldDisk);
+        links.resetConnections(journalNodes.get(2));
+        links.heal();
+        links.partition(List.of(journalNodes.get(1)), List.of(candidate, journalNodes.get(0), journalNodes.get(2)));
+        cluster.startStoppedNodes();
+        simulation.runUntil(() -> cluster.getNodeStatus(0).promisedEpoch() == 2);
+        winner.resume();
+        cluster.runPastTimeouts();
+
+        assertThat(cluster.history.getPromotionCount()).isEqualTo(2);
+        assertThat(cluster.getServer(1).isActive()).isTrue();
+    }
+
+    /** journal-0 acknowledges a record of epoch 1 with a forgotten promise, and is then verified by the watermark of epoch 2. */
+    @Test
+    void verificationInLaterEpochDoesNotValidateEarlierAcknowledgement() {
+        SimulatedNetwork links = simulation.getNetwork();
+        List<SimulatedNode> journalNodes = cluster.journalMachines;
+        SimulatedNode oldWriter = cluster.serverMachines.get(0);
+        SimulatedNode successor = cluster.serverMachines.get(1);
+        cluster.runPastTimeouts();
+        SimulatedDisk.Snapshot oldDisk = journalNodes.get(0).getDisk().createSnapshot();
+        links.partition(
+                List.of(oldWriter, journalNodes.get(2)), List.of(successor, journalNodes.get(0), journalNodes.get(1)));
+        CompletableFuture<Long> oldWrite = cluster.startWrite(cluster.getServer(0));
+        oldWriter.pause();
+        simulation.runUntil(cluster.getServer(1)::isActive);
+
+        successor.crash();
+        journalNodes.get(1).crash();
+        journalNodes.get(0).losePower();
+        journalNodes.get(0).getDisk().restore(oldDisk);
+        simulation.getNodes().forEach(links::resetConnections);
+        links.heal();
+        cluster.startJournalNode(0);
+        oldWriter.resume();
+        simulation.runUntil(() -> cluster.getNodeStatus(0).lastTransactionId() == 2);
+        cluster.startServer(1);
+        cluster.runPastTimeouts();
+
+        assertThat(oldWrite).isNotDone();
+    }
+
     /**
      * journal-2 acknowledges a record of epoch 1, and promises epoch 2 only after that has been won without the record. If
      * journal-0 then forgets its promise, only the winner's watermark keeps it from completing the record's majority.

@@ -37,6 +37,10 @@ final class Election {
     private final long epoch;
     private final WatermarkStore watermark;
     private final BitSet asked = new BitSet();
+
+    /** The nodes that were admitted when they were asked. A later admission may come from another winner of this epoch. */
+    private final BitSet admitted = new BitSet();
+
     private final BitSet promised = new BitSet();
     private final BitSet promisedLate = new BitSet();
     private final BitSet confirmed = new BitSet();
@@ -193,7 +197,8 @@ final class Election {
         }
         boolean retryCanHelp =
                 links.count(NodeLink::isReachable) == links.getAll().size()
-                        || links.count(link -> link.getReport().getWatermarkEpoch() >= epoch) > 0;
+                        || links.count(link -> link.getReport().getWatermarkEpoch() >= epoch) > 0
+                        || links.count(link -> link.getReport().getAdmitted() && !admitted.get(link.getIndex())) > 0;
         return tickCount > TIMEOUT_TICK_COUNT || (retryCanHelp && (!isQuorum(possibleVoters) || watermark.isFailing()));
     }
 
@@ -210,7 +215,7 @@ final class Election {
      * watermark. No timeout replaces them (invariant I2).
      */
     private boolean isQuorum(BitSet answered, Predicate<NodeLink> exempt) {
-        int verifiedCount = links.count(link -> answered.get(link.getIndex()) && isVerified(link.getReport()));
+        int verifiedCount = links.count(link -> answered.get(link.getIndex()) && isVerified(link));
         int awaitedCount = links.count(link -> !answered.get(link.getIndex()) && !exempt.test(link));
         return answered.cardinality() >= links.getMajority()
                 && (verifiedCount >= links.getMajority() || awaitedCount == 0);
@@ -220,8 +225,9 @@ final class Election {
         return link.isReachable() && !link.isVoting();
     }
 
-    private boolean isVerified(NodeReport report) {
-        return report.getAdmitted()
+    private boolean isVerified(NodeLink link) {
+        NodeReport report = link.getReport();
+        return admitted.get(link.getIndex())
                 || (report.hasWatermark()
                         && report.getWatermarkEpoch() < epoch
                         && !Positions.isBefore(bestPosition, report.getWatermark()));
@@ -235,6 +241,7 @@ final class Election {
 
     private void requestPromise(NodeLink link) {
         asked.set(link.getIndex());
+        admitted.set(link.getIndex(), link.getReport().getAdmitted());
         sendPrepare(link, false);
     }
 

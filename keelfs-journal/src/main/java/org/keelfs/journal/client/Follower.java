@@ -49,10 +49,14 @@ final class Follower {
         startStream(firstRound);
     }
 
-    /** Returns whether the node's acknowledgements count towards a majority. */
+    /**
+     * Returns whether the node's acknowledgements count towards a majority. A node that was verified in a later epoch may have
+     * sent them after forgetting its promise of that epoch.
+     */
     boolean isVoter() {
         NodeReport report = link.getReport();
-        return report.getVoting() && (trusted || report.getAdmitted() || report.hasWatermark());
+        boolean verified = (report.getAdmitted() || report.hasWatermark()) && report.getPromisedEpoch() <= epoch;
+        return report.getVoting() && (trusted || verified);
     }
 
     /** Returns the last transaction up to which the node's durable log equals the writer's, or 0 if that is unknown. */
