@@ -12,13 +12,13 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 
 /** One directory of a stored-data fixture. Existing fixtures hold exactly this, so it must not change. */
-record StoredContents(FileSystem fileSystem, Path root) {
+public record StoredContents(FileSystem fileSystem, Path root) {
     private static final int BLOCK_BYTES = 1 << 20;
     private static final String LONG_NAME = "Probe ä 試料 " + "x".repeat(100);
     private static final byte[] ATTRIBUTE = createBytes(70);
 
     /** Writes the directory. One file stays open. */
-    void write() throws IOException {
+    public void write() throws IOException {
         writeFile("blocks", 2 * BLOCK_BYTES + 700);
         writeFile("truncated", 5000);
         fileSystem.truncate(resolve("truncated"), 1234);
@@ -43,7 +43,7 @@ record StoredContents(FileSystem fileSystem, Path root) {
         openFile.hsync();
     }
 
-    void verify() throws IOException {
+    public void verify() throws IOException {
         assertThat(Arrays.stream(fileSystem.listStatus(root))
                         .map(status -> status.getPath().getName()))
                 .containsExactlyInAnyOrder("blocks", "truncated", "appended", LONG_NAME, "open");

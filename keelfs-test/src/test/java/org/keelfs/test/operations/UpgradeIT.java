@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IORunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,7 @@ import org.keelfs.test.blackbox.history.HistoryClock;
 import org.keelfs.test.blackbox.history.JsonLines;
 import org.keelfs.test.blackbox.history.Operation;
 import org.keelfs.test.blackbox.workload.Workload;
+import org.keelfs.test.journal.StoredContents;
 
 /** Upgrades a cluster of the previous release's binaries under load and faults, rolls it back, and finalizes it. */
 @Timeout(1200)
@@ -107,6 +109,7 @@ class UpgradeIT {
     private void upgradeWithFaults() throws IOException {
         assertThat(CommandResult.run(cluster, "admin", "upgrade", "status").errors())
                 .contains("upgrade the metadata servers first");
+        useContents("/previous", StoredContents::write);
         for (String name : JOURNAL_NODES) {
             restartNode(name, Release.CURRENT);
         }
@@ -127,6 +130,7 @@ class UpgradeIT {
 
     /** The previous release opens each kind of directory that the current one has written, and becomes active. */
     private void rollBackAndUpgradeAgain() throws IOException {
+        useContents("/checkpointed", StoredContents::write);
         runSuccessfully(cluster, "admin", "checkpoint");
         String serverName = getStandbyName();
         List<String> names = List.of("journal-1", serverName, "storage-1");
@@ -134,7 +138,9 @@ class UpgradeIT {
             restartNode(name, Release.PREVIOUS);
         }
         assertFinalizeIsRefused(names.toArray(String[]::new));
+        useContents("/logged", StoredContents::write);
         failOver();
+        verifyContents();
         runSuccessfully(cluster, "admin", "checkpoint");
         failOver();
         for (String name : names) {
@@ -151,6 +157,7 @@ class UpgradeIT {
                 List.of("metadata-0", "metadata-1"),
                 () -> cluster.restart("metadata-0", "metadata-1"));
         assertThat(getUpgradeStatus().getFeatureVersion()).isEqualTo(FeatureVersion.NEWEST);
+        verifyContents();
         // A server that cannot load a checkpoint replays the log instead, which no client would notice.
         for (String name : cluster.getNodeNames(NodeKind.METADATA_SERVER)) {
             assertThat(readLog(name)).contains("Loading the checkpoint").doesNotContain("Cannot load", "Halting");
@@ -218,6 +225,19 @@ class UpgradeIT {
         assertThat(load.getViolations())
                 .as("after step %d, %s of %s", faults.size(), kind, names)
                 .isEmpty();
+    }
+
+    /** Covers the attributes that the workload does not use. */
+    private void verifyContents() throws IOException {
+        for (String root : List.of("/previous", "/checkpointed", "/logged")) {
+            useContents(root, StoredContents::verify);
+        }
+    }
+
+    private void useContents(String root, IOConsumer<StoredContents> action) throws IOException {
+        try (var fileSystem = cluster.createFileSystem()) {
+            action.accept(new StoredContents(fileSystem, new org.apache.hadoop.fs.Path(root)));
+        }
     }
 
     private void checkHistory(Path historyFile) throws IOException {
