@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,8 +83,18 @@ class WatermarkTest {
         links.partition(List.of(journalNodes.get(1)), List.of(candidate, journalNodes.get(0), journalNodes.get(2)));
         cluster.startStoppedNodes();
         simulation.runUntil(() -> cluster.getNodeStatus(0).promisedEpoch() == 2);
+        List<SimulatedNode> confirmingServers = new ArrayList<>();
+        links.setSendObserver((source, _, message) -> {
+            if (message instanceof LogRequest request && request.getPrepare().getConfirmation()) {
+                confirmingServers.add(source);
+            }
+        });
         winner.resume();
         cluster.runPastTimeouts();
+
+        assertThat(confirmingServers)
+                .as("servers that take their promises for a quorum")
+                .isEmpty();
 
         assertThat(cluster.history.getPromotionCount()).isEqualTo(2);
         assertThat(cluster.getServer(1).isActive()).isTrue();
