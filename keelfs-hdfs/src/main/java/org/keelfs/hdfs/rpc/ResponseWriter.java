@@ -57,6 +57,9 @@ final class ResponseWriter {
     }
 
     void prepareResponse(RpcCall call, Consumer<MessageWriter> encoder) {
+        if (!channel.eventLoop().inEventLoop()) {
+            throw new IllegalStateException("a response must be prepared on its connection's network thread");
+        }
         discardPreparedResponse(call);
         if (channel.isActive()) {
             preparedResponses.put(call, encodeResponse(call, encoder));

@@ -28,12 +28,4 @@ public interface Reply<R> {
     default void runWhenWritable(Runnable task) {
         task.run();
     }
-
-    /**
-     * Starts a query that has waited again from the beginning, on the thread that submitted it, and returns true. If it
-     * returns false, the caller must answer the query itself.
-     */
-    default boolean tryResubmit() {
-        return false;
-    }
 }

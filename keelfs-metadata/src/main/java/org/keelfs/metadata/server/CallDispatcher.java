@@ -200,8 +200,8 @@ final class CallDispatcher implements ClientService {
             return reply.isAbandoned();
         }
 
-        @Override
-        public boolean tryResubmit() {
+        /** Starts a query again on the thread that submitted it. Returns false for a change. */
+        boolean tryResubmit() {
             if (!(request instanceof ClientRequest.Query)) {
                 return false;
             }

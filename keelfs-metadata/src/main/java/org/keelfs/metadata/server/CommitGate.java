@@ -127,15 +127,6 @@ final class CommitGate {
         }
 
         @Override
-        public boolean tryResubmit() {
-            if (!answered && reply.tryResubmit()) {
-                answered = true;
-                heldReplies.remove(this);
-            }
-            return answered;
-        }
-
-        @Override
         public void run() {
             uncommittedReplyCount--;
             if (error != null) {
