@@ -23,6 +23,10 @@ since 1304c9b, and what a reading of the product changes found. Renames and adde
 | `BlockLocationsTest`: the prefetch length went from ten blocks to 1,280 MiB | **Weaker**, and it hid the first finding below. A new test covers ten blocks again. |
 | `RpcServerTest`: pending calls are answered instead of closed | Rightly different, but it dropped the check that a closed connection abandons its call. Restored. |
 | `ReplayTest` undoes each round | It compared one section only. It now compares every table and section, and passes. |
+| `RepairChecker`: 256 KiB for each replica, the nodes of the smallest rack, no deadline during `DELAY` | Rightly more lenient: it is P5's formula. On three racks, a block with replication 2 also gets the longer time, which P5 does not grant. |
+| `OrderChecker`: during a balancer run, a copy of a block with exactly its target is a move | Rightly different. Deletes are now also checked for the loss of a rack. |
+| `AvailabilityChecker`, `SafeModeChecker`, and the faults in `LinearizabilityCheckerTest` | Stricter for Java clients, which only a storage fault may now fail. The new exemptions cover only new clients and new queries. |
+| `WaitingChecker` allows 1 s of delivery on top of P2's 30 s | Right: it measures at the client. |
 | `ReportTest`, `DataTransferServerTest`, `StateSnapshotTest`, `EcosystemIT`, `DirectoryCopyIT`, the differential tests | As strict, with more cases |
 
 ## Findings
@@ -30,8 +34,8 @@ since 1304c9b, and what a reading of the product changes found. Renames and adde
 | Finding | Evidence | Why the tests missed it |
 | --- | --- | --- |
 | With 0.1.0's generated configuration and a block size that is no multiple of 64 MiB, a stream continued in the file that replaced its own. Fixed for file systems formatted at version 1 (0400). | A local cluster returned 10 MiB of old bytes and then 4 MiB of new ones. | The tests were moved to the new prefetch size. |
-| A ping turned a slow `dfsadmin -saveNamespace` into a failure after 200 ms, even with a longer timeout, because its proxy retries nothing. | A local cluster with a slow checkpoint | The test's checkpoint is shorter than the ping interval. |
-| `upgrade.initial-feature-version = 1` wrote a record at which 0.1.0 halts. Fixed. | `RecordFormatChecker` fails without the fix. | No test ran 0.1.0 on a file system that the new release had formatted. |
+| A ping turned a slow `dfsadmin -saveNamespace` into a failure after 200 ms, even with a longer timeout, because its proxy retries nothing. Fixed. The default timeout of 400 ms still ends such a call, unless `-D` raises it. | A local cluster with a slow checkpoint | The test's checkpoint is shorter than the ping interval. |
+| `upgrade.initial-feature-version = 1` wrote a record at which 0.1.0 halts. Fixed. | `RecordFormatChecker` fails without the fix. With it, 0.1.0 starts on such a file system. | No test ran 0.1.0 on a file system that the new release had formatted. |
 | After a group lookup, a query's response was prepared on the lookup thread, which raced on the network thread's memory budget. Fixed, and asserted. | Reading | The race is rare, and the code called a default method that `RpcReply` does not override. |
 | The gateway ignored `createparent`, `createflag` and `unmaskedpermission`. Fixed. | Requests to a local gateway, for the first two | No test called `createNonRecursive`. |
 
