@@ -1,0 +1,129 @@
+package org.keelfs.test.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
+import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.keelfs.cli.cluster.ClusterSpec;
+import org.keelfs.cli.cluster.LocalCluster;
+import org.keelfs.cli.cluster.PortRange;
+import org.keelfs.cli.config.NodeSettings;
+import org.keelfs.core.net.NodeAddress;
+import org.keelfs.hdfs.router.Router;
+import org.keelfs.hdfs.router.RouterSpec;
+import org.keelfs.hdfs.rpc.RpcFrames;
+import org.keelfs.hdfs.rpc.RpcHandshake;
+
+@Timeout(300)
+class RouterFaultIT {
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir java.nio.file.Path directory) throws IOException {
+        cluster = LocalCluster.start(directory, ClusterSpec.DEFAULT.withStorageNodes(0, 1));
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    /** The Java client counts its retries, and the Go client does not. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "-1, -1"})
+    void fencesDeleteThatWaitedInPausedRouter(int firstRetryCount, int secondRetryCount) throws IOException {
+        Path path = new Path("/created-after-delete" + firstRetryCount);
+        int callId = 10 + firstRetryCount;
+        try (Socket first = connect("router-0");
+                Socket second = connect("router-1");
+                FileSystem fileSystem = cluster.createFileSystem()) {
+            cluster.pause("router-0");
+            sendDelete(first, path, callId, firstRetryCount);
+            sendDelete(second, path, callId, secondRetryCount);
+            assertThat(readHeader(second).getStatus()).isEqualTo(RpcStatusProto.SUCCESS);
+            fileSystem.mkdirs(path);
+
+            cluster.resume("router-0");
+
+            assertThat(readHeader(first).getErrorMsg()).contains("answered already");
+            assertThat(fileSystem.exists(path)).isTrue();
+        }
+    }
+
+    @Test
+    void localRouterHidesDeadMachineFromClientThatRetriesNothing() throws IOException {
+        try (PortRange port = PortRange.reserve(1);
+                Router router =
+                        new Router(RouterSpec.forClientMachine(cluster.getConfiguration(), port.getFirstPort()));
+                FileSystem fileSystem = FileSystem.newInstance(
+                        URI.create("hdfs://127.0.0.1:" + router.getAddress().getPort()), new Configuration())) {
+            fileSystem.mkdirs(new Path("/source"));
+            String server = cluster.getActiveServerName();
+            String[] machine = {server, server.replace("metadata", "router")};
+
+            cluster.pause(machine);
+            try {
+                assertThat(fileSystem.rename(new Path("/source"), new Path("/target")))
+                        .isTrue();
+            } finally {
+                cluster.resume(machine);
+            }
+
+            cluster.waitUntilWritable();
+            assertThat(fileSystem.exists(new Path("/target"))).isTrue();
+        }
+    }
+
+    private static Socket connect(String routerName) throws IOException {
+        NodeAddress address = NodeSettings.getAddress(cluster.getConfiguration(), routerName);
+        Socket socket = new Socket(address.host(), address.port());
+        sendBytes(socket, RpcHandshake.encodeHandshake(ByteBufAllocator.DEFAULT, System.getProperty("user.name")));
+        return socket;
+    }
+
+    private static void sendDelete(Socket socket, Path path, int callId, int retryCount) throws IOException {
+        sendBytes(
+                socket,
+                RpcFrames.encodeFrame(
+                        ByteBufAllocator.DEFAULT,
+                        RpcFrames.createRequestHeader(ByteString.copyFromUtf8("0123456789abcdef"), callId, retryCount),
+                        RequestHeaderProto.newBuilder()
+                                .setDeclaringClassProtocolName("org.apache.hadoop.hdfs.protocol.ClientProtocol")
+                                .setMethodName("delete")
+                                .setClientProtocolVersion(1)
+                                .build(),
+                        DeleteRequestProto.newBuilder()
+                                .setSrc(path.toString())
+                                .setRecursive(true)
+                                .build()));
+    }
+
+    private static void sendBytes(Socket socket, ByteBuf bytes) throws IOException {
+        socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
+        bytes.release();
+    }
+
+    private static RpcResponseHeaderProto readHeader(Socket socket) throws IOException {
+        socket.getInputStream().skipNBytes(Integer.BYTES);
+        return RpcResponseHeaderProto.parseDelimitedFrom(socket.getInputStream());
+    }
+}
