@@ -92,6 +92,7 @@ final class FaultInjector {
         // A node has at most one replica of each block.
         Duration repairTime = parameters.computeRepairTime(
                 cluster.getAdminClient().getActiveStatus().getBlockCount() * ClusterParameters.MIN_REPLICA_BYTES,
+                parameters.rackCount(),
                 storageNodes.subList(1, storageNodes.size()));
         killNodes(() -> Thread.sleep(repairTime.plus(DEADLINE_MARGIN)), storageNodes.getFirst());
         cluster.waitUntilWritable();

@@ -21,16 +21,15 @@ public record ClusterParameters(int rackCount, Duration absenceTimeout, long rep
     /** The least that a missing replica counts for in P5's formula. */
     public static final long MIN_REPLICA_BYTES = 256 * 1024;
 
-    private static final int USUAL_REPLICATION = 3;
     private static final Duration REACTION_TIME = Duration.ofSeconds(10);
     private static final double BANDWIDTH_MARGIN = 1.25;
 
     /**
-     * Returns the time that P5 states for copying {@code missingBytes}. With no more racks than the usual three replicas,
+     * Returns the time that P5 states for copying {@code missingBytes}. With no more racks than a block's {@code target},
      * only the nodes of one rack take part.
      */
-    public Duration computeRepairTime(long missingBytes, List<String> runningNodes) {
-        long nodeCount = rackCount > USUAL_REPLICATION
+    public Duration computeRepairTime(long missingBytes, int target, List<String> runningNodes) {
+        long nodeCount = rackCount > target
                 ? runningNodes.size()
                 : runningNodes.stream()
                         .collect(Collectors.groupingBy(this::getRack, Collectors.counting()))

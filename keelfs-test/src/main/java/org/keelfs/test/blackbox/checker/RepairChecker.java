@@ -80,13 +80,13 @@ record RepairChecker(
                 .mapToLong(current -> Math.max(current.block().length(), ClusterParameters.MIN_REPLICA_BYTES)
                         * countMissing(current, startMicros, startMicros, downNodes))
                 .sum();
-        Duration statedTime = periodParameters.computeRepairTime(
-                missingBytes,
-                storageNodes.stream().filter(node -> !downNodes.contains(node)).toList());
-        long statedMicros = statedTime.toNanos() / 1000;
+        List<String> runningNodes =
+                storageNodes.stream().filter(node -> !downNodes.contains(node)).toList();
         for (CurrentBlock current : blocks) {
             long sinceMicros = Math.max(startMicros, current.fromMicros());
-            long deadlineMicros = sinceMicros + statedMicros;
+            int target = current.getTargets(sinceMicros, sinceMicros).getMin();
+            Duration statedTime = periodParameters.computeRepairTime(missingBytes, target, runningNodes);
+            long deadlineMicros = sinceMicros + statedTime.toNanos() / 1000;
             // A block whose only replica is on the node that is down cannot be repaired.
             boolean hasSource = !listHolders(current, sinceMicros, downNodes).isEmpty();
             if (hasSource && deadlineMicros < endMicros && current.contains(deadlineMicros)) {

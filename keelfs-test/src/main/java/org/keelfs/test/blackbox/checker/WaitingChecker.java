@@ -31,7 +31,7 @@ final class WaitingChecker {
         this.faults = faults;
         this.findings = findings;
         callsByStart = history.stream()
-                .filter(call -> call.clientType() == ClientType.WAITING)
+                .filter(Operation::usesPinnedClient)
                 .collect(Collectors.groupingBy(Operation::startMicros, TreeMap::new, Collectors.toList()));
     }
 
@@ -56,11 +56,12 @@ final class WaitingChecker {
 
     void checkCalls() {
         callsByStart.values().stream().flatMap(List::stream).forEach(call -> {
-            if (faults.stream().noneMatch(fault -> delaysRouter(fault, call))) {
+            if (call.clientType() == ClientType.WAITING
+                    && faults.stream().noneMatch(fault -> delaysRouter(fault, call))) {
                 checkWait(call);
                 if (call.kind().getRole() == Role.NAMESPACE_CHANGE) {
                     checkRefusal(call);
-                    countOvertakingReads(call);
+                    checkReadsOfConnection(call);
                 }
             }
         });
@@ -108,19 +109,35 @@ final class WaitingChecker {
                 };
     }
 
-    /** Counts the reads and lease renewals that the connection of {@code change} carried while it waited. */
-    private void countOvertakingReads(Operation change) {
-        long waitingMicros = change.startMicros() + CLOCK_SKEW_MICROS;
-        streamCalls(waitingMicros, Math.max(waitingMicros, change.endMicros()))
-                .filter(read -> read.client().equals(change.client())
-                        && read.kind().getRole() == Role.NAMESPACE_READ
-                        && read.succeeded()
-                        && read.endMicros() < change.endMicros())
-                .forEach(read ->
-                        findings.incrementCount("answered while a change of its connection waited: " + read.kind()));
+    /** Checks the reads and lease renewals that the connection of {@code change} carried while it waited. */
+    private void checkReadsOfConnection(Operation change) {
+        streamReads(change.startMicros() + CLOCK_SKEW_MICROS, change.endMicros())
+                .filter(read -> read.client().equals(change.client()))
+                .forEach(read -> {
+                    if (read.endMicros() + CLOCK_SKEW_MICROS < change.endMicros()) {
+                        findings.incrementCount("answered while a change of its connection waited: " + read.kind());
+                    }
+                    long blockedMicros = Math.min(read.endMicros(), change.endMicros()) - DELIVERY_MICROS;
+                    streamReads(read.startMicros(), blockedMicros)
+                            .filter(other ->
+                                    getAddress(other).equals(getAddress(read)) && other.endMicros() < blockedMicros)
+                            .findFirst()
+                            .ifPresent(other -> findings.addViolation(
+                                    Promise.WAITS_ARE_BOUNDED,
+                                    "%s waited behind %s, unlike %s".formatted(read, change, other)));
+                });
     }
 
-    private Stream<Operation> streamCalls(long fromMicros, long untilMicros) {
-        return callsByStart.subMap(fromMicros, untilMicros).values().stream().flatMap(List::stream);
+    /** A pinned client's name is its prefix, its address and a number. */
+    private static String getAddress(Operation call) {
+        return call.client().substring(call.client().indexOf('-'), call.client().lastIndexOf('-'));
+    }
+
+    /** Returns the answered reads that started in the interval. */
+    private Stream<Operation> streamReads(long fromMicros, long untilMicros) {
+        return callsByStart.subMap(fromMicros, Math.max(fromMicros, untilMicros)).values().stream()
+                .flatMap(List::stream)
+                .filter(call -> call.kind().getRole() == Role.NAMESPACE_READ
+                        && (call.succeeded() || call.outcome() == Outcome.REJECTED));
     }
 }

@@ -67,6 +67,10 @@ final class NamespaceActor implements Actor {
         }
     }
 
+    void sendRead() throws InterruptedException {
+        sendRequest(drawRead(directories.drawDirectory(random)));
+    }
+
     /** Reads the whole state of a directory. Returns whether every call was answered. */
     boolean listEverything(String directory) throws InterruptedException {
         boolean isAnswered = sendRequest(new Request(Kind.LIST, directory, "", "", 0, 0)) != Outcome.UNKNOWN;

@@ -142,6 +142,7 @@ public final class Workload implements Closeable {
         Duration thinkTime = load.maxThinkTime();
         for (URI server : listMetadataServers()) {
             RecordingClient client = connectPinned(ClientType.WAITING, server, WAITING_TIMEOUT_MILLIS);
+            startActor(new NamespaceActor(client, directories, random.split())::sendRead, thinkTime.multipliedBy(4));
             for (int index = 0; index < THREADS_PER_WAITING_CLIENT; index++) {
                 startActor(new NamespaceActor(client, directories, random.split()), thinkTime.multipliedBy(4));
             }
