@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -37,6 +36,7 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.core.net.Port;
 import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.metadata.admin.Blockers;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.supervision.StorageSupervisor;
@@ -379,12 +379,16 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void requireNoOperatorHold() throws IOException {
-        Optional<ServerStatus> held = adminClient
-                .findActiveStatus()
-                .filter(status -> status.getManualSafeMode()
-                        || !status.getRollbackEvidence().isEmpty());
-        if (held.isPresent()) {
-            throw new IOException("the cluster is running, but not writable. " + StatusText.formatProgress(held.get()));
+        ServerStatus status;
+        try {
+            status = adminClient.getStatus(false);
+        } catch (AdminException _) {
+            return;
+        }
+        boolean held = status.getRole() == ServerStatus.Role.ACTIVE
+                && (status.getManualSafeMode() || !status.getRollbackEvidence().isEmpty());
+        if (held || !status.getBlockersList().stream().allMatch(Blockers::canEndByItself)) {
+            throw new IOException("the cluster is running, but not writable. " + StatusText.formatProgress(status));
         }
     }
 

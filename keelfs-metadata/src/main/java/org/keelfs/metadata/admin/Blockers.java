@@ -29,6 +29,11 @@ public final class Blockers {
                 .toList();
     }
 
+    /** Returns whether {@code blocker} also appears briefly while all nodes start at once. */
+    public static boolean canEndByItself(Blocker blocker) {
+        return blocker.getName().equals(UNVERIFIED_JOURNAL);
+    }
+
     private static Blocker describeLoadFailure(String failure) {
         return createBlocker(
                 UNLOADABLE_CHECKPOINTS,
