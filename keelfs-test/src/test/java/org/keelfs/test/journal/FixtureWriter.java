@@ -20,6 +20,8 @@ public final class FixtureWriter {
     static final org.apache.hadoop.fs.Path LAYERED_ROOT = new org.apache.hadoop.fs.Path("/layered");
     static final org.apache.hadoop.fs.Path LOGGED_ROOT = new org.apache.hadoop.fs.Path("/logged");
     static final org.apache.hadoop.fs.Path REPLACED_FILE = new org.apache.hadoop.fs.Path("/file-0");
+    static final String CHECKPOINTED_SHARED_PATH = "/checkpointed-shared";
+    static final String LOGGED_SHARED_PATH = "/logged-shared";
     static final String BACKUP_NAME = "backup";
 
     /** Not the current time, because the machine that restores the fixture's backup may have an earlier clock. */
@@ -34,11 +36,15 @@ public final class FixtureWriter {
         try (var nodes = cluster.nodes;
                 FileSystem archive = FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
             new StoredContents(cluster.fileSystem, CHECKPOINTED_ROOT).write();
+            new SharedDirectory(cluster.fileSystem, CHECKPOINTED_SHARED_PATH).write();
+            cluster.runSuccessfully("admin", "balancer", "start");
             cluster.runSuccessfully("admin", "checkpoint");
             // The second checkpoint stores these few changes as a layer.
             new StoredContents(cluster.fileSystem, LAYERED_ROOT).write();
             cluster.runSuccessfully("admin", "checkpoint");
             new StoredContents(cluster.fileSystem, LOGGED_ROOT).write();
+            new SharedDirectory(cluster.fileSystem, LOGGED_SHARED_PATH).write();
+            cluster.runSuccessfully("admin", "balancer", "stop");
             replaceAppendedBlock(cluster, directory.resolve("earlier-backup").toString());
             cluster.runSuccessfully(
                     "backup", "create", directory.resolve(BACKUP_NAME).toString());

@@ -156,6 +156,10 @@ class StoredDataIT {
             new StoredContents(fileSystem, FixtureWriter.CHECKPOINTED_ROOT).verify();
             new StoredContents(fileSystem, FixtureWriter.LAYERED_ROOT).verify();
             new StoredContents(fileSystem, FixtureWriter.LOGGED_ROOT).verify();
+            if (!fixture.getFileName().toString().startsWith("0.1.0")) {
+                new SharedDirectory(fileSystem, FixtureWriter.CHECKPOINTED_SHARED_PATH).verify();
+                new SharedDirectory(fileSystem, FixtureWriter.LOGGED_SHARED_PATH).verify();
+            }
             if (!FIXTURES_WITHOUT_REPLACED_FILE.contains(fixture.getFileName().toString())) {
                 try (var input = fileSystem.open(FixtureWriter.REPLACED_FILE)) {
                     assertThat(input.readAllBytes())
