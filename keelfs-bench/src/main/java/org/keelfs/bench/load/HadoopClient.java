@@ -67,8 +67,13 @@ final class HadoopClient {
                 checkEqual(
                         "presence of a block",
                         true,
-                        blocks.addAll(client.getLocatedBlocks(dataset.getFilePath(file), nextOffset)
-                                .getLocatedBlocks()));
+                        blocks.addAll(
+                                client
+                                        .getLocatedBlocks(dataset.getFilePath(file), nextOffset)
+                                        .getLocatedBlocks()
+                                        .stream()
+                                        .takeWhile(block -> block.getLocations().length > 0)
+                                        .toList()));
             }
             checkEqual("block count", dataset.getBlockCount(file), blocks.size());
             for (int position = 0; position < blocks.size(); position++) {

@@ -34,7 +34,7 @@ record ResponseChecker(AnswerChecker checker, CodedInputStream input) {
         int position = firstPosition;
         for (; findField(LocatedBlocksProto.BLOCKS_FIELD_NUMBER); position++) {
             int outerLimit = input.pushLimit(input.readRawVarint32());
-            if (!checkBlock(file, position)) {
+            if (!checkBlock(file, position, firstPosition > 0)) {
                 break;
             }
             leaveMessage(outerLimit);
@@ -62,8 +62,11 @@ record ResponseChecker(AnswerChecker checker, CodedInputStream input) {
         checker.checkListing(directory, names.size(), input.readUInt32() > 0, names::get, lengths::getLong);
     }
 
-    /** Returns false, without having checked the block, if it has placeholder locations. */
-    private boolean checkBlock(int file, int position) throws IOException {
+    /**
+     * Returns false, without having checked the block, if it has placeholder locations, or none in a reply after the first.
+     * A stream asks again when it reaches such a block.
+     */
+    private boolean checkBlock(int file, int position, boolean isLaterReply) throws IOException {
         int blockLimit = enterMessage(LocatedBlockProto.B_FIELD_NUMBER);
         long blockId = readInteger(ExtendedBlockProto.BLOCKID_FIELD_NUMBER);
         long generationStamp = readInteger(ExtendedBlockProto.GENERATIONSTAMP_FIELD_NUMBER);
@@ -80,6 +83,9 @@ record ResponseChecker(AnswerChecker checker, CodedInputStream input) {
             checker.checkLocation(file, position, transferPort);
             leaveMessage(nodeLimit);
             leaveMessage(outerLimit);
+        }
+        if (locationCount == 0 && isLaterReply) {
+            return false;
         }
         checker.checkBlock(file, position, blockId, generationStamp, length, locationCount);
         return true;

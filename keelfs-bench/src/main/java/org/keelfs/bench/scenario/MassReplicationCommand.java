@@ -10,12 +10,14 @@ import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.bench.dataset.ExtraReplicas;
 import org.keelfs.bench.deployment.BenchCommand;
 import org.keelfs.bench.deployment.LoadOptions;
+import org.keelfs.bench.deployment.Progress;
 import org.keelfs.bench.deployment.Results;
 import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.fleet.OrderCounts;
 import org.keelfs.bench.keelfs.KeelfsDeployment;
 import org.keelfs.bench.load.Load;
 import org.keelfs.bench.load.LoadSummary;
+import org.keelfs.bench.process.CpuUsage;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.core.order.OrderSettings;
@@ -109,7 +111,10 @@ public final class MassReplicationCommand extends BenchCommand {
     }
 
     private void measurePhase(Scenario scenario, Load load, String phase) throws IOException {
+        CpuUsage cpuUsage = new CpuUsage();
         LoadOptions.sleep(loadOptions.getInterval());
+        Progress.print("busy cores: " + cpuUsage.getCoresByKind() + ", stolen: " + cpuUsage.getStolenCores()
+                + ", copy orders so far: " + scenario.getOrders().copyCount());
         Results results = scenario.results();
         LoadSummary summary = LoadOptions.takeSummary(load, phase, results);
         results.put(phase + "P99Millis", summary.getLatencyMillis(99));

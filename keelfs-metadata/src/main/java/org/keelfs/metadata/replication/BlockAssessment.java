@@ -28,6 +28,7 @@ final class BlockAssessment {
     private int target;
     private int absentCount;
     private boolean hasPresentReplica;
+    private boolean hasReplicaOnLostVolume;
 
     BlockAssessment(ClusterView cluster, RepairEvidence evidence) {
         this(cluster, evidence, new BitSet(0));
@@ -49,6 +50,7 @@ final class BlockAssessment {
         target = cluster.blocks().getReplication(blockId);
         absentCount = 0;
         hasPresentReplica = false;
+        hasReplicaOnLostVolume = false;
         rackIndexes.clear();
         countedNodes.clear();
         leavingNodes.clear();
@@ -58,6 +60,7 @@ final class BlockAssessment {
             RosterNode node = cluster.roster().getNode(volume.nodeIndex());
             boolean present = isPresent(volume, presumedAbsentVolumes);
             hasPresentReplica |= present;
+            hasReplicaOnLostVolume |= volume.isLost();
             if (isLeaving(node)) {
                 addDistinct(leavingNodes, node.index());
             } else if (addDistinct(countedNodes, node.index())) {
@@ -102,6 +105,11 @@ final class BlockAssessment {
     /** Returns whether a present volume has a current replica, counted or not. */
     boolean hasPresentReplica() {
         return hasPresentReplica;
+    }
+
+    /** Returns whether a replica is on a volume whose loss is journaled, and whose return is not. */
+    boolean hasReplicaOnLostVolume() {
+        return hasReplicaOnLostVolume;
     }
 
     /** Returns how many counted replicas are on absent volumes. */

@@ -85,7 +85,8 @@ final class ReplicaTrimmer {
     Attempt startTrim(BlockAssessment block) {
         IntList survivors = new IntArrayList(block.getCountedNodes());
         survivors.removeIf(nodeIndex -> !canSurvive(cluster, nodeIndex));
-        if (isTrimming(block.getBlockId()) || survivors.size() < block.getTarget()) {
+        // A restarted server would not wait for a lost volume, and would copy the block again if that held a survivor.
+        if (isTrimming(block.getBlockId()) || block.hasReplicaOnLostVolume() || survivors.size() < block.getTarget()) {
             return Attempt.IMPOSSIBLE;
         }
         ReplicaVersion version = cluster.getVersion(block.getBlockId());
