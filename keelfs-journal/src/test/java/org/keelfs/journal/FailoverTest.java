@@ -145,6 +145,16 @@ class FailoverTest {
     }
 
     @Test
+    void busyApplyThreadStartsNoElection() {
+        CompletableFuture<Long> write = cluster.startWrite(first);
+        cluster.serverMachines.get(0).stallEventLoop("apply", Duration.ofSeconds(3));
+        cluster.runPastTimeouts();
+
+        assertThat(write).isCompleted();
+        assertThat(cluster.history.getPromotionCount()).isEqualTo(1);
+    }
+
+    @Test
     void slowDisksStartNoElection() {
         cluster.journalMachines.forEach(node -> node.setWorkerDelay(Duration.ofSeconds(1), Duration.ofSeconds(2)));
 

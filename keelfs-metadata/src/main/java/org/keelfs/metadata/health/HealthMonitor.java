@@ -42,7 +42,7 @@ public final class HealthMonitor implements AutoCloseable {
         this.serverIndex = serverIndex;
         this.runtime = runtime;
         this.configuration = configuration;
-        watchdog = new ThreadWatchdog(runtime);
+        watchdog = new ThreadWatchdog(runtime::getThreadCpuClock);
         EventLoop loop = runtime.getEventLoop("health");
         timers = List.of(
                 loop.scheduleRepeating(

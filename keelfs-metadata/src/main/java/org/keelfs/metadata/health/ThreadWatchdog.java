@@ -6,8 +6,8 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.keelfs.core.runtime.NodeRuntime;
 
 /**
  * Finds a thread that runs no task, by sending each watched thread a probe. One with an overdue probe is stuck if it has used
@@ -20,11 +20,12 @@ final class ThreadWatchdog {
     /** The limit for a thread that waits in a loop of short sleeps, and so is neither idle nor busy. */
     private static final int MAX_OVERDUE_CHECK_COUNT = 8 * CHECKS_PER_TIMEOUT;
 
-    private final NodeRuntime runtime;
+    private final Supplier<LongSupplier> cpuClockFactory;
     private final List<WatchedThread> threads = new CopyOnWriteArrayList<>();
 
-    ThreadWatchdog(NodeRuntime runtime) {
-        this.runtime = runtime;
+    /** {@code cpuClockFactory} returns the processor time clock of the thread that calls it. */
+    ThreadWatchdog(Supplier<LongSupplier> cpuClockFactory) {
+        this.cpuClockFactory = cpuClockFactory;
     }
 
     /** Watches {@code thread}, which may use {@code maxBusyTime} of processor time before it runs a new task. Thread-safe. */
@@ -87,7 +88,7 @@ final class ThreadWatchdog {
 
         private void runProbe() {
             if (cpuClock == null) {
-                cpuClock = runtime.getThreadCpuClock();
+                cpuClock = cpuClockFactory.get();
             }
             probePending = false;
         }

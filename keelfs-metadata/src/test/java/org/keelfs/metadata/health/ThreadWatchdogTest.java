@@ -1,0 +1,39 @@
+package org.keelfs.metadata.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ThreadWatchdogTest {
+    private final List<Runnable> probes = new ArrayList<>();
+    private long cpuNanos;
+    private final ThreadWatchdog watchdog = new ThreadWatchdog(() -> () -> cpuNanos);
+
+    @BeforeEach
+    void leaveSecondProbePending() {
+        watchdog.watchThread("apply", probes::add, Duration.ofMillis(300));
+        watchdog.checkThreads();
+        probes.removeFirst().run();
+        watchdog.checkThreads();
+    }
+
+    /** The rows are a blocked thread, one in an endless loop, and one with a small share of a busy processor. */
+    @ParameterizedTest
+    @CsvSource({"0, 10", "25, 14", "1, 80"})
+    void reportsThreadAfterLimitThatFitsItsProcessorTime(int cpuMillisPerCheck, int expectedCheckCount) {
+        int checkCount = 0;
+        do {
+            cpuNanos += cpuMillisPerCheck * 1_000_000L;
+            checkCount++;
+        } while (watchdog.checkThreads().isEmpty());
+        assertThat(checkCount).isEqualTo(expectedCheckCount);
+
+        probes.removeFirst().run();
+        assertThat(watchdog.checkThreads()).isEmpty();
+    }
+}
