@@ -38,6 +38,7 @@ public final class CheckpointSelector {
 
     /** Completes with the checkpoint to load next, or empty to replay the whole log. Never completes after {@code store} closes. */
     public CompletableFuture<Optional<Checkpoint>> selectNext(CheckpointStore store) {
+        applyLoop.assertInEventLoop();
         return store.list().thenCompose(checkpoints -> {
             Optional<Checkpoint> candidate = findUntried(checkpoints);
             if (candidate.isPresent() || !wholeLogTried) {
@@ -52,7 +53,7 @@ public final class CheckpointSelector {
                     "Cannot load the namespace; 'keelfs admin status' names the remedy. Retrying within {} s.",
                     POLL_INTERVAL.multipliedBy(backoffPollCount).toSeconds());
             return awaitRetry(store, backoffPollCount).thenCompose(_ -> {
-                forgetAttempts();
+                clearAttempts();
                 return selectNext(store);
             });
         });
@@ -69,7 +70,7 @@ public final class CheckpointSelector {
 
     /** Called when the server has caught up with the log. */
     public void recordSuccess() {
-        forgetAttempts();
+        clearAttempts();
         backoffPollCount = 0;
         failure = null;
     }
@@ -79,7 +80,7 @@ public final class CheckpointSelector {
         return Optional.ofNullable(failure);
     }
 
-    private void forgetAttempts() {
+    private void clearAttempts() {
         errorsByCheckpoint.clear();
         wholeLogTried = false;
     }

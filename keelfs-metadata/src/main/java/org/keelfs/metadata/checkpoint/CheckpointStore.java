@@ -74,6 +74,7 @@ public final class CheckpointStore implements AutoCloseable {
      * @param listener is given each component once it is restored, in order, while the later ones still load
      */
     public CompletableFuture<?> load(Checkpoint checkpoint, Consumer<DurableState> listener) {
+        applyLoop.assertInEventLoop();
         try {
             previousImage = layout.parseImage(checkpoint);
         } catch (IOException e) {
@@ -102,6 +103,7 @@ public final class CheckpointStore implements AutoCloseable {
      * @param committed completes when that transaction is known to be committed; nothing is stored before
      */
     public CompletableFuture<?> write(long transactionId, CompletableFuture<?> committed) {
+        applyLoop.assertInEventLoop();
         int formatVersion = layout.getFormatVersion();
         StateSnapshot snapshot = new StateSnapshot(layout, cache, previousImage);
         // Under sustained load, or after a failure, one write follows another with no refreshCache in between.
@@ -125,6 +127,7 @@ public final class CheckpointStore implements AutoCloseable {
 
     /** Makes the cache hold exactly {@code checkpoint}, so that a restart reads only the local disk. */
     public CompletableFuture<?> refreshCache(Checkpoint checkpoint) {
+        applyLoop.assertInEventLoop();
         storedKeys = checkpoint.chunkKeys();
         Iterator<String> keys = storedKeys.iterator();
         return pruneCache(storedKeys.stream()).thenCompose(_ -> repeatThrottled(() -> fetchNextMissingChunk(keys)));

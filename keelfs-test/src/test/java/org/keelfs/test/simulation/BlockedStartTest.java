@@ -67,13 +67,7 @@ class BlockedStartTest {
 
     @Test
     void damagedCheckpointsAreRetriedRarelyAndNamed() throws IOException {
-        for (int index = 0; index < 300; index++) {
-            createDirectory("/directory-" + index);
-            if (index % 100 == 99) {
-                cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
-                cluster.runSeconds(10);
-            }
-        }
+        writeCheckpointsAndTrimLog();
         cluster.nodes.machines.forEach(SimulatedNode::crash);
         Map<SimulatedNode, Map<Path, byte[]>> intactChunks = new HashMap<>();
         for (SimulatedNode machine : cluster.nodes.machines) {
@@ -111,6 +105,30 @@ class BlockedStartTest {
     }
 
     @Test
+    void checkpointOfTheActiveServerUnblocksAStandby() throws IOException {
+        writeCheckpointsAndTrimLog();
+        SimulatedNode standby = cluster.nodes.serverMachines.getFirst();
+        standby.crash();
+        standby.getDisk().erase();
+        cluster.awaitActiveServer();
+        for (SimulatedNode machine : cluster.nodes.journalMachines) {
+            for (Path file : machine.getDisk().findFiles(SimulatedCluster.DATA_DIRECTORY)) {
+                if (file.toString().endsWith(".chunk")) {
+                    machine.getDisk().corrupt(file, machine.getDisk().getSize(file) - 1);
+                }
+            }
+        }
+        cluster.nodes.startNode(standby);
+        cluster.runSeconds(60);
+        assertBlocker("unloadable_checkpoints", "admin checkpoint");
+
+        cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
+        cluster.runSeconds(10);
+        assertThat(getFirstStatus().getBlockersList()).isEmpty();
+        assertThat(getFirstStatus().getInodeCount()).isEqualTo(301);
+    }
+
+    @Test
     void waitForUnverifiedJournalNodesNamesTrustJournal() {
         cluster.nodes.machines.forEach(SimulatedNode::crash);
         cluster.nodes.journalMachines.subList(0, 2).forEach(cluster.nodes::startNode);
@@ -122,6 +140,16 @@ class BlockedStartTest {
         cluster.runSeconds(30);
         assertThat(getFirstStatus().getActive()).isNotEmpty();
         assertThat(getFirstStatus().getBlockersList()).isEmpty();
+    }
+
+    private void writeCheckpointsAndTrimLog() {
+        for (int index = 0; index < 300; index++) {
+            createDirectory("/directory-" + index);
+            if (index % 100 == 99) {
+                cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
+                cluster.runSeconds(10);
+            }
+        }
     }
 
     private void formatJournalAgain() throws IOException {
