@@ -3,10 +3,14 @@ package org.keelfs.test.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +35,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
+import org.keelfs.cli.config.ClientConfiguration;
+import org.keelfs.reference.client.ClientDriver;
+import org.keelfs.reference.client.ClientKind;
+import org.keelfs.reference.client.ClientSession;
+import org.keelfs.test.clients.DeltaLake;
+import org.keelfs.test.clients.Rclone;
 
 /** With HDFS, a stream that is open while its file is overwritten continues in the new file after ten blocks. */
 class OverwriteUnderStreamIT {
@@ -163,6 +173,31 @@ class OverwriteUnderStreamIT {
                     .isEmpty();
             assertThatIOException().isThrownBy(() -> fileSystem.getFileChecksum(path));
             assertThatIOException().isThrownBy(() -> fileSystem.getFileChecksum(path, 10 * (128L << 20)));
+        } finally {
+            cluster.startAll();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RUST", "GO"})
+    void nativeClientFailsInsteadOfEndingAtAnUnreportedBlock(ClientKind kind) throws Exception {
+        assumeTrue(kind == ClientKind.GO ? Rclone.isAvailable() : DeltaLake.isAvailable(), kind + " is not installed");
+        String path = "/" + kind;
+        Map<String, String> settings = ClientConfiguration.createProperties(cluster.getConfiguration());
+        try (FileSystem fileSystem = createFileSystem(1);
+                ClientDriver driver =
+                        kind.startDriver(settings, System.getProperty("user.name"), directory.resolve(kind.name()))) {
+            writeFileWithUnreportedBlock(fileSystem, new Path(path));
+            try (ClientSession session = driver.openSession(Duration.ofMinutes(1))) {
+                assertThat(session.getFileLength(path)).isEqualTo(FILE_BYTES);
+                assertThatIOException()
+                        .isThrownBy(() -> session.readFile(path))
+                        .isNotInstanceOfAny(SocketTimeoutException.class, FileNotFoundException.class);
+
+                cluster.startAll();
+
+                assertThat(session.readFile(path)).hasSize(FILE_BYTES).containsOnly(OLD_BYTE);
+            }
         } finally {
             cluster.startAll();
         }

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.keelfs.core.report.proto.ServerReportMessage;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ReplicaWriter;
 
 class ReadGateTest {
     private final ScriptedCluster cluster = new ScriptedCluster(1, 3, Map.of());
@@ -28,6 +32,40 @@ class ReadGateTest {
 
         restartOnDisks(currentDisks);
         assertThat(becomesReadable(blockId)).isTrue();
+    }
+
+    @Test
+    void servesReplicaThatWasFinalizedWhileItsRejectionWasInTransit() throws IOException {
+        // An empty volume needs no verdict.
+        cluster.writeFile("/first", 1, 0);
+        cluster.writeFile("/second", 1, 0);
+        ScriptedCluster.OpenFile file = cluster.createFile("/file", 3);
+        long blockId = file.block().blockId();
+        List<Long> rejectedBlockIds = new ArrayList<>();
+        cluster.simulation.getNetwork().setSendObserver((_, _, message) -> {
+            if (message instanceof ServerReportMessage report) {
+                rejectedBlockIds.addAll(report.getFullReportVerdict().getRejectedBlockIdsList());
+            }
+        });
+        node.crash();
+        cluster.simulation.getNetwork().isolate(node);
+        cluster.nodes.startNode(node);
+        cluster.runSeconds(1);
+
+        try (ReplicaWriter writer = cluster.writeReplica(node, file.block(), ScriptedCluster.BLOCK_LENGTH)) {
+            // The block closes on the other members, so this node's full report lists a stale, open replica.
+            cluster.finishFile(
+                    file, List.of(cluster.getStorageNode(1), cluster.getStorageNode(2)), ScriptedCluster.BLOCK_LENGTH);
+            cluster.simulation.getNetwork().heal();
+            cluster.simulation.runUntil(() -> rejectedBlockIds.contains(blockId));
+            writer.finalizeReplica();
+        }
+
+        cluster.runSeconds(1);
+
+        assertThat(becomesReadable(blockId))
+                .as("the finalized replica is readable")
+                .isTrue();
     }
 
     /** Retries for as long as the data path does. */
