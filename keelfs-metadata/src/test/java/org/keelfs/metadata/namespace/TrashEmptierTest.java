@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.metadata.api.ClientRequest.Mkdirs;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.FileStatus;
@@ -33,6 +35,21 @@ class TrashEmptierTest extends NamespaceFixture {
         simulation.runFor(Duration.ofMinutes(2));
         assertThat(image.blocks().getBlockCount()).isEqualTo(3);
         assertThat(listDirectory("/user/u99/.Trash")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, -10})
+    void keepsTheRetentionOnAServerThatStartsWithAWrongClock(int offsetDays) {
+        writeFile("/user/alice/.Trash/Current/f", 1);
+        simulation.runFor(Duration.ofMinutes(2));
+
+        simulation.getNode("metadata-0").jumpWallClock(Duration.ofDays(offsetDays));
+        failOver(image.copyThroughCheckpoint());
+
+        simulation.runFor(Duration.ofMinutes(10));
+        assertThat(image.blocks().getBlockCount()).isEqualTo(1);
+        simulation.runFor(Duration.ofMinutes(4));
+        assertThat(image.blocks().getBlockCount()).isZero();
     }
 
     @Test

@@ -29,9 +29,13 @@ import org.keelfs.storage.replica.TrashedReplica;
 import org.keelfs.storage.replica.VolumeState;
 import org.keelfs.storage.replica.VolumeStatus;
 import org.keelfs.storage.volume.ReplicaName.Kind;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The replicas on a node's volumes. This class decides which operation is allowed on which replica. */
 public final class DiskReplicaStore implements ReplicaStore, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskReplicaStore.class);
+
     /** About as many disk operations as one small replica takes. */
     private static final int PROBE_WRITE_COUNT = 4;
 
@@ -122,6 +126,10 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
             if (replica.length() < minLength || replica.length() > maxLength) {
                 throw new ReplicaException(
                         Reason.MISMATCH, replica + " does not have a length from " + minLength + " to " + maxLength);
+            }
+            if (replica.state() == ReplicaState.FINALIZED) {
+                moveFromFullVolume(replica);
+                replica = catalog.getUsableReplica(blockId, minStamp, newStamp);
             }
             DiskFile file = catalog.openFile(replica, Disk.OpenMode.WRITE);
             OpenReplica open = reopenReplica(replica, file);
@@ -242,12 +250,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
             }
             ChecksumFormat format = source.getChecksumFormat();
             try (ReplicaWriter target = createCopy(targetBlockId, targetStamp, format)) {
-                source.scanRange(0, length, (offset, byteCount, data, checksums) -> {
-                    source.readVerified(offset, byteCount, data, checksums);
-                    data.flip().limit((int) Math.min(byteCount, length - offset));
-                    target.write(offset, data, format.computeChecksums(data), format);
-                });
-                return target.finalizeReplica();
+                return copyAndFinalize(source, length, target);
             }
         }
     }
@@ -334,6 +337,34 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     @Override
     public void close() throws IOException {
         volumeSet.close();
+    }
+
+    /** A failed move does not fail the append, which can still use the volume's reserve. */
+    private void moveFromFullVolume(Replica replica) {
+        chooser.findVolumeForAppend(replica).ifPresent(volume -> {
+            long stamp = replica.generationStamp();
+            try (DiskReplicaReader source = DiskReplicaReader.open(catalog, replica.blockId(), stamp, stamp);
+                    ReplicaWriter target = startCopy(
+                            catalog.getVolume(volume.volumeIndex()),
+                            replica.blockId(),
+                            stamp,
+                            source.getChecksumFormat())) {
+                copyAndFinalize(source, replica.length(), target);
+            } catch (IOException e) {
+                LOG.warn("Cannot move {} to volume {}: {}", replica, volume.volumeIndex(), e.toString());
+            }
+        });
+    }
+
+    private static Replica copyAndFinalize(DiskReplicaReader source, long length, ReplicaWriter target)
+            throws IOException {
+        ChecksumFormat format = source.getChecksumFormat();
+        source.scanRange(0, length, (offset, byteCount, data, checksums) -> {
+            source.readVerified(offset, byteCount, data, checksums);
+            data.flip().limit((int) Math.min(byteCount, length - offset));
+            target.write(offset, data, format.computeChecksums(data), format);
+        });
+        return target.finalizeReplica();
     }
 
     private Volume chooseVolume() throws ReplicaException {

@@ -31,6 +31,8 @@ final class Trash {
     private final int volumeIndex;
     private final Path directory;
     private final long retentionMillis;
+    private final long startWallMillis;
+    private final long startNanos;
 
     /** Held while files leave the trash, which can take long and must not delay {@link #addFile}. */
     private final LockTable removalLock = new LockTable();
@@ -44,6 +46,8 @@ final class Trash {
         this.clock = clock;
         this.directory = directory;
         this.retentionMillis = retention.toMillis();
+        startWallMillis = clock.wallTimeMillis();
+        startNanos = clock.nowNanos();
     }
 
     /** Accounts for the entries that earlier processes left. */
@@ -100,7 +104,7 @@ final class Trash {
 
     /** Deletes the expired entries, and further ones, oldest first, until {@code neededBytes} are freed. Returns the bytes freed. */
     long purgeEntries(long neededBytes) throws IOException {
-        long expiryMillis = clock.wallTimeMillis() - retentionMillis;
+        long expiryMillis = getExpiryMillis();
         try (var _ = removalLock.acquire(volumeIndex)) {
             if (!beginPurge(expiryMillis, neededBytes)) {
                 return 0;
@@ -117,6 +121,17 @@ final class Trash {
             }
             return freedBytes;
         }
+    }
+
+    /**
+     * Returns the latest deletion time that has expired, or -1. The wall clock may have been ahead since the start, so nothing
+     * expires before the volume has been in service for the retention. That costs no space, which is freed on demand.
+     */
+    private long getExpiryMillis() {
+        long uptimeMillis = (clock.nowNanos() - startNanos) / 1_000_000;
+        return uptimeMillis < retentionMillis
+                ? -1
+                : Math.min(clock.wallTimeMillis(), startWallMillis + uptimeMillis) - retentionMillis;
     }
 
     /** Listing a large trash is costly, so entries may outlive their retention by a hundredth of it. */

@@ -2,6 +2,8 @@ package org.keelfs.storage.volume;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.VolumeState;
 import org.keelfs.storage.replica.VolumeStatus;
@@ -36,6 +38,22 @@ final class VolumeChooser {
                         ReplicaException.Reason.NO_SPACE, "All " + volumes.size() + " volumes are full or unavailable"))
                 .volumeIndex();
         return lastChosenIndex;
+    }
+
+    /**
+     * Returns the volume to move {@code replica} to before an append, if its own is nearly full and another would leave it
+     * more than twice the space. The factor keeps successive appends from moving it back and forth.
+     */
+    Optional<VolumeStatus> findVolumeForAppend(Replica replica) {
+        List<VolumeStatus> statuses = inventory.getVolumes();
+        VolumeStatus current = statuses.get(replica.volumeIndex());
+        if (current.availableBytes() >= EXPECTED_REPLICA_BYTES) {
+            return Optional.empty();
+        }
+        return statuses.stream()
+                .filter(status -> status.state() == VolumeState.HEALTHY && !status.slow())
+                .filter(status -> status.availableBytes() - replica.length() > 2 * current.availableBytes())
+                .max(Comparator.comparingLong(VolumeStatus::availableBytes));
     }
 
     private long getShortfallBytes(VolumeStatus status) {

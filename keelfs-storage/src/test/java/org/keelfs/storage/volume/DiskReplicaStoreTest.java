@@ -262,16 +262,14 @@ final class DiskReplicaStoreTest {
         assertRefused(Reason.MISMATCH, () -> store.deleteReplica(BLOCK_ID, 1));
         store.deleteReplica(BLOCK_ID, 2);
         assertRefused(Reason.NOT_FOUND, () -> store.openReader(BLOCK_ID, 2));
-        fixture.node.jumpWallClock(Duration.ofHours(23));
-        fixture.simulation.runFor(Duration.ofSeconds(3));
+        fixture.simulation.runFor(Duration.ofHours(23));
 
         assertThat(store.restoreReplica(store.listTrash().getFirst())).isEqualTo(replica);
         assertThat(fixture.readBlock(BLOCK_ID)).isEqualTo(CONTENTS);
 
         store.deleteReplica(BLOCK_ID, 2);
         fixture.restartStore();
-        fixture.node.jumpWallClock(Duration.ofHours(25));
-        fixture.simulation.runFor(Duration.ofSeconds(3));
+        fixture.simulation.runFor(Duration.ofHours(25));
         assertThat(fixture.store.listTrash()).isEmpty();
     }
 

@@ -143,6 +143,18 @@ final class VolumeFaultTest {
     }
 
     @Test
+    void keepsTrashWhenTheClockIsAheadBeforeAndAfterARestart() throws IOException {
+        fixture.store.deleteReplica(1, 1);
+
+        fixture.node.jumpWallClock(Duration.ofDays(10));
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+        fixture.restartStore();
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(fixture.store.listTrash()).hasSize(1);
+    }
+
+    @Test
     void detectsFailureOfIdleVolume() {
         fixture.disk.failOperations(firstVolume);
         fixture.simulation.runUntil(() -> fixture.getVolumeStates().contains(FAILED));

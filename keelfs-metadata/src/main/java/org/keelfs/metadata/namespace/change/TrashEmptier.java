@@ -6,9 +6,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -21,6 +21,7 @@ import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.proto.DeleteEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.RenameEdit;
+import org.keelfs.metadata.namespace.proto.SetAttributesEdit;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.slf4j.Logger;
@@ -28,8 +29,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Expires the trash of Hadoop's shell, in HDFS's layout. At each interval, every {@code /user/NAME/.Trash/Current} is
- * renamed to a checkpoint that is named after the time, and checkpoints older than the retention are deleted. All state
- * is in those names, so a new active server continues without any handover.
+ * renamed to a checkpoint that is named after the time, and checkpoints older than the retention are deleted.
+ *
+ * <p>A wall clock can be wrong by days, so age is measured with the monotonic clock only. Each pass adds the time since
+ * the previous one to a checkpoint's access time, which directories do not otherwise use. A new active server continues
+ * from those values, so a failover or an outage can only delay an expiry.
  */
 public final class TrashEmptier {
     static final String HOME_PARENT_NAME = "user";
@@ -44,6 +48,10 @@ public final class TrashEmptier {
 
     private static final Pattern CHECKPOINT_NAME = Pattern.compile("([0-9]{12})(-[0-9]+)?");
     private static final int CHECKPOINTS_PER_RETENTION = 12;
+
+    /** A failover loses the time since the last pass, so passes are more frequent than checkpoints. */
+    private static final int PASSES_PER_CHECKPOINT = 6;
+
     private static final int MAX_HOMES_PER_SLICE = 64;
 
     /** Checkpoints sort oldest first, so the others are reached in later passes. */
@@ -51,15 +59,30 @@ public final class TrashEmptier {
 
     private static final int MAX_DELETES_PER_SLICE = 16;
 
+    /** An access time above this is a date that a client has set, and not an age. */
+    private static final long MAX_AGE_MILLIS = Duration.ofDays(20 * 365).toMillis();
+
+    /** The age of a new checkpoint. 0 means that no pass has seen it. */
+    private static final long INITIAL_AGE_MILLIS = 1;
+
     private final DirectoryTree tree;
     private final InodeTable inodes;
     private final EditWriter edits;
     private final Clock clock;
     private final long retentionMillis;
-    private final long intervalMillis;
+    private final long checkpointIntervalMillis;
+    private final long passIntervalMillis;
     private final long startWallMillis;
     private final long startNanos;
-    private long passNumber;
+    private long passStartMillis;
+    private long lastSliceMillis;
+    private boolean createsCheckpoints;
+
+    /** The time from the start of the previous pass, or this server's activation, to the start of the running pass. */
+    private long ageIncrementMillis;
+
+    /** The same from the end of the previous pass, for a checkpoint that it created or first saw. */
+    private long firstAgeIncrementMillis;
 
     /** The name of the last home directory that the running pass has visited, or null between passes. */
     private byte @Nullable [] lastHomeName;
@@ -71,10 +94,12 @@ public final class TrashEmptier {
         this.clock = clock;
         retentionMillis =
                 support.configuration().get(NamespaceSettings.TRASH_RETENTION).toMillis();
-        intervalMillis = Math.max(1000, retentionMillis / CHECKPOINTS_PER_RETENTION);
+        checkpointIntervalMillis = Math.max(1000, retentionMillis / CHECKPOINTS_PER_RETENTION);
+        passIntervalMillis = Math.max(1000, checkpointIntervalMillis / PASSES_PER_CHECKPOINT);
         startWallMillis = clock.wallTimeMillis();
         startNanos = clock.nowNanos();
-        passNumber = startWallMillis / intervalMillis;
+        passStartMillis = startWallMillis;
+        lastSliceMillis = startWallMillis;
     }
 
     /** Does a bounded amount of work. Nothing expires while the cluster can roll back to a release without expiry. */
@@ -82,17 +107,20 @@ public final class TrashEmptier {
         if (retentionMillis == 0 || !edits.isVersion2()) {
             return;
         }
-        // A jump of the wall clock in either direction can only delay an expiry.
+
         long steadyMillis = startWallMillis + (clock.nowNanos() - startNanos) / 1_000_000;
         long checkpointMillis = Math.max(steadyMillis, clock.wallTimeMillis());
-        long expiryMillis = Math.min(steadyMillis, clock.wallTimeMillis()) - retentionMillis;
+
         byte[] startAfter = lastHomeName;
         if (startAfter == null) {
-            if (steadyMillis / intervalMillis == passNumber) {
+            if (steadyMillis / passIntervalMillis == passStartMillis / passIntervalMillis) {
                 return;
             }
-            passNumber = steadyMillis / intervalMillis;
+            createsCheckpoints = steadyMillis / checkpointIntervalMillis != passStartMillis / checkpointIntervalMillis;
             startAfter = new byte[0];
+            ageIncrementMillis = steadyMillis - passStartMillis;
+            firstAgeIncrementMillis = steadyMillis - lastSliceMillis;
+            passStartMillis = steadyMillis;
         }
         int homeParent = findDirectory(DirectoryTree.ROOT, HOME_PARENT_NAME);
         IntList homes = homeParent == 0 ? IntList.of() : tree.listChildren(homeParent, startAfter, MAX_HOMES_PER_SLICE);
@@ -102,24 +130,44 @@ public final class TrashEmptier {
             lastHomeName = inodes.getName(homes.getInt(index));
             int trash = findDirectory(homes.getInt(index), TRASH_NAME);
             if (trash != 0) {
-                deleteCount += deleteCheckpoints(trash, expiryMillis);
-                createCheckpoint(trash, checkpointMillis);
+                deleteCount += expireCheckpoints(trash);
+                if (createsCheckpoints) {
+                    createCheckpoint(trash, checkpointMillis);
+                }
             }
         }
+        lastSliceMillis = steadyMillis;
     }
 
-    /** Deletes the checkpoints from before {@code expiryMillis}, and returns their number. */
-    private int deleteCheckpoints(int trash, long expiryMillis) {
-        IntList entries = tree.listChildren(trash, new byte[] {'0'}, MAX_ENTRIES_PER_TRASH);
-        entries.removeIf(entry -> getCheckpointMillis(entry) >= expiryMillis);
-        entries.forEach(checkpoint -> {
-            LOG.info(
-                    "Deleting the expired trash checkpoint {}",
-                    TextFormat.escapeBytes(ByteString.copyFromUtf8(tree.getPath(checkpoint))));
-            edits.appendServerEdit(
-                    NamespaceEdit.newBuilder().setDelete(DeleteEdit.newBuilder().setInode(checkpoint)));
-        });
-        return entries.size();
+    /** Advances the age of each checkpoint, deletes those above the retention, and returns their number. */
+    private int expireCheckpoints(int trash) {
+        IntList checkpoints = tree.listChildren(trash, new byte[] {'0'}, MAX_ENTRIES_PER_TRASH);
+        checkpoints.removeIf(entry -> !isCheckpoint(entry));
+        int deleteCount = 0;
+        for (int checkpoint : checkpoints) {
+            long oldAgeMillis = inodes.getAccessTime(checkpoint);
+            long ageMillis =
+                    oldAgeMillis + (oldAgeMillis == INITIAL_AGE_MILLIS ? firstAgeIncrementMillis : ageIncrementMillis);
+            if (oldAgeMillis == 0 || oldAgeMillis > MAX_AGE_MILLIS) {
+                setAge(checkpoint, INITIAL_AGE_MILLIS);
+            } else if (ageMillis - INITIAL_AGE_MILLIS <= retentionMillis) {
+                setAge(checkpoint, ageMillis);
+            } else {
+                LOG.info(
+                        "Deleting the expired trash checkpoint {}",
+                        TextFormat.escapeBytes(ByteString.copyFromUtf8(tree.getPath(checkpoint))));
+                edits.appendServerEdit(NamespaceEdit.newBuilder()
+                        .setDelete(DeleteEdit.newBuilder().setInode(checkpoint)));
+                deleteCount++;
+            }
+        }
+        return deleteCount;
+    }
+
+    private void setAge(int checkpoint, long ageMillis) {
+        edits.appendServerEdit(NamespaceEdit.newBuilder()
+                .setSetAttributes(
+                        SetAttributesEdit.newBuilder().setInode(checkpoint).setAccessTime(ageMillis)));
     }
 
     private void createCheckpoint(int trash, long timeMillis) {
@@ -133,22 +181,20 @@ public final class TrashEmptier {
                             .setInode(current)
                             .setNewParent(trash)
                             .setNewName(ByteString.copyFrom(name))));
+            setAge(current, INITIAL_AGE_MILLIS);
         }
     }
 
-    /** Returns the time in the name of {@code inode}, or the largest value if it is no checkpoint. */
-    private long getCheckpointMillis(int inode) {
+    private boolean isCheckpoint(int inode) {
         Matcher matcher = CHECKPOINT_NAME.matcher(new String(inodes.getName(inode), UTF_8));
+        if (!inodes.isDirectory(inode) || !matcher.matches()) {
+            return false;
+        }
         try {
-            return matcher.matches()
-                    ? CHECKPOINT_FORMAT
-                            .parse(matcher.group(1), ZonedDateTime::from)
-                            .withLaterOffsetAtOverlap()
-                            .toInstant()
-                            .toEpochMilli()
-                    : Long.MAX_VALUE;
+            var _ = CHECKPOINT_FORMAT.parse(matcher.group(1));
+            return true;
         } catch (DateTimeException notADate) {
-            return Long.MAX_VALUE;
+            return false;
         }
     }
 
