@@ -2,8 +2,10 @@ package org.keelfs.metadata.namespace;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +25,12 @@ public final class AclTable {
     /** The heap that explicitly set lists may take. Inherited ones may double it, so that a full table stops no create. */
     private static final long MAX_HEAP_BYTES = 64L << 20;
 
+    /** A user's lists may take this multiple of the bytes that remain free, so one user cannot fill the table. */
+    private static final int SHARE_FACTOR = 4;
+
+    /** A user with fewer bytes may add inherited lists even when nothing remains free. */
+    private static final long MIN_INHERITED_SHARE_BYTES = 1 << 20;
+
     private static final int ENTRY_HEAP_BYTES = 96;
 
     /** By their stored numbers. */
@@ -33,11 +41,15 @@ public final class AclTable {
     private final Map<Integer, List<AclEntry>> aclsById = new ConcurrentHashMap<>();
     private final Object2IntOpenHashMap<List<AclEntry>> idsByAcl = new Object2IntOpenHashMap<>();
     private final Int2IntOpenHashMap referenceCountsById = new Int2IntOpenHashMap();
+    private final Map<Integer, String> usersById = new HashMap<>();
+    private final Object2LongOpenHashMap<String> heapBytesByUser = new Object2LongOpenHashMap<>();
+    private final OwnershipTable ownerships;
     private final BitSet usedIds = new BitSet();
     private final UndoLog undoLog;
     private long heapBytes;
 
-    AclTable(InodeTable inodes, UndoLog undoLog) {
+    AclTable(InodeTable inodes, OwnershipTable ownerships, UndoLog undoLog) {
+        this.ownerships = ownerships;
         this.undoLog = undoLog;
         this.inodes = inodes;
     }
@@ -63,19 +75,22 @@ public final class AclTable {
         return inodes.hasAcl(inode) ? aclsById.getOrDefault(inodes.getAclId(inode), List.of()) : List.of();
     }
 
-    /** Fails unless {@code acl} is known or can be added. */
-    public void checkStorable(List<AclEntry> acl, boolean inherited) throws ClientException {
-        if (heapBytes >= (inherited ? 2 : 1) * MAX_HEAP_BYTES && !acl.isEmpty() && !idsByAcl.containsKey(acl)) {
+    /** Fails unless {@code acl} is known or can be added for an inode of {@code owner}. */
+    public void checkStorable(List<AclEntry> acl, String owner, boolean inherited) throws ClientException {
+        if (!hasSpace(owner, inherited) && !acl.isEmpty() && !idsByAcl.containsKey(acl)) {
             throw new ClientException(
-                    ErrorKind.IO, "The table of ACLs is full, with " + idsByAcl.size() + " distinct lists");
+                    ErrorKind.IO,
+                    "User " + owner + " cannot add a distinct ACL: that user's lists take "
+                            + heapBytesByUser.getLong(owner) + " bytes, and all lists " + heapBytes + " of "
+                            + MAX_HEAP_BYTES + ". Reuse or remove ACLs");
         }
     }
 
     /** Fails unless the ACLs that new children of {@code directory} inherit can be stored. */
-    public void checkInheritable(int directory) throws ClientException {
-        if (heapBytes >= MAX_HEAP_BYTES) {
-            checkStorable(getInheritedAcl(directory, false), true);
-            checkStorable(getInheritedAcl(directory, true), true);
+    public void checkInheritable(int directory, String owner) throws ClientException {
+        if (!hasSpace(owner, true)) {
+            checkStorable(getInheritedAcl(directory, false), owner, true);
+            checkStorable(getInheritedAcl(directory, true), owner, true);
         }
     }
 
@@ -90,9 +105,13 @@ public final class AclTable {
         int newId = acl.isEmpty() ? 0 : idsByAcl.getOrDefault(acl, usedIds.nextClearBit(1));
         if (newId != oldId) {
             List<AclEntry> oldAcl = getAcl(inode);
-            addReferences(newId, acl, 1);
+            addReferences(
+                    newId,
+                    acl,
+                    ownerships.getOwnership(inodes.getOwnershipId(inode)).owner(),
+                    1);
             inodes.setAclId(inode, newId);
-            addReferences(oldId, oldAcl, -1);
+            addReferences(oldId, oldAcl, "", -1);
         }
     }
 
@@ -100,6 +119,7 @@ public final class AclTable {
         return usedIds.stream()
                 .mapToObj(aclId -> SharedAcl.newBuilder()
                         .setAclId(aclId)
+                        .setUser(usersById.getOrDefault(aclId, ""))
                         .setReferenceCount(referenceCountsById.get(aclId))
                         .setAcl(encodeAcl(aclsById.getOrDefault(aclId, List.of())))
                         .build())
@@ -107,8 +127,8 @@ public final class AclTable {
     }
 
     void loadAcls(List<SharedAcl> acls) {
-        acls.forEach(
-                shared -> addReferences(shared.getAclId(), decodeAcl(shared.getAcl()), shared.getReferenceCount()));
+        acls.forEach(shared -> addReferences(
+                shared.getAclId(), decodeAcl(shared.getAcl()), shared.getUser(), shared.getReferenceCount()));
     }
 
     /** Default entries without a mask only restrict a child's mode. */
@@ -127,24 +147,41 @@ public final class AclTable {
         return List.copyOf(inherited);
     }
 
-    private void addReferences(int aclId, List<AclEntry> acl, int delta) {
+    /** A new list counts towards {@code newUser} for as long as any inode has it. */
+    private void addReferences(int aclId, List<AclEntry> acl, String newUser, int delta) {
         if (aclId == 0) {
             return;
         }
-        undoLog.addAction(() -> addReferences(aclId, acl, -delta));
+        String user = usersById.getOrDefault(aclId, newUser);
+        undoLog.addAction(() -> addReferences(aclId, acl, user, -delta));
         int oldCount = referenceCountsById.addTo(aclId, delta);
         if (oldCount == 0) {
             aclsById.put(aclId, acl);
             idsByAcl.put(acl, aclId);
             usedIds.set(aclId);
-            heapBytes += estimateHeapBytes(acl);
+            usersById.put(aclId, user);
+            addHeapBytes(user, estimateHeapBytes(acl));
         } else if (oldCount + delta == 0) {
             referenceCountsById.remove(aclId);
             aclsById.remove(aclId);
             idsByAcl.removeInt(acl);
             usedIds.clear(aclId);
-            heapBytes -= estimateHeapBytes(acl);
+            usersById.remove(aclId);
+            addHeapBytes(user, -estimateHeapBytes(acl));
         }
+    }
+
+    private void addHeapBytes(String user, long byteCount) {
+        heapBytes += byteCount;
+        if (heapBytesByUser.addTo(user, byteCount) + byteCount == 0) {
+            heapBytesByUser.removeLong(user);
+        }
+    }
+
+    private boolean hasSpace(String user, boolean inherited) {
+        long shareBytes = SHARE_FACTOR * (MAX_HEAP_BYTES - heapBytes);
+        long limitBytes = inherited ? Math.max(2 * shareBytes, MIN_INHERITED_SHARE_BYTES) : shareBytes;
+        return heapBytes < 2 * MAX_HEAP_BYTES && heapBytesByUser.getLong(user) < limitBytes;
     }
 
     private static long estimateHeapBytes(List<AclEntry> acl) {

@@ -52,7 +52,7 @@ public final class NamespaceState implements DurableState {
         undoLog = blocks.getUndoLog();
         ownerships = new OwnershipTable(undoLog);
         leases = new LeaseTable(undoLog);
-        acls = new AclTable(tree.getInodes(), undoLog);
+        acls = new AclTable(tree.getInodes(), ownerships, undoLog);
         quotas = new QuotaTable(tree, undoLog);
         treeEdits = new TreeEdits(tree, fileBlocks, ownerships, leases, acls, quotas);
         fileEdits = new FileEdits(tree, fileBlocks, leases, treeEdits);

@@ -145,7 +145,7 @@ public final class AttributeCalls {
                 SetAttributesEdit.newBuilder().setInode(inode).setPermission(editor.getMode());
         if (!entries.isEmpty() || state.getInodes().hasAcl(inode)) {
             edits.requireVersion2("ACLs");
-            state.getAcls().checkStorable(entries, false);
+            state.getAcls().checkStorable(entries, state.getOwnership(inode).owner(), false);
             edit.setAcl(AclTable.encodeAcl(entries));
         }
         return appendEdit(call, edit);

@@ -83,7 +83,7 @@ public final class NewPaths {
                         new Ownership(user.name(), state.getOwnership(parent).group()));
         checkInodeCapacity(path, names.size());
         state.getQuotas().checkGrowth(parent, path.missingNames().size(), 0, 0);
-        state.getAcls().checkInheritable(parent);
+        state.getAcls().checkInheritable(parent, user.name());
         return NewPath.newBuilder()
                 .addAllFileIds(edits.isVersion2() ? inodes.peekFileIds(names.size()) : List.of())
                 .setParent(parent)
