@@ -48,7 +48,15 @@ final class GroupResolver {
         CacheLoader<String, Set<String>> loader = new CacheLoader<>() {
             @Override
             public Set<String> load(String user) throws IOException, InterruptedException {
-                return source.readGroups(user);
+                try {
+                    return source.readGroups(user);
+                } catch (IOException e) {
+                    // No group can deny a configured superuser anything, and it may have no account.
+                    if (users.getUser(user, Set.of()).superuser()) {
+                        return Set.of();
+                    }
+                    throw e;
+                }
             }
         };
         groupsByUser = CacheBuilder.newBuilder()

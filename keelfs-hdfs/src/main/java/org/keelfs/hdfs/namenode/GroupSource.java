@@ -19,13 +19,15 @@ import java.util.stream.Collectors;
 interface GroupSource {
     Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
 
-    /** Returns no groups for an unknown user. */
     Set<String> readGroups(String user) throws IOException, InterruptedException;
 
-    /** Asks the name service, so that LDAP and SSSD work without enumeration. */
+    /**
+     * Asks the name service, so that LDAP and SSSD work without enumeration. An outage looks like an unknown user or a group
+     * without a name, so both are errors: a missing group would disable the ACL entries that deny it access.
+     */
     static Set<String> readSystemGroups(String user) throws IOException, InterruptedException {
         if (user.indexOf(0) >= 0) {
-            return Set.of();
+            throw new IOException("the user name contains a NUL character");
         }
         Process process = new ProcessBuilder("id", "-Gnz", "--", user)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
@@ -35,8 +37,11 @@ interface GroupSource {
                 .exceptionally(_ -> process.destroyForcibly());
         try (InputStream output = process.getInputStream()) {
             String names = new String(output.readAllBytes(), UTF_8);
-            // Status 1 means an unknown user, or a group without a name, which is listed by its number.
-            if (process.waitFor() > 1) {
+            if (process.waitFor() == 1) {
+                throw new IOException(
+                        "the name service is unavailable, or does not know the user or one of its groups; check 'id -Gn' on the metadata server");
+            }
+            if (process.exitValue() != 0) {
                 throw new IOException("id exited with status " + process.exitValue() + " or timed out");
             }
             return splitNames(names, "\0");

@@ -34,7 +34,13 @@ class GroupSourceTest {
     @Test
     void asksTheOperatingSystemWithTheNameAsText() throws Exception {
         assertThat(GroupSource.readSystemGroups("root")).contains("root");
-        assertThat(GroupSource.readSystemGroups("--help")).isEmpty();
-        assertThat(GroupSource.readSystemGroups("no such user")).isEmpty();
+        assertThatIOException().isThrownBy(() -> GroupSource.readSystemGroups("--help"));
+    }
+
+    @Test
+    void failsForAUserWhomTheNameServiceDoesNotReturn() {
+        assertThatIOException()
+                .isThrownBy(() -> GroupSource.readSystemGroups("no such user"))
+                .withMessageContaining("name service");
     }
 }
