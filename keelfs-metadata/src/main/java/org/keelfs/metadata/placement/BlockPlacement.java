@@ -42,6 +42,7 @@ public final class BlockPlacement implements AutoCloseable {
     private static final int USAGE_STEP_COUNT = 20;
 
     private static final int TRANSFERS_PER_STEP = 8;
+    private static final int OVERCOMMITTED_LOAD = 1 << 20;
 
     private final Clock clock;
     private final RandomGenerator random;
@@ -49,6 +50,7 @@ public final class BlockPlacement implements AutoCloseable {
     private final Liveness liveness;
     private final VolumeAccounting accounting;
     private final NodeHealth health;
+    private final SpaceReservations reservations;
     private final Runnable changeListener = this::discardTopology;
     private @Nullable Topology topology;
 
@@ -57,8 +59,14 @@ public final class BlockPlacement implements AutoCloseable {
             long createdNanos, int nodeCount, int rackCount, int smallestRackSize, Map<String, IntList> nodesByHost) {}
 
     public BlockPlacement(
-            NodeRuntime runtime, Roster roster, Liveness liveness, VolumeAccounting accounting, NodeHealth health) {
+            NodeRuntime runtime,
+            Roster roster,
+            Liveness liveness,
+            VolumeAccounting accounting,
+            NodeHealth health,
+            SpaceReservations reservations) {
         this.health = health;
+        this.reservations = reservations;
         this.roster = roster;
         this.liveness = liveness;
         this.accounting = accounting;
@@ -80,21 +88,28 @@ public final class BlockPlacement implements AutoCloseable {
         IntPredicate isEligible = nodeIndex ->
                 !holders.contains(nodeIndex) && !excluded.contains(nodeIndex) && isWritable(nodeIndex, blockBytes);
         IntPredicate isUsable = nodeIndex -> isEligible.test(nodeIndex) && !failsWrites(nodeIndex);
+        IntPredicate hasSpace = nodeIndex -> hasUnreservedSpace(nodeIndex, blockBytes);
         IntList localNodes = getTopology().nodesByHost().get(clientHost);
         if (count > 0 && holders.isEmpty() && localNodes != null) {
             int nodeIndex = localNodes.getInt(random.nextInt(localNodes.size()));
-            if (isUsable.test(nodeIndex) && !isSuspected(nodeIndex)) {
+            if (isUsable.test(nodeIndex) && !isSuspected(nodeIndex) && hasSpace.test(nodeIndex)) {
                 holders.add(nodeIndex);
             }
         }
         boolean hasFirstMember = !holders.isEmpty();
         int pipelineSize = existingNodes.length + count;
-        addNodes(holders, pipelineSize, isUsable);
+        // The members that a write needs have unreserved space. For the others, a better rack comes first.
+        addNodes(holders, Math.min(pipelineSize, MIN_PIPELINE_SIZE), isUsable.and(hasSpace), this::getLoad);
+        addNodes(
+                holders,
+                pipelineSize,
+                isUsable,
+                nodeIndex -> getLoad(nodeIndex) + (hasSpace.test(nodeIndex) ? 0 : OVERCOMMITTED_LOAD));
         if (!hasFirstMember) {
             moveLatestHeartbeatFirst(holders);
         }
         // A suspicion can be wrong, so it is no reason to refuse a block.
-        addNodes(holders, Math.min(pipelineSize, MIN_PIPELINE_SIZE), isEligible);
+        addNodes(holders, Math.min(pipelineSize, MIN_PIPELINE_SIZE), isEligible, this::getLoad);
         return Arrays.copyOfRange(holders.elements(), existingNodes.length, holders.size());
     }
 
@@ -174,13 +189,19 @@ public final class BlockPlacement implements AutoCloseable {
     @Override
     public void close() {
         accounting.removeListener(changeListener);
+        reservations.close();
     }
 
-    private void addNodes(IntList holders, int expectedCount, IntPredicate isEligible) {
+    private boolean hasUnreservedSpace(int nodeIndex, long blockBytes) {
+        NodeHeartbeat heartbeat = liveness.findHeartbeat(nodeIndex);
+        return heartbeat != null && reservations.hasUnreservedSpace(nodeIndex, heartbeat, blockBytes);
+    }
+
+    private void addNodes(IntList holders, int expectedCount, IntPredicate isEligible, IntUnaryOperator loadByNode) {
         while (holders.size() < expectedCount) {
-            int nodeIndex = probeNodes(holders, isEligible, this::getLoad);
+            int nodeIndex = probeNodes(holders, isEligible, loadByNode);
             if (nodeIndex == NO_NODE) {
-                nodeIndex = searchNodes(holders, isEligible, this::getLoad);
+                nodeIndex = searchNodes(holders, isEligible, loadByNode);
             }
             if (nodeIndex == NO_NODE) {
                 return;

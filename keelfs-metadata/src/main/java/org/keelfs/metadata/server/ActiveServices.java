@@ -17,6 +17,7 @@ import org.keelfs.metadata.namespace.location.LiveStorageCluster;
 import org.keelfs.metadata.namespace.service.NamespaceService;
 import org.keelfs.metadata.order.OrderDispatcher;
 import org.keelfs.metadata.placement.BlockPlacement;
+import org.keelfs.metadata.placement.SpaceReservations;
 import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.recovery.MemberStates;
 import org.keelfs.metadata.recovery.PrefixCopier;
@@ -77,7 +78,14 @@ public final class ActiveServices implements AutoCloseable {
         adminHandlers.add(AdminOperation.SAFE_MODE, new SafeModeActions(editLog, state.safeMode(), rollbackDetector));
         orders = new OrderDispatcher(
                 runtime, applyLoop, context.configuration(), editLog, state.roster(), liveness, stamps);
-        placement = new BlockPlacement(runtime, state.roster(), liveness, accounting, standing.getNodeHealth());
+        placement = new BlockPlacement(
+                runtime,
+                state.roster(),
+                liveness,
+                accounting,
+                standing.getNodeHealth(),
+                new SpaceReservations(
+                        runtime.getClock(), state.blocks(), state.namespace().getInodes()::getBlockSize));
         recovery = new BlockRecovery(
                 applyLoop, orders, new MemberStates(state.roster()::isLost, accounting::isNodeReporting), placement);
         ClusterView view = standing.getClusterView();

@@ -29,6 +29,7 @@ import org.keelfs.metadata.namespace.service.NamespaceService;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
 import org.keelfs.metadata.placement.NodeHealth;
+import org.keelfs.metadata.placement.SpaceReservations;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.NodeRegistration;
 import org.keelfs.metadata.proto.RosterEdit;
@@ -100,7 +101,14 @@ public final class ScratchServer implements AutoCloseable {
         state.safeMode().onCaughtUp();
         NodeHealth health = new NodeHealth(loop, state.roster(), liveness);
         health.evaluateNodes();
-        BlockPlacement placement = new BlockPlacement(runtime, state.roster(), liveness, accounting, health);
+        BlockPlacement placement = new BlockPlacement(
+                runtime,
+                state.roster(),
+                liveness,
+                accounting,
+                health,
+                new SpaceReservations(
+                        runtime.getClock(), state.blocks(), state.namespace().getInodes()::getBlockSize));
         OrderSender orders = new DiscardingOrderSender();
         MemberStates members = new MemberStates(state.roster()::isLost, accounting::isNodeAccounted);
         LiveStorageCluster cluster = new LiveStorageCluster(
