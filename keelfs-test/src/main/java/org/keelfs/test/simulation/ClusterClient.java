@@ -117,6 +117,8 @@ final class ClusterClient {
                     ClientRequest.Append _,
                     ClientRequest.AddBlock _,
                     ClientRequest.Rename2 _,
+                    ClientRequest.ChangeAcl _,
+                    ClientRequest.SetQuota _,
                     ClientRequest.UpdateBlockForPipeline _,
                     ClientRequest.UpdatePipeline _ -> true;
             default -> false;

@@ -123,6 +123,26 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "int[] nodes = (countResponsive(cluster, staying) >= replication ? staying : selected).toIntArray();",
                     "int[] nodes = holders;"),
             new PlantedBug(
+                    "An undo keeps an ACL",
+                    "metadata.namespace.AclTable",
+                    "undoLog.addAction(() -> addReferences(aclId, acl, user, -delta));",
+                    ""),
+            new PlantedBug(
+                    "An undo keeps a quota",
+                    "metadata.namespace.QuotaTable",
+                    "undoLog.addAction(() -> setQuota(directory, oldQuota));",
+                    ""),
+            new PlantedBug(
+                    "A restart loses the quotas",
+                    "metadata.namespace.NamespaceState",
+                    "quotas.loadQuotas(section.getQuotasList());",
+                    ""),
+            new PlantedBug(
+                    "The trash ages by the wall clock",
+                    "metadata.namespace.change.TrashEmptier",
+                    "startWallMillis + (clock.nowNanos() - startNanos) / 1_000_000",
+                    "clock.wallTimeMillis()"),
+            new PlantedBug(
                     "Repair ignores the roster",
                     "metadata.replication.BlockAssessment",
                     "getShortfall() - counts.unaccountedNodeCount()",

@@ -159,6 +159,11 @@ public final class Scenario {
         for (String path : Workload.PATHS) {
             awaitSuccess("a read of " + path, () -> new FileReader(client, reference, disks).readFile(path));
         }
+        awaitProgress("the trash to expire", () -> {
+            // Nothing expires before an upgrade is finalized.
+            operator.finalizeUpgrade();
+            return workload.getSharingWorkload().checkTrash();
+        });
         awaitProgress(
                 "every server to have the committed state",
                 () -> compareServerStates() == cluster.serverMachines.size());
@@ -257,6 +262,7 @@ public final class Scenario {
     private void applyRecord(EditRecord record) {
         LOG.debug("Committed {}", record);
         reference.applyRecord(record);
+        workload.getSharingWorkload().checkTrash();
         disks.observeRecord(record);
         new ServiceStateChecker(reference).observeRecord(record);
         RecordFormatChecker.checkRecord(record, reference.state.features().getVersion());

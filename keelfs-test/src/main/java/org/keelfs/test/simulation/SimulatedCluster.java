@@ -225,6 +225,7 @@ final class SimulatedCluster {
                 .with(MembershipSettings.CORRELATED_ABSENCE_TIMEOUT, 2 * absenceMillis + "ms")
                 .with(NamespaceSettings.RETRY_CACHE_CAPACITY, random.nextInt(5) == 0 ? 4 : 500)
                 .with(NamespaceSettings.COMPLETE_TIMEOUT, "2s")
+                .with(NamespaceSettings.TRASH_RETENTION, SharingWorkload.TRASH_RETENTION.toMillis() + "ms")
                 .with(NamespaceSettings.LEASE_SOFT_LIMIT, "500ms")
                 .with(NamespaceSettings.LEASE_HARD_LIMIT, "2s")
                 .with(StorageNodeSettings.HEARTBEAT_INTERVAL, "300ms")

@@ -5,6 +5,7 @@ import static org.keelfs.test.simulation.Futures.DONE;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.Concat;
@@ -56,6 +57,7 @@ final class Workload {
     private final DiskChecker disks;
     private final RandomGenerator random;
     private final List<Operation> operations;
+    private final SharingWorkload sharing;
     private final int pathCount;
     /** One writer in this many dies with its file open. */
     private final int writersPerDeath;
@@ -74,6 +76,7 @@ final class Workload {
         this.disks = disks;
         random = cluster.simulation.createRandom();
         operations = profile.drawOperations(random);
+        sharing = new SharingWorkload(cluster, reference, random);
         pathCount = profile == Profile.UNBIASED ? PATHS.size() : random.nextInt(2, PATHS.size() + 1);
         writersPerDeath = profile == Profile.UNBIASED ? 5 : random.nextInt(2, 6);
         maxThinkMillis = 50 << random.nextInt(4);
@@ -81,10 +84,15 @@ final class Workload {
     }
 
     void start() {
-        runningClientCount = CLIENT_COUNT;
+        runningClientCount = CLIENT_COUNT + 1;
         for (int index = 0; index < CLIENT_COUNT; index++) {
-            runClient(createClient());
+            runClient(createClient(), this::runOperation);
         }
+        runClient(createClient(), sharing::runOperation);
+    }
+
+    SharingWorkload getSharingWorkload() {
+        return sharing;
     }
 
     void stop() {
@@ -112,12 +120,12 @@ final class Workload {
                 .thenCompose(status -> writePackets(createWriter(client, path, clientName, status, closes), closes));
     }
 
-    private void runClient(ClusterClient client) {
+    private void runClient(ClusterClient client, Function<ClusterClient, CompletableFuture<?>> operation) {
         if (stopping) {
             runningClientCount--;
             return;
         }
-        Futures.awaitSuccess(think().thenCompose(_ -> runOperation(client)))
+        Futures.awaitSuccess(think().thenCompose(_ -> operation.apply(client)))
                 .whenComplete((_, failure) ->
                         // A future would swallow the failure, so it is thrown from an event of its own.
                         cluster.simulation.schedule(Duration.ZERO, () -> {
@@ -125,7 +133,7 @@ final class Workload {
                                 throw new AssertionError(
                                         Futures.unwrapFailure(failure).getMessage(), failure);
                             }
-                            runClient(client);
+                            runClient(client, operation);
                         }));
     }
 
