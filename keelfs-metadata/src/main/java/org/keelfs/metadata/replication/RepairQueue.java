@@ -22,6 +22,7 @@ final class RepairQueue implements AutoCloseable {
     /** Follows a slice that found no node busy. It lets the loop poll its sockets and run the calls that are waiting. */
     private static final Duration BACKLOG_SLICE_DELAY = Duration.ofNanos(400_000);
 
+    /** Follows a slice in which most blocks found their nodes busy, so that the windows are nearly full. */
     private static final Duration BUSY_SLICE_DELAY = Duration.ofMillis(5);
 
     private final ClusterView cluster;
@@ -119,8 +120,8 @@ final class RepairQueue implements AutoCloseable {
         }
         NodeCounts counts = nodeCounter.countNodes();
         SliceBudget budget = new SliceBudget(cluster);
-        boolean madeProgress = false;
-        boolean foundBusyNode = false;
+        int handledCount = 0;
+        int totalBusyCount = 0;
         boolean hasUnvisitedBlocks = false;
         for (RepairPriority priority : RepairPriority.values()) {
             SlotSet slots = queuedSlots.getSlots(priority);
@@ -131,17 +132,20 @@ final class RepairQueue implements AutoCloseable {
                 if (slot >= 0 && startWork(cluster.blocks().getBlockIdAt(slot), counts) == Attempt.BUSY) {
                     slots.add(slot);
                     busyCount++;
-                    foundBusyNode = true;
+                    totalBusyCount++;
                 } else {
                     busyCount = 0;
-                    madeProgress = true;
+                    handledCount++;
                 }
             }
             hasUnvisitedBlocks |= unvisitedCount > 0;
         }
         sliceScheduled = false;
-        if (madeProgress || hasUnvisitedBlocks) {
-            scheduleSlice(!foundBusyNode ? BACKLOG_SLICE_DELAY : madeProgress ? SLICE_DELAY : BUSY_SLICE_DELAY);
+        if (handledCount > 0 || hasUnvisitedBlocks) {
+            scheduleSlice(
+                    totalBusyCount == 0
+                            ? BACKLOG_SLICE_DELAY
+                            : handledCount >= totalBusyCount ? SLICE_DELAY : BUSY_SLICE_DELAY);
         }
     }
 
