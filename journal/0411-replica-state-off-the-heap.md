@@ -15,7 +15,7 @@ priority, locked such slots, and the apply thread spun on those locks.
 | Awaited replicas | Off-heap rows, which a standby now sweeps too | |
 
 Pipelines of open blocks and copies in flight stay on the heap. They are bounded by the open files and by the nodes' windows. The
-recently ordered deletions are bounded by the order rate.
+recently ordered deletions are bounded at about 1.5 million.
 
 In `ReplicaMapTest`, six further replicas of one batch of blocks allocated 15 MB on 1304c9b, and now less than 4 bytes each.
 

@@ -35,6 +35,9 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
     /** A replica that is still reported is ordered again after one to two times this interval. */
     private static final long REORDER_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** Shortens that interval in a large delete, which bounds the heap that the recent orders take. */
+    private static final int MAX_RECENT_ORDER_COUNT = 750_000;
+
     private final ClusterView cluster;
     private final OrderSender orders;
     private final BitSet busyNodes = new BitSet();
@@ -75,7 +78,8 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
     }
 
     private Int2ObjectMap<DeleteOrder.Builder> collectOrders(BitSet skippedNodes) {
-        if (cluster.nowNanos() - rotationNanos > REORDER_INTERVAL_NANOS) {
+        if (cluster.nowNanos() - rotationNanos > REORDER_INTERVAL_NANOS
+                || recentlyOrdered.size() > MAX_RECENT_ORDER_COUNT) {
             rotationNanos = cluster.nowNanos();
             previouslyOrdered = recentlyOrdered;
             recentlyOrdered = new LongOpenHashSet();
