@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
+import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.DataPathStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,12 @@ final class PeerMonitor {
     private static final long SLOW_PROBE_NANOS = Duration.ofMillis(300).toNanos();
     private static final int MIN_SLOW_PROBE_COUNT = 3;
     private static final long RETENTION_MILLIS = Duration.ofMinutes(10).toMillis();
+    private static final int MIN_LATE_ANSWER_COUNT = 3;
+    private static final long LATE_ANSWER_WINDOW_MILLIS = 5000;
+
+    /** A probe is too small to show that a link has its bandwidth back, so this evidence expires. */
+    private static final long SLOW_LINK_HOLD_MILLIS = 30_000;
+
     private static final int MAX_PEER_COUNT = 128;
     private static final int COMPARED_PEER_COUNT = 3;
 
@@ -45,6 +52,9 @@ final class PeerMonitor {
     private static final class PeerState {
         Reachability reachability = Reachability.REACHABLE;
         int slowProbeCount;
+        boolean answerOverdue;
+        int lateAnswerCount;
+        long lateAnswerExpiryMillis;
         long peakDiskWaitMillis = Long.MAX_VALUE;
         boolean probing;
         long nextProbeMillis;
@@ -81,9 +91,15 @@ final class PeerMonitor {
         requestProbe(peer);
     }
 
-    /** Returns whether the latest probe of {@code peer} timed out, and starts another. */
-    synchronized boolean isSilent(Peer peer) {
-        return requestProbe(peer).reachability == Reachability.SILENT;
+    /**
+     * Returns whether the latest probe of {@code peer}, whose answer is overdue, timed out, and starts another.
+     *
+     * @param lastMember whether the peer waits for no other node, so that the delay is its disk's or the link's
+     */
+    synchronized boolean isSilent(Peer peer, boolean lastMember) {
+        PeerState state = requestProbe(peer);
+        state.answerOverdue |= lastMember && state.probing;
+        return state.reachability == Reachability.SILENT;
     }
 
     /** Returns whether no recent disk call took {@code waitMillis} on most recent targets, and starts to probe them. */
@@ -99,7 +115,7 @@ final class PeerMonitor {
         statesByPeer.forEach((peer, state) -> {
             if (state.reachability != Reachability.REACHABLE) {
                 status.addUnreachablePeers(peer.name());
-            } else if (state.slowProbeCount >= MIN_SLOW_PROBE_COUNT) {
+            } else if (state.slowProbeCount >= MIN_SLOW_PROBE_COUNT || state.lateAnswerCount >= MIN_LATE_ANSWER_COUNT) {
                 status.addSlowPeers(peer.name());
             }
         });
@@ -111,9 +127,13 @@ final class PeerMonitor {
         statesByPeer
                 .values()
                 .removeIf(state -> !state.probing
+                        && state.lateAnswerCount == 0
                         && nowMillis - state.lastUseMillis
                                 > (isHealthy(state) ? PROBE_INTERVAL_MILLIS : RETENTION_MILLIS));
         statesByPeer.forEach((peer, state) -> {
+            if (nowMillis >= state.lateAnswerExpiryMillis) {
+                state.lateAnswerCount = 0;
+            }
             if (!isHealthy(state)) {
                 startProbe(peer, state);
             }
@@ -165,6 +185,12 @@ final class PeerMonitor {
             boolean slow = reachability == Reachability.REACHABLE && System.nanoTime() - startNanos >= SLOW_PROBE_NANOS;
             state.slowProbeCount = slow ? state.slowProbeCount + 1 : 0;
             state.probing = false;
+            if (state.answerOverdue && peakDiskWaitMillis < ReportProtocols.MIN_SLOW_MILLIS) {
+                boolean slowLink = ++state.lateAnswerCount >= MIN_LATE_ANSWER_COUNT;
+                state.lateAnswerExpiryMillis =
+                        watchdog.getNowMillis() + (slowLink ? SLOW_LINK_HOLD_MILLIS : LATE_ANSWER_WINDOW_MILLIS);
+            }
+            state.answerOverdue = false;
         }
         if (changed) {
             LOG.info("The data port at {} is {}", peer.address(), reachability);

@@ -50,7 +50,7 @@ final class WriteTarget implements AutoCloseable {
         this.timeout = context.settings().getDownstreamTimeout(request.getTargetsCount() + 1);
         this.peer = new PeerMonitor.Peer(target.getDatanodeUuid(), address);
         context.peers().recordTarget(peer);
-        this.silenceDetector = () -> probed && context.peers().isSilent(peer);
+        this.silenceDetector = () -> probed && context.peers().isSilent(peer, request.getTargetsCount() == 0);
         DataSocket idleSocket = context.idleConnections().takeSocket(address);
         this.possiblyClosed = idleSocket != null;
         this.socket = idleSocket == null ? connectAndSend() : idleSocket;

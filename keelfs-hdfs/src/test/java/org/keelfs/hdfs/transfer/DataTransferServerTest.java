@@ -25,11 +25,13 @@ import java.nio.channels.Channels;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -64,6 +66,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.core.report.proto.DataPathStatus;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaState;
@@ -338,6 +341,26 @@ final class DataTransferServerTest {
         openPipeline(PIPELINE_SETUP_STREAMING_RECOVERY, 2, 0, 0, 2).sendPacket(contents, 0, 700);
 
         assertThat(readRange(2, 2, 0, 700)).isEqualTo(Arrays.copyOf(contents, 700));
+    }
+
+    @Test
+    void reportsSlowLinkOnlyForLateLastMember() {
+        SocketWatchdog watchdog = new SocketWatchdog();
+        Queue<Runnable> probes = new ArrayDeque<>();
+        PeerMonitor monitor = new PeerMonitor(watchdog, probes::add);
+        for (int checkCount = 0; checkCount < 6; checkCount++) {
+            monitor.isSilent(new PeerMonitor.Peer("middle", addresses.get(1)), false);
+            monitor.isSilent(new PeerMonitor.Peer("last", addresses.get(2)), true);
+            while (!probes.isEmpty()) {
+                probes.remove().run();
+            }
+            watchdog.checkSockets();
+            monitor.checkPeers();
+        }
+
+        DataPathStatus.Builder status = DataPathStatus.newBuilder();
+        monitor.fillStatus(status);
+        assertThat(status.getSlowPeersList()).containsExactly("last");
     }
 
     @Test
