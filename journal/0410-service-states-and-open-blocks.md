@@ -7,7 +7,7 @@ node that the operator had been told to stop. `fsck` and `wait-healthy` looked a
 
 ## What we found of the same kind
 
-All eight tests in `ServiceStateTest` fail on 1304c9b, with the new status fields added so that they compile.
+Eight tests in `ServiceStateTest` fail on 1304c9b, with the new status fields added so that they compile.
 
 | Path | Was | Is |
 | --- | --- | --- |
@@ -17,6 +17,7 @@ All eight tests in `ServiceStateTest` fail on 1304c9b, with the new status field
 | A block is closed before its draining member has reported it | The node was decommissioned with the only replica | Awaited replicas keep it draining |
 | Trim | Could keep only the replica on a node in maintenance | Such a node is no survivor |
 | Witnessed deficit | Counted leaving nodes, so their replica hid a loss | Counts as the target does |
+| Read order | Ignored the state | A decommissioned node follows the healthy ones |
 | Remaining capacity | Included leaving nodes | Does not |
 | `fsck`, status, `wait-healthy`, the preview of `declare-lost` | Closed blocks; `wait-healthy` also ignored lost ones | Open and closed |
 

@@ -40,6 +40,20 @@ class ServiceStateTest {
     }
 
     @Test
+    void readersGetADecommissionedHolderLast() throws IOException {
+        SimulatedNode newHolder = decommissionOnlyHolder();
+
+        for (int attempt = 0; attempt < 4; attempt++) {
+            assertThat(cluster.call(new ClientRequest.GetBlockLocations("/file", 0, BLOCK_LENGTH, false))
+                            .blocks()
+                            .getFirst()
+                            .nodes())
+                    .extracting(NodeLocation::name)
+                    .containsExactly(newHolder.getName(), firstNode.getName());
+        }
+    }
+
+    @Test
     void appendAndTruncateWaitWhileOnlyADecommissionedHolderResponds() throws IOException {
         decommissionOnlyHolder().crash();
         cluster.runSeconds(1);

@@ -25,6 +25,7 @@ import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.keelfs.metadata.proto.ServiceState;
 
 /** Builds the block locations in replies. It lists only current replicas, and never calls a block missing too early. */
 public final class BlockLocator {
@@ -185,7 +186,7 @@ public final class BlockLocator {
             NodeLocation location = cluster.getLocation(node);
             if (cluster.isSilent(node)) {
                 locations.add(location);
-            } else if (cluster.isSuspected(node)) {
+            } else if (cluster.isSuspected(node) || cluster.getServiceState(node) == ServiceState.DECOMMISSIONED) {
                 locations.add(responsiveCount++, location);
             } else {
                 locations.add(

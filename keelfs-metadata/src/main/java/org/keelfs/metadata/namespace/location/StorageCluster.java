@@ -28,6 +28,7 @@ public interface StorageCluster {
 
     NodeLocation getLocation(int nodeIndex);
 
+    /** Thread-safe. */
     ServiceState getServiceState(int nodeIndex);
 
     boolean isSilent(int nodeIndex);
