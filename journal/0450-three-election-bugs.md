@@ -22,3 +22,6 @@ usually also reads the first winner's commit and gives up. Our first test of it 
 
 After the fixes 195,000 new seeds of the journal simulation pass. Before them, 62,500 seeds of the whole system had passed and found none of
 the three. So these runs do not show that no bug is left.
+
+With late promises, the model of two elections and three epochs exceeds 12 GB after 76 million states without a violation. Compressing the
+states took more memory, not less. That case now leaves them out, and one with two epochs has them.

@@ -369,7 +369,10 @@ end:
     }
     :: d_step {
         S.phase == PREPARING && IS_QUORUM ->
-#if defined(OLD_DISK) && !defined(BUG_SKIP_EPOCH_WATERMARK)
+#ifdef NO_LATE_PROMISE /* for the largest case, which would otherwise exceed 12 GB */
+        S.watermark_epoch = (S.answers == ALL_NODES -> S.watermark_epoch : MAX(S.watermark_epoch, S.epoch));
+        S.epoch_recorded = 1;
+#elif defined(OLD_DISK) && !defined(BUG_SKIP_EPOCH_WATERMARK)
         S.epoch_recorded = (S.answers == ALL_NODES);
 #else
         S.epoch_recorded = 1;
