@@ -14,7 +14,8 @@ remedy, a 4 MiB send buffer, is capped at 212,992 bytes by Linux's default `net.
 | A window of six packets, which fits the capped buffer | Chosen: 16.8 s at an MTU of 1,500, and 17.9 s on separate machines, with no failure. `client.write-window` restores the large one. |
 
 A read cost three timeouts, not the two that we expected: 6.0 s with a timeout of 2 s, and 7.5 s for a rack, presumably because of a cached
-connection. So the timeout is 1.5 s. That leaves an only member 6.5 s for a sync, so it sends heartbeat acks while it waits for its disk.
+connection. So the timeout is 1.5 s, which gave 3.0 and 5.5 s (one local run each).
+That leaves an only member 6.5 s for a sync, so it sends heartbeat acks while it waits for its disk.
 
 ## Cost
 
@@ -34,6 +35,6 @@ now batched only when they share a sync.
 ## hflush
 
 A flush read its partial chunk back from the page cache; it now compares the resent bytes with the stored checksum instead. The gain is lost
-in the noise. The gap of up to 55% did not recur even for 1304c9b, and 6–14% remains with 4 clients. A middle member spends 63% of its time
+in the noise. The gap of up to 55% did not recur even for 1304c9b, and 6–14% remains with 4 clients. A storage node spends 63% of its time
 in the kernel (29% in socket writes, 24% in socket reads and their wake-ups, 5% in file writes) and 27% in compiled Java. HDFS has the
 optimizing compiler, which would take a storage node past 90 MB; we did not try it here.
