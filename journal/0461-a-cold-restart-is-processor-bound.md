@@ -55,6 +55,9 @@ So safe mode ends after about 0.6 s + 57 core-seconds / 15, and the outage is 1.
 
 Cold journal nodes answer after 1.4 s, and loading waits for their list of checkpoints. A manifest in the server's cache would hide that.
 
+Not measured: separate machines, storage nodes that start cold as well, and more than 95 million blocks. At these costs, 300 million blocks
+within 10 s would need about 20 processors for the server.
+
 ## No gain
 
 | Attempt | Result |
