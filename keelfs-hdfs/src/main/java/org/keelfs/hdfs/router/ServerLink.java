@@ -96,7 +96,7 @@ final class ServerLink {
         if (!relayed) {
             boolean refused = cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
             thread.getSelector().setSilent(serverIndex, !refused);
-            logStatus("unreachable: " + cause.getMessage());
+            logStatus("unreachable: " + cause);
         }
     }
 
