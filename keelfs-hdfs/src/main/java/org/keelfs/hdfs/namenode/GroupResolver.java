@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.apache.hadoop.thirdparty.com.google.common.cache.Cache;
 import org.apache.hadoop.thirdparty.com.google.common.cache.CacheBuilder;
 import org.apache.hadoop.thirdparty.com.google.common.cache.CacheLoader;
 import org.apache.hadoop.thirdparty.com.google.common.cache.LoadingCache;
@@ -33,12 +34,16 @@ final class GroupResolver {
     /** Groups that could not be refreshed, or whose user was idle, are used for at most this many intervals. */
     private static final int MAX_AGE_INTERVAL_COUNT = 5;
 
+    /** A failed lookup is repeated at most this often in one interval, so that its user's retries delay no other user. */
+    private static final int MAX_FAILURES_PER_INTERVAL = 12;
+
     private final UserDirectory users;
     private final boolean enabled;
     private final Executor lookupThreads = Executors.newFixedThreadPool(
             LOOKUP_THREAD_COUNT,
             Thread.ofPlatform().daemon().name("group-lookup-", 0).factory());
     private final LoadingCache<String, Set<String>> groupsByUser;
+    private final Cache<String, String> errorsByUser;
 
     GroupResolver(Configuration configuration) {
         users = new UserDirectory(configuration);
@@ -63,6 +68,9 @@ final class GroupResolver {
                 .refreshAfterWrite(interval)
                 .expireAfterWrite(interval.multipliedBy(MAX_AGE_INTERVAL_COUNT))
                 .build(CacheLoader.asyncReloading(loader, lookupThreads));
+        errorsByUser = CacheBuilder.newBuilder()
+                .expireAfterWrite(interval.dividedBy(MAX_FAILURES_PER_INTERVAL))
+                .build();
     }
 
     /** Returns a service that passes each call on to {@code service} with its user's groups. */
@@ -94,18 +102,24 @@ final class GroupResolver {
             return;
         }
         lookupThreads.execute(() -> {
-            try {
-                onSuccess.accept(users.getUser(name, groupsByUser.get(name)));
-            } catch (ExecutionException e) {
-                onFailure.accept(new ClientException(
-                        ErrorKind.RETRIABLE, "Cannot read the groups of user " + name + ": " + e.getCause()));
+            String error = errorsByUser.getIfPresent(name);
+            if (error == null) {
+                try {
+                    onSuccess.accept(users.getUser(name, groupsByUser.get(name)));
+                    return;
+                } catch (ExecutionException e) {
+                    error = "Cannot read the groups of user " + name + ": " + e.getCause();
+                    errorsByUser.put(name, error);
+                }
             }
+            onFailure.accept(new ClientException(ErrorKind.RETRIABLE, error));
         });
     }
 
     /** Makes each user's next call read its groups again. */
     void invalidateGroups() {
         groupsByUser.invalidateAll();
+        errorsByUser.invalidateAll();
     }
 
     private static GroupSource createSource(Configuration configuration) {

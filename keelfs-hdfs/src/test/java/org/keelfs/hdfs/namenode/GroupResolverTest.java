@@ -55,4 +55,26 @@ class GroupResolverTest {
         task.run();
         assertThat(submitted).extracting(CallContext::groups).containsExactly(Set.of("lab"));
     }
+
+    @Test
+    void doesNotRepeatAFailedLookupForEachRetry(@TempDir Path directory) throws Exception {
+        Path file = Files.writeString(directory.resolve("groups"), "");
+        GroupResolver resolver = new GroupResolver(Configuration.of(
+                Map.of("security.group-source", file.toString(), "security.group-refresh-interval", "1d")));
+        Files.delete(file);
+        assertThat(canResolveUser(resolver, "alice")).isFalse();
+
+        Files.writeString(file, "lab:alice,bob");
+        assertThat(canResolveUser(resolver, "alice")).isFalse();
+        assertThat(canResolveUser(resolver, "bob")).isTrue();
+
+        resolver.invalidateGroups();
+        assertThat(canResolveUser(resolver, "alice")).isTrue();
+    }
+
+    private static boolean canResolveUser(GroupResolver resolver, String name) throws Exception {
+        CompletableFuture<Boolean> resolved = new CompletableFuture<>();
+        resolver.resolveUser(name, _ -> resolved.complete(false), _ -> resolved.complete(true));
+        return resolved.get(1, TimeUnit.MINUTES);
+    }
 }
