@@ -73,7 +73,7 @@ public abstract class LinkEndpoint extends ByteToMessageDecoder {
     }
 
     /** Sends the pending frames now. */
-    protected final void flushBatch() {
+    public final void flushBatch() {
         ByteBuf frames = batch;
         if (frames != null) {
             batch = null;

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
 import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
@@ -22,6 +23,13 @@ import org.slf4j.LoggerFactory;
 /** One event loop of a router, with its clients and its own link to each server. Threads share nothing. */
 final class RouterThread implements CallForwarder.Servers {
     private static final long MAX_ROUTER_REQUEST_BYTES = 256 << 20;
+    /**
+     * A busy thread polls its sockets only this often. Waking threads for each call, here and on the server, costs more than the
+     * calls themselves (journal/0442-cpu-per-routed-call.md).
+     */
+    private static final long BUSY_POLL_INTERVAL_NANOS = 500_000;
+    /** A thread is busy if this many clients have called within one check period. Fewer clients get no added latency. */
+    private static final int MIN_BUSY_SESSION_COUNT = 32;
 
     private final EventLoop eventLoop;
     private final boolean loggingLinks;
@@ -35,6 +43,14 @@ final class RouterThread implements CallForwarder.Servers {
     /** The connections that are not read until memory is free. */
     private final SequencedSet<ClientConnection> blockedClients = new LinkedHashSet<>();
 
+    private final Runnable pauseTask = this::pauseUntilNextPoll;
+    private long periodNumber;
+    private int activeSessionCount;
+    private boolean busy;
+    /** The same for all threads, so that their calls share the server's journal rounds. */
+    private long nextPollNanos;
+
+    private boolean pauseScheduled;
     private long nextSessionId;
     private boolean hadClientWithoutRetryCount;
 
@@ -100,6 +116,10 @@ final class RouterThread implements CallForwarder.Servers {
 
     void addCall(RoutedCall call) {
         hadClientWithoutRetryCount |= call.retryCount < 0;
+        if (call.session.lastActivePeriod != periodNumber) {
+            call.session.lastActivePeriod = periodNumber;
+            activeSessionCount++;
+        }
         forwarder.addCall(call);
     }
 
@@ -115,6 +135,11 @@ final class RouterThread implements CallForwarder.Servers {
     void flushClients() {
         while (!unflushedClients.isEmpty()) {
             unflushedClients.remove().flushResponses();
+        }
+        if (busy && !pauseScheduled) {
+            pauseScheduled = true;
+            nextPollNanos = Math.ceilDiv(System.nanoTime(), BUSY_POLL_INTERVAL_NANOS) * BUSY_POLL_INTERVAL_NANOS;
+            eventLoop.execute(pauseTask);
         }
     }
 
@@ -160,7 +185,16 @@ final class RouterThread implements CallForwarder.Servers {
         }
     }
 
+    private void pauseUntilNextPoll() {
+        links.forEach(ServerLink::flushFrames);
+        LockSupport.parkNanos(nextPollNanos - System.nanoTime());
+        pauseScheduled = false;
+    }
+
     private void runChecks() {
+        busy = activeSessionCount >= MIN_BUSY_SESSION_COUNT;
+        activeSessionCount = 0;
+        periodNumber++;
         links.forEach(link -> link.checkLink(CallForwarder.CHECK_INTERVAL));
         forwarder.checkCalls();
         for (int remainingCount = blockedClients.size(); remainingCount > 0; remainingCount--) {

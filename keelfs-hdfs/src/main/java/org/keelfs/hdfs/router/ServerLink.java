@@ -56,6 +56,12 @@ final class ServerLink {
         return Objects.requireNonNull(endpoint);
     }
 
+    void flushFrames() {
+        if (endpoint != null) {
+            endpoint.flushBatch();
+        }
+    }
+
     void checkLink(Duration elapsed) {
         silence = silence.plus(elapsed);
         reconnectDelay = reconnectDelay.minus(elapsed);

@@ -26,6 +26,9 @@ final class Session {
     /** The indexes of the servers on which the session is open. */
     final BitSet openServers = new BitSet();
 
+    /** The last of its thread's check periods in which the client sent a call. */
+    long lastActivePeriod = -1;
+
     Session(long id, OpenSession identity, Client client, RequestBudget.Account account) {
         this.id = id;
         this.identity = identity;
