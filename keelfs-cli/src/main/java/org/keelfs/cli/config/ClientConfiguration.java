@@ -21,9 +21,9 @@ import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 public final class ClientConfiguration {
     static final ConfigKey<Duration> RPC_TIMEOUT = ConfigKey.ofPositiveDuration(
             "client.rpc-timeout",
-            "400ms",
+            "1s",
             "How long a Java client waits for a silent router before it tries the next. It bounds the outage when a"
-                    + " metadata machine dies. Without routers, it must exceed the slowest call.");
+                    + " metadata machine dies. It must exceed twice the round-trip time.");
 
     static final ConfigKey<Duration> DATA_TIMEOUT = ConfigKey.ofPositiveDuration(
             "client.data-timeout",
