@@ -106,7 +106,7 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "metadata.namespace.location.ReaderLocations",
                     "if (awaitedBlock != null) {",
                     "located = located.withBlocks(located.blocks().stream().takeWhile(b -> !b.nodes().isEmpty())"
-                            + ".toList()); if (awaitedBlock != null && located.blocks().isEmpty()) {"),
+                            + ".toList(), null); if (awaitedBlock != null && located.blocks().isEmpty()) {"),
             new PlantedBug(
                     "A stale replica counts",
                     "metadata.block.ReplicaLocations",

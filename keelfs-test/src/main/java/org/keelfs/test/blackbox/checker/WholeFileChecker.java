@@ -55,7 +55,10 @@ final class WholeFileChecker {
     }
 
     private void checkQuery(Operation query) {
-        if (query.outcome() == Outcome.REJECTED ? mustExist(query) : query.succeeded() && mustBeAbsent(query)) {
+        // The Rust client reports some missing files as a general error.
+        boolean isNotFound =
+                query.outcome() == Outcome.REJECTED || query.reply().text().contains("FileNotFoundException");
+        if (isNotFound ? mustExist(query) : query.succeeded() && mustBeAbsent(query)) {
             findings.addViolation(Promise.READS_ARE_CURRENT, "an acknowledged change is not visible to " + query);
         }
         if (query.succeeded()) {

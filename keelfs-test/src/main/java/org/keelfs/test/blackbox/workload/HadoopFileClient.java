@@ -14,6 +14,7 @@ import org.apache.hadoop.fs.FileChecksum;
 import org.apache.hadoop.fs.Options.Rename;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.io.IOUtils;
 import org.keelfs.test.blackbox.history.Reply;
 import org.keelfs.test.blackbox.history.Request;
 import org.keelfs.test.blackbox.history.Request.Kind;
@@ -37,9 +38,14 @@ record HadoopFileClient(RecordingClient client) implements WholeFileClient {
         Path path = new Path(request.subject() + request.name());
         return switch (request.kind()) {
             case PUT -> {
-                try (OutputStream output =
-                        fileSystem.create(path, false, 4096, (short) request.argument(), request.blockBytes())) {
+                OutputStream output =
+                        fileSystem.create(path, false, 4096, (short) request.argument(), request.blockBytes());
+                // After a failed write, close throws the same exception, which try-with-resources cannot suppress.
+                try {
                     WholeFile.ofPut(request).writeRange(output, 0, request.length());
+                    output.close();
+                } finally {
+                    IOUtils.closeStream(output);
                 }
                 yield Reply.OK;
             }
