@@ -352,7 +352,7 @@ final class CallForwarder {
     private void redirectCalls() {
         for (Session session : sessionsById.values()) {
             for (RoutedCall call : List.copyOf(session.callsById.values())) {
-                if (call.kind != RoutedCall.Kind.SERVER_STATUS) {
+                if (call.kind != RoutedCall.Kind.SERVER_STATUS && call.canRedirect()) {
                     redirectCall(call, "This router cannot reach the active metadata server");
                 }
             }
@@ -371,7 +371,7 @@ final class CallForwarder {
     }
 
     private static void sendError(RoutedCall call, ErrorKind kind, String message) {
-        boolean mayTakeEffect = call.detached || !call.canRedirect();
+        boolean mayTakeEffect = call.detached || call.mayTakeEffect();
         call.session.client.sendError(call, kind, (mayTakeEffect ? RpcCall.UNKNOWN_OUTCOME : "") + message);
     }
 

@@ -244,8 +244,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
             String method = thread.getMethodHeaders()
                     .parseHeader(Unpooled.wrappedBuffer(frame, methodStart, methodBytes))
                     .getMethodName();
-            thread.addCall(
-                    new RoutedCall(session, callId, header.getRetryCount(), RoutedCall.Kind.ofMethod(method), frame));
+            RoutedCall call =
+                    new RoutedCall(session, callId, header.getRetryCount(), RoutedCall.Kind.ofMethod(method), frame);
+            call.retryCountOmitted = !header.hasRetryCount();
+            thread.addCall(call);
         } else if (callId == RpcFrames.PING_CALL_ID) {
             session.account.release(frame.length);
             thread.getForwarder().handlePing(session);

@@ -32,6 +32,8 @@ final class RoutedCall {
 
     /** The client's own count, which is negative if it sends none. */
     int retryCount;
+    /** Only the Go client omits it; the C++ client sends -1, and the Rust client always 0. */
+    boolean retryCountOmitted;
 
     long arrivalNanos;
     int sendCount;
@@ -73,11 +75,15 @@ final class RoutedCall {
         return serverIndex != ServerSelector.NONE;
     }
 
+    boolean mayTakeEffect() {
+        return kind == Kind.CHANGE && (outcomeUnknown || isInFlight());
+    }
+
     /**
-     * Returns whether the client may be sent to another address. The Rust client would repeat the call there under a new
-     * identity, and the Go client without a higher attempt number.
+     * Returns whether the client may be sent to another address. The Rust and C++ clients would repeat the call there under
+     * a new identity. The Go client keeps it, but starts the attempt numbers again, which fences only a first attempt.
      */
     boolean canRedirect() {
-        return kind != Kind.CHANGE || !(outcomeUnknown || isInFlight());
+        return !mayTakeEffect() || retryCount > 0 || (retryCountOmitted && sendCount <= 1);
     }
 }

@@ -121,6 +121,23 @@ class CallForwarderTest {
     }
 
     @Test
+    void holdsUnansweredChangeInPartitionUnlessItsClientRepeatsItSafely() {
+        addCall(1, 0, Kind.CHANGE);
+        addCall(2, 1, Kind.CHANGE);
+        addCall(3, -1, Kind.CHANGE).retryCountOmitted = true;
+        addCall(4, -1, Kind.CHANGE);
+        forwarder.updateServer(0, null);
+
+        advanceTime(Duration.ofSeconds(20));
+        sentCalls.clear();
+        announceActive(1, 2, SafeModePhase.OFF);
+
+        assertThat(refusals).extracting(Refusal::callId).containsExactly(2, 3);
+        assertThat(refusals).extracting(Refusal::kind).containsOnly(ErrorKind.STANDBY);
+        assertThat(sentCalls).extracting(SentCall::callId).containsExactly(1, 4);
+    }
+
+    @Test
     void dropsCallsOfClientThatLeft() {
         addCall(1, 0, Kind.CHANGE);
         announceRole(0, Role.CANDIDATE);
