@@ -103,7 +103,7 @@ class DiskLossTest {
 
     /** The node forgot the promise with an earlier old disk, and has been admitted since. So its disk is intact. */
     @Test
-    void restartedNodeThatHearsOfAForgottenPromiseDoesNotVouchForOldDisk() {
+    void restartedNodeThatHearsOfAForgottenPromiseDoesNotVerifyOldDisk() {
         SimulatedNode otherNode = cluster.journalMachines.get(1);
         cluster.journalMachines.get(2).crash();
         SimulatedDisk.Snapshot oldDisk = otherNode.getDisk().createSnapshot();

@@ -44,7 +44,7 @@ class FiveNodeElectionTest {
     }
 
     @Test
-    void staleReportsOfTwoNodesDoNotVouchForOldDisk() {
+    void staleReportsOfTwoNodesDoNotVerifyOldDisk() {
         network.partition(List.of(writer), nonVoters);
         restartWithEmptyDisk(3);
         restartWithEmptyDisk(4);
@@ -61,7 +61,7 @@ class FiveNodeElectionTest {
     }
 
     @Test
-    void nodesThatLackTheirVotesOneAfterTheOtherDoNotVouchForOldDisk() throws IOException {
+    void nodesThatLackTheirVotesOneAfterTheOtherDoNotVerifyOldDisk() throws IOException {
         candidate.crash();
         long lastId = commitRecordsThatVotersLack();
         nonVoters.forEach(SimulatedNode::crash);

@@ -167,7 +167,7 @@ class WatermarkTest {
     }
 
     @Test
-    void staleReportOfNonVotingNodeDoesNotVouchForOldDisk() {
+    void staleReportOfNonVotingNodeDoesNotVerifyOldDisk() {
         SimulatedNode recoveringNode = cluster.journalMachines.get(2);
         SimulatedNode active = cluster.serverMachines.get(0);
         SimulatedNode standby = cluster.serverMachines.get(1);

@@ -13,7 +13,7 @@ import org.HdrHistogram.Recorder;
 import org.keelfs.bench.dataset.InventoryFile;
 import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.fleet.OrderCounts;
-import org.keelfs.bench.fleet.ReplicaReceipts;
+import org.keelfs.bench.fleet.ReplicaInjector;
 import org.keelfs.bench.synthetic.SyntheticReplicaStore;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.token.BlockToken;
@@ -49,7 +49,7 @@ public final class DataNodeHost implements HdfsStorageHost {
                     new ReplicaAccess(node.store(), ACCEPT_ALL, _ -> true));
             nodesByIndex.put(index, node);
         }
-        ReplicaReceipts.listen(
+        ReplicaInjector.listen(
                 spec.firstPort(),
                 nodeIndexes.getFirst(),
                 (index, blockId, stamp, length) -> getNode(index).store().putReplica(blockId, stamp, length));

@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.dataset.Dataset;
 import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.bench.fleet.FleetSpec;
-import org.keelfs.bench.fleet.ReplicaReceipts;
+import org.keelfs.bench.fleet.ReplicaInjector;
 import org.keelfs.bench.load.ClientFiles.Change;
 import org.keelfs.bench.load.ClientFiles.Entry;
 
@@ -63,7 +63,7 @@ final class LightClient {
             Workload workload,
             LoadRecorder recorder,
             Queue<ChangedFile> changedFiles,
-            ReplicaReceipts receipts) {}
+            ReplicaInjector replicaInjector) {}
 
     /**
      * A file whose change has just been acknowledged. The next open or stat of any client on the event loop goes to it, and
@@ -382,7 +382,7 @@ final class LightClient {
                 for (DatanodeInfoProto location : located.getLocsList()) {
                     int nodeIndex = FleetSpec.getNodeIndex(
                             context.spec().fleet().firstPort(), location.getId().getXferPort());
-                    context.receipts()
+                    context.replicaInjector()
                             .addReplica(
                                     nodeIndex, block.getBlockId(), block.getGenerationStamp(), ClientFiles.FILE_LENGTH);
                 }

@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.HdrHistogram.Histogram;
 import org.keelfs.bench.dataset.SeededHash;
-import org.keelfs.bench.fleet.ReplicaReceipts;
+import org.keelfs.bench.fleet.ReplicaInjector;
 import org.keelfs.cli.support.Polling;
 import org.keelfs.core.netty.NettyTransport;
 
@@ -58,7 +58,7 @@ public final class LightGenerator implements LoadGenerator {
                     new Workload(checker.getDataset(), random.split(), spec.sparesLargeDirectory()),
                     new LoadRecorder(),
                     new ArrayDeque<>(),
-                    new ReplicaReceipts(
+                    new ReplicaInjector(
                             eventLoop,
                             spec.fleet().firstPort(),
                             spec.fleet().dataset().nodeCount())));
@@ -174,7 +174,7 @@ public final class LightGenerator implements LoadGenerator {
                 addOperation(dueNanos);
                 dueNanos += context.workload().drawIntervalNanos(operationsPerSecond);
             }
-            context.receipts().flush();
+            context.replicaInjector().flush();
             context.eventLoop()
                     .schedule(
                             this::runTick,

@@ -16,7 +16,7 @@ import org.keelfs.metadata.admin.proto.ServerStatus.Role;
 
 /** The steps and checks that the scenarios share. */
 record Scenario(KeelfsDeployment deployment, Results results) {
-    /** How long a state is held in which nothing may be ordered: several rounds of the repair census. */
+    /** How long a state is held in which nothing may be ordered: several rounds of the replication scan. */
     static final Duration OBSERVATION_TIME = Duration.ofSeconds(3);
 
     private static final Duration TIMEOUT = Duration.ofMinutes(5);

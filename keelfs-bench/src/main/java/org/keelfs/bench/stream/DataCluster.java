@@ -61,7 +61,8 @@ public record DataCluster(Configuration clientConfiguration, List<ProcessHandle>
             HdfsCluster cluster = HdfsCluster.start(directory, nodeCount, settings, HDFS_JVM_OPTIONS);
             Configuration configuration = new Configuration();
             FileSystem.setDefaultUri(configuration, cluster.getUri());
-            // The default back-off of 400 ms, for a close that overtakes its receipts, would dominate small files.
+            // The default back-off of 400 ms, for a close that overtakes its incremental reports, would dominate small
+            // files.
             configuration.setInt("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 2);
             configuration.setInt("dfs.client.block.write.locateFollowingBlock.retries", 14);
             List<ProcessHandle> processes = cluster.getDaemons().stream()

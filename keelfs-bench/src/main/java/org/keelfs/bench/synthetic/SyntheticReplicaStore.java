@@ -57,7 +57,7 @@ public final class SyntheticReplicaStore implements ReplicaStore {
         return 1 + (long) nodeIndex * DatasetSpec.VOLUMES_PER_NODE + volumeIndex;
     }
 
-    /** Forgets what a process would: listeners, change numbers, writers and fences. */
+    /** Discards what a process would: listeners, change numbers, writers and fences. */
     synchronized void resetProcessState() {
         listeners.clear();
         changeNumber = 0;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.dataset.InventoryFile;
 import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.fleet.OrderCounts;
-import org.keelfs.bench.fleet.ReplicaReceipts;
+import org.keelfs.bench.fleet.ReplicaInjector;
 import org.keelfs.bench.fleet.StorageFleet;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
@@ -55,7 +55,7 @@ public final class SyntheticStorageHost implements KeelfsStorageHost {
         nodeIndexes.parallelStream()
                 .forEach(index ->
                         nodesByIndex.put(index, new Node(shared, index, new SyntheticReplicaStore(inventory, index))));
-        ReplicaReceipts.listen(spec.firstPort(), nodeIndexes.getFirst(), this::putReplica);
+        ReplicaInjector.listen(spec.firstPort(), nodeIndexes.getFirst(), this::putReplica);
     }
 
     @Override

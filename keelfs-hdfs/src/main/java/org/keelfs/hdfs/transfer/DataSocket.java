@@ -231,7 +231,7 @@ final class DataSocket implements Closeable {
 
     @Override
     public void close() {
-        watchdog.forgetSocket(this);
+        watchdog.removeSocket(this);
         try {
             channel.close();
         } catch (IOException e) {

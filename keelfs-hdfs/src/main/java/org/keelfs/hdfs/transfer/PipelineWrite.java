@@ -84,8 +84,7 @@ final class PipelineWrite implements AutoCloseable {
             BlockToken token =
                     context.replicas().verifyWriteToken(request.getHeader().getBaseHeader(), stamp);
             // Only the first member, to which no member forwarded the request, sees the whole pipeline. A new block has
-            // all the
-            // members that the server chose, although HBase's write-ahead log opens a pipeline of one to each.
+            // all the members that the server chose, although HBase's write-ahead log opens a pipeline of one to each.
             if (!creating && !request.hasSource() && request.getTargetsCount() + 1 < token.minReplicaCount()) {
                 throw new IOException("Block " + block.getBlockId() + " needs " + token.minReplicaCount()
                         + " replicas, but its pipeline has " + (request.getTargetsCount() + 1));

@@ -19,7 +19,7 @@ import org.keelfs.storage.replica.ReplicaStore;
 /**
  * One node's replicas, and the checks that stand between them and clients.
  *
- * @param readGate whether an active metadata server has judged the replica fit to serve
+ * @param readGate whether an active metadata server has validated the replica
  */
 public record ReplicaAccess(ReplicaStore store, TokenVerifier tokens, Predicate<Replica> readGate) {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);

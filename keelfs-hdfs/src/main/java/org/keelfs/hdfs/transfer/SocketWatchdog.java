@@ -21,7 +21,7 @@ final class SocketWatchdog {
         return socket;
     }
 
-    void forgetSocket(DataSocket socket) {
+    void removeSocket(DataSocket socket) {
         sockets.remove(socket);
     }
 

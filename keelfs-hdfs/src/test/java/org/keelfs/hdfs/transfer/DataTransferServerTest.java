@@ -443,7 +443,7 @@ final class DataTransferServerTest {
     }
 
     @Test
-    void refusesReadOfStaleShortOrUnjudgedReplica() throws IOException {
+    void refusesReadOfStaleShortOrUnvalidatedReplica() throws IOException {
         writeBlock();
 
         assertThat(connect(0)

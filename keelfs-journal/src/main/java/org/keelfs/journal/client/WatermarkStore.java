@@ -10,7 +10,7 @@ import org.keelfs.core.disk.RecordFile;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.proto.Position;
-import org.keelfs.journal.proto.Witness;
+import org.keelfs.journal.proto.Watermark;
 import org.keelfs.journal.protocol.NodeLink;
 import org.keelfs.journal.protocol.NodeLinks;
 import org.keelfs.journal.protocol.Positions;
@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A metadata server's {@link Witness}: the last epoch and position that it has relied on without an answer from every
+ * A metadata server's {@link Watermark}: the last epoch and position that it has relied on without an answer from every
  * journal node. It is what reveals a journal node's old disk while another node is unreachable (invariants I2 and I11).
  *
  * <p>The file is one sector that is overwritten in place, so a save is one sync. A missing or damaged file makes the
@@ -35,8 +35,8 @@ final class WatermarkStore {
     private final Path directory;
     private final Path file;
     private final Runnable saveListener;
-    private Witness current = Witness.getDefaultInstance();
-    private Witness durable = Witness.getDefaultInstance();
+    private Watermark current = Watermark.getDefaultInstance();
+    private Watermark durable = Watermark.getDefaultInstance();
     private boolean saving;
     private int savingTickCount;
     private boolean lastSaveFailed;
@@ -58,7 +58,7 @@ final class WatermarkStore {
     /** Reads the file, and then runs {@code callback} on the event loop. */
     void load(Runnable callback) {
         worker.execute(() -> {
-            Witness stored = read();
+            Watermark stored = read();
             eventLoop.execute(() -> {
                 // The file may not have been synced, so it is saved again before anything relies on it.
                 update(stored);
@@ -67,11 +67,11 @@ final class WatermarkStore {
         });
     }
 
-    Witness getCurrent() {
+    Watermark getCurrent() {
         return current;
     }
 
-    Witness getDurable() {
+    Watermark getDurable() {
         return durable;
     }
 
@@ -110,13 +110,13 @@ final class WatermarkStore {
         closed = true;
     }
 
-    private Witness.Builder createRaised(long epoch, Position position) {
+    private Watermark.Builder createRaised(long epoch, Position position) {
         return current.toBuilder()
                 .setEpoch(Math.max(current.getEpoch(), epoch))
                 .setPosition(Positions.max(current.getPosition(), position));
     }
 
-    private void update(Witness watermark) {
+    private void update(Watermark watermark) {
         current = watermark;
         if (!lastSaveFailed) {
             startSave();
@@ -129,7 +129,7 @@ final class WatermarkStore {
             return;
         }
         saving = true;
-        Witness snapshot = current;
+        Watermark snapshot = current;
         worker.execute(() -> {
             try {
                 write(snapshot);
@@ -140,7 +140,7 @@ final class WatermarkStore {
         });
     }
 
-    private void finishSave(Witness snapshot) {
+    private void finishSave(Watermark snapshot) {
         saving = false;
         savingTickCount = 0;
         lastSaveFailed = false;
@@ -157,18 +157,18 @@ final class WatermarkStore {
         lastSaveFailed = true;
     }
 
-    private Witness read() {
+    private Watermark read() {
         try {
             if (disk.exists(file)) {
-                return RecordFile.VERSIONED.decode(file, disk.readAllBytes(file), Witness.parser());
+                return RecordFile.VERSIONED.decode(file, disk.readAllBytes(file), Watermark.parser());
             }
         } catch (IOException e) {
             LOG.warn("Cannot load {}; it is rebuilt from the journal nodes: {}", file, e.toString());
         }
-        return Witness.getDefaultInstance();
+        return Watermark.getDefaultInstance();
     }
 
-    private void write(Witness snapshot) throws IOException {
+    private void write(Watermark snapshot) throws IOException {
         byte[] contents = RecordFile.VERSIONED.encode(snapshot);
         boolean overwrites = initialized;
         initialized = false;

@@ -4,13 +4,13 @@ import java.util.BitSet;
 import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
-import org.keelfs.journal.proto.Witness;
+import org.keelfs.journal.proto.Watermark;
 import org.keelfs.journal.protocol.Positions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Collects one complete {@link Witness} from each metadata server after this node has started. Together they bound what
+ * Collects one complete {@link Watermark} from each metadata server after this node has started. Together they bound what
  * an old disk can have forgotten and some other node never had (invariant I11). Confined to one event loop.
  */
 final class WatermarkCollector {
@@ -28,7 +28,7 @@ final class WatermarkCollector {
     }
 
     void onHeartbeat(Heartbeat heartbeat) {
-        Witness watermark = heartbeat.getWatermark();
+        Watermark watermark = heartbeat.getWatermark();
         int serverIndex = heartbeat.getServerIndex();
         if (watermark.getComplete() && serverIndex >= 0 && awaitedServers.get(serverIndex)) {
             awaitedServers.clear(serverIndex);

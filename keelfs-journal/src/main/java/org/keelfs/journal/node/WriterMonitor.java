@@ -38,7 +38,7 @@ final class WriterMonitor {
         successorIndex = OptionalInt.of(serverIndex);
     }
 
-    /** Forgets the writer if it is {@code session}, and returns whether it was. */
+    /** Clears the writer if it is {@code session}, and returns whether it was. */
     boolean release(Session session) {
         boolean wasWriter = session.equals(writer);
         if (wasWriter) {

@@ -16,7 +16,7 @@ import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
-import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.ReplicaScanner;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.write.BlockReplacer;
@@ -55,7 +55,7 @@ final class AppendedBlockRestore {
         editLog.append(RepairOperations.createRecord(cluster, operator, "restore-appended"));
         ReplicaScanner scanner = new ReplicaScanner(cluster.runtime(), cluster.blocks(), cluster.locations());
         cluster.runtime().getWorkerPool("admin", 1).execute(() -> {
-            List<JudgedReplica> replicas = scanner.findAppendedReplicas();
+            List<ClassifiedReplica> replicas = scanner.findAppendedReplicas();
             cluster.applyLoop().execute(() -> {
                 if (editLog.isOpen()) {
                     queueSources(replicas);
@@ -66,13 +66,14 @@ final class AppendedBlockRestore {
     }
 
     /** An older stamp is tried later, and only if its block still needs it. */
-    private void queueSources(List<JudgedReplica> replicas) {
+    private void queueSources(List<ClassifiedReplica> replicas) {
         replicas.stream()
-                .filter(judged -> replacer.isUnreadable(judged.replica().blockId()))
+                .filter(classified -> replacer.isUnreadable(classified.replica().blockId()))
                 .collect(groupingBy(
-                        judged -> new Source(
-                                judged.replica().blockId(), judged.replica().stamp()),
-                        mapping(JudgedReplica::nodeIndex, toSet())))
+                        classified -> new Source(
+                                classified.replica().blockId(),
+                                classified.replica().stamp()),
+                        mapping(ClassifiedReplica::nodeIndex, toSet())))
                 .entrySet()
                 .stream()
                 .sorted(Map.Entry.comparingByKey(

@@ -38,9 +38,9 @@ public final class FutureReplicaCounter {
 
     private void scanReplicas() {
         LongSummaryStatistics lengths = new LongSummaryStatistics();
-        scanner.visitReplicasNotCurrent(judged -> {
-            if (judged.verdict() == Verdict.UNKNOWN) {
-                lengths.accept(judged.replica().length());
+        scanner.visitReplicasNotCurrent(classified -> {
+            if (classified.verdict() == Verdict.UNKNOWN) {
+                lengths.accept(classified.replica().length());
             }
         });
         applyLoop.execute(() -> {

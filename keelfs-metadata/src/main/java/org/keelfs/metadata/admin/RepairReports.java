@@ -17,7 +17,7 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.block.BlockTable;
-import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.AbsencePolicy;
 import org.keelfs.metadata.membership.RosterNode;
@@ -147,15 +147,15 @@ public final class RepairReports {
                     .setLength(blocks.getLength(blockId))
                     .setReplication(blocks.getReplication(blockId));
         }
-        for (JudgedReplica judged : cluster.locations().getReplicas(blockId)) {
-            RosterNode node = cluster.roster().getNode(judged.nodeIndex());
+        for (ClassifiedReplica classified : cluster.locations().getReplicas(blockId)) {
+            RosterNode node = cluster.roster().getNode(classified.nodeIndex());
             report.addReplicasBuilder()
                     .setNode(node.name())
                     .setRack(node.rack())
                     .setReachable(cluster.liveness().isResponsive(node.index()))
-                    .setGenerationStamp(judged.replica().stamp())
-                    .setLength(judged.replica().length())
-                    .setVerdict(judged.verdict().name());
+                    .setGenerationStamp(classified.replica().stamp())
+                    .setLength(classified.replica().length())
+                    .setVerdict(classified.verdict().name());
         }
         return report.build();
     }

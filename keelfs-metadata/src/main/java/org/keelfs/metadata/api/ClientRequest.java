@@ -131,7 +131,7 @@ public sealed interface ClientRequest<R> {
     /** {@code lastBlockLength} is negative if the client does not ask to update the length. */
     record Fsync(String path, long fileId, String clientName, long lastBlockLength) implements VoidChange {}
 
-    /** Returns true, once the replica receipts have arrived. */
+    /** Returns true, once the incremental block reports have arrived. */
     record Complete(
             String path,
             long fileId,

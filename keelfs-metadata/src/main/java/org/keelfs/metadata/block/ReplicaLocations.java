@@ -44,7 +44,7 @@ public final class ReplicaLocations {
         reportListeners.remove(listener);
     }
 
-    /** Calls {@code notification} with each receipt listener. Called on the apply thread. */
+    /** Calls {@code notification} with each incremental report listener. Called on the apply thread. */
     public void notifyBlockReportListeners(Consumer<BlockReportListener> notification) {
         reportListeners.forEach(notification);
     }
@@ -86,9 +86,9 @@ public final class ReplicaLocations {
                 return;
             }
         }
-        for (JudgedReplica judged : getReplicas(blockId)) {
-            if (judged.verdict() == Verdict.CURRENT) {
-                volumeIndexes.add(judged.replica().volumeIndex());
+        for (ClassifiedReplica classified : getReplicas(blockId)) {
+            if (classified.verdict() == Verdict.CURRENT) {
+                volumeIndexes.add(classified.replica().volumeIndex());
             }
         }
     }
@@ -96,28 +96,28 @@ public final class ReplicaLocations {
     /** Returns the number of nodes with a current, finalized replica of this stamp and length, open block or not. */
     public int countFinalizedNodes(long blockId, long stamp, long length) {
         IntArrayList nodeIndexes = new IntArrayList(ReplicaMap.INLINE_COUNT);
-        for (JudgedReplica judged : getReplicas(blockId)) {
-            Replica replica = judged.replica();
-            if (judged.verdict() == Verdict.CURRENT
+        for (ClassifiedReplica classified : getReplicas(blockId)) {
+            Replica replica = classified.replica();
+            if (classified.verdict() == Verdict.CURRENT
                     && replica.isFinalized()
                     && replica.stamp() == stamp
                     && replica.length() == length
-                    && !nodeIndexes.contains(judged.nodeIndex())) {
-                nodeIndexes.add(judged.nodeIndex());
+                    && !nodeIndexes.contains(classified.nodeIndex())) {
+                nodeIndexes.add(classified.nodeIndex());
             }
         }
         return nodeIndexes.size();
     }
 
     /** Returns every reported replica of the block, which may be deleted or unknown. */
-    public List<JudgedReplica> getReplicas(long blockId) {
-        List<JudgedReplica> replicas = getReplicasAt(getMapSlot(blockId));
-        replicas.removeIf(judged -> judged.replica().blockId() != blockId);
+    public List<ClassifiedReplica> getReplicas(long blockId) {
+        List<ClassifiedReplica> replicas = getReplicasAt(getMapSlot(blockId));
+        replicas.removeIf(classified -> classified.replica().blockId() != blockId);
         return replicas;
     }
 
     /** Returns a mutable list of the reported replicas of every block that has, had or will have {@code slot}. */
-    public List<JudgedReplica> getReplicasAt(int slot) {
+    public List<ClassifiedReplica> getReplicasAt(int slot) {
         while (true) {
             SlotState state = readSlotState(slot);
             long word = map.awaitUnlockedWord(slot);
@@ -125,13 +125,13 @@ public final class ReplicaLocations {
             if (!map.isUnchanged(slot, word)) {
                 continue;
             }
-            List<JudgedReplica> judgedReplicas = new ArrayList<>(replicas.size());
+            List<ClassifiedReplica> classifiedReplicas = new ArrayList<>(replicas.size());
             for (Replica replica : replicas) {
-                judgedReplicas.add(new JudgedReplica(
-                        replica, nodeIndexByVolume.applyAsInt(replica.volumeIndex()), judgeReplica(slot, replica)));
+                classifiedReplicas.add(new ClassifiedReplica(
+                        replica, nodeIndexByVolume.applyAsInt(replica.volumeIndex()), classifyReplica(slot, replica)));
             }
             if (map.isUnchanged(slot, word) && state.equals(readSlotState(slot))) {
-                return judgedReplicas;
+                return classifiedReplicas;
             }
         }
     }
@@ -152,7 +152,7 @@ public final class ReplicaLocations {
     }
 
     /** The verdict table. The caller holds the lock of {@code slot}, or checks afterwards that it is unchanged. */
-    Verdict judgeReplica(int slot, Replica replica) {
+    Verdict classifyReplica(int slot, Replica replica) {
         long blockId = replica.blockId();
         int state = rows.getState(slot);
         if (state == BlockRows.UNUSED

@@ -46,7 +46,7 @@ public final class ReplicaScanner {
     public Int2ObjectMap<LongList> findBlocksOnVolumes(BitSet volumeIndexes) {
         Int2ObjectMap<LongList> result = new Int2ObjectOpenHashMap<>();
         // Slots beyond the table come first: a replica leaves them only after the table has grown to include it.
-        visitSlotsBeyondTable(judged -> addIfSelected(judged.replica(), volumeIndexes, result));
+        visitSlotsBeyondTable(classified -> addIfSelected(classified.replica(), volumeIndexes, result));
         int slotCount = blocks.getSlotCount();
         List<Int2ObjectOpenHashMap<LongList>> parts = IntStream.range(0, Math.ceilDiv(slotCount, SLOTS_PER_TASK))
                 .mapToObj(_ -> new Int2ObjectOpenHashMap<LongList>())
@@ -56,8 +56,8 @@ public final class ReplicaScanner {
             IntArrayList buffer = new IntArrayList();
             for (int slot = taskIndex * SLOTS_PER_TASK; slot < toSlot; slot++) {
                 if (mayHoldVolume(slot, volumeIndexes, buffer)) {
-                    for (JudgedReplica judged : locations.getReplicasAt(slot)) {
-                        addIfSelected(judged.replica(), volumeIndexes, parts.get(taskIndex));
+                    for (ClassifiedReplica classified : locations.getReplicasAt(slot)) {
+                        addIfSelected(classified.replica(), volumeIndexes, parts.get(taskIndex));
                     }
                 }
             }
@@ -72,7 +72,7 @@ public final class ReplicaScanner {
     }
 
     /** Visits the replicas in irregular slots that are not current, on the calling thread. */
-    public void visitReplicasNotCurrent(Consumer<JudgedReplica> visitor) {
+    public void visitReplicasNotCurrent(Consumer<ClassifiedReplica> visitor) {
         visitIrregularSlots(0, visitSlotsBeyondTable(visitor), visitor);
     }
 
@@ -90,11 +90,11 @@ public final class ReplicaScanner {
     }
 
     /** Returns the replicas that may start with a closed block's bytes, because a discarded history appended to it. */
-    public List<JudgedReplica> findAppendedReplicas() {
-        List<JudgedReplica> replicas = new ArrayList<>();
-        visitReplicasNotCurrent(judged -> {
-            if (mayBeAppended(judged.replica())) {
-                replicas.add(judged);
+    public List<ClassifiedReplica> findAppendedReplicas() {
+        List<ClassifiedReplica> replicas = new ArrayList<>();
+        visitReplicasNotCurrent(classified -> {
+            if (mayBeAppended(classified.replica())) {
+                replicas.add(classified);
             }
         });
         return replicas;
@@ -111,19 +111,19 @@ public final class ReplicaScanner {
     }
 
     /** Returns the slot count from which it visited. */
-    private int visitSlotsBeyondTable(Consumer<JudgedReplica> visitor) {
+    private int visitSlotsBeyondTable(Consumer<ClassifiedReplica> visitor) {
         int slotCount = blocks.getSlotCount();
         visitIrregularSlots(slotCount, map.getIrregularSlotLimit(), visitor);
         return slotCount;
     }
 
-    private void visitIrregularSlots(int fromSlot, int toSlot, Consumer<JudgedReplica> visitor) {
+    private void visitIrregularSlots(int fromSlot, int toSlot, Consumer<ClassifiedReplica> visitor) {
         for (int slot = map.findIrregularSlot(fromSlot, toSlot);
                 slot >= 0;
                 slot = map.findIrregularSlot(slot + 1, toSlot)) {
-            for (JudgedReplica judged : locations.getReplicasAt(slot)) {
-                if (judged.verdict() != Verdict.CURRENT) {
-                    visitor.accept(judged);
+            for (ClassifiedReplica classified : locations.getReplicasAt(slot)) {
+                if (classified.verdict() != Verdict.CURRENT) {
+                    visitor.accept(classified);
                 }
             }
         }

@@ -224,7 +224,7 @@ public final class ReplicaUpdater {
             if (previous.volumeIndex() == replica.volumeIndex() && previous.blockId() == replica.blockId()) {
                 replicas.remove(index);
                 previous.removeFrom(volumeDigest);
-                lost = locations.judgeReplica(slot, previous) == Verdict.CURRENT
+                lost = locations.classifyReplica(slot, previous) == Verdict.CURRENT
                         && (removed || isUnusable(slot, replica));
                 break;
             }
@@ -245,7 +245,7 @@ public final class ReplicaUpdater {
 
     /** An unknown stamp is no loss: it is how an append looks to a standby that has not replayed it yet. */
     private boolean isUnusable(int slot, Replica replica) {
-        Verdict verdict = locations.judgeReplica(slot, replica);
+        Verdict verdict = locations.classifyReplica(slot, replica);
         return verdict == Verdict.STALE || verdict == Verdict.CORRUPT;
     }
 

@@ -54,7 +54,9 @@ public final class NamespaceSettings {
                     + " system first starts.");
 
     public static final ConfigKey<Duration> COMPLETE_TIMEOUT = ConfigKey.ofPositiveDuration(
-            "namespace.complete-timeout", "30s", "How long a close waits for replica receipts before it fails.");
+            "namespace.complete-timeout",
+            "30s",
+            "How long a close waits for incremental block reports before it fails.");
 
     public static final ConfigKey<Duration> TRASH_RETENTION = ConfigKey.ofDuration(
             "namespace.trash-retention",

@@ -282,7 +282,7 @@ public final class BlockPlacement implements AutoCloseable {
                 .count();
     }
 
-    /** Returns whether the node accepts a replica. Without a report stream it does not: the receipt would not arrive. */
+    /** Returns whether the node accepts a replica. Without a report stream it does not: the incremental report would not arrive. */
     public boolean isWritable(int nodeIndex, long blockBytes) {
         RosterNode node = roster.getNode(nodeIndex);
         NodeHeartbeat heartbeat = liveness.findHeartbeat(nodeIndex);

@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.keelfs.core.runtime.EventLoop;
-import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
 
@@ -38,7 +38,7 @@ public final class BlockRecovery implements AutoCloseable {
      * that may hold the only complete replica until that member answers or is declared lost.
      */
     public void recoverBlock(
-            RecoveryRequest request, List<JudgedReplica> reportedReplicas, Consumer<RecoveryOutcome> callback) {
+            RecoveryRequest request, List<ClassifiedReplica> reportedReplicas, Consumer<RecoveryOutcome> callback) {
         cancelAttempt(request.blockId());
         RecoveryAttempt attempt = new RecoveryAttempt(
                 applyLoop,

@@ -18,7 +18,7 @@ import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
-import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
@@ -45,7 +45,7 @@ final class RecoveryAttempt {
     private final MemberStates memberStates;
     private final BlockPlacement placement;
     private final RecoveryRequest request;
-    private final List<JudgedReplica> reportedReplicas;
+    private final List<ClassifiedReplica> reportedReplicas;
     private final boolean trustsSingleMember;
     private final Consumer<RecoveryOutcome> callback;
     private final List<Member> members;
@@ -59,7 +59,7 @@ final class RecoveryAttempt {
             MemberStates memberStates,
             BlockPlacement placement,
             RecoveryRequest request,
-            List<JudgedReplica> reportedReplicas,
+            List<ClassifiedReplica> reportedReplicas,
             boolean trustsSingleMember,
             Consumer<RecoveryOutcome> callback) {
         this.applyLoop = applyLoop;
@@ -154,7 +154,7 @@ final class RecoveryAttempt {
                         .filter(reported -> reported.replica().isFinalized()
                                 && reported.replica().stamp() >= request.committedStamp()
                                 && reported.replica().length() == request.minimumLength())
-                        .mapToInt(JudgedReplica::nodeIndex)
+                        .mapToInt(ClassifiedReplica::nodeIndex)
                         .distinct()
                         .filter(nodeIndex -> members.stream().noneMatch(member -> member.nodeIndex == nodeIndex))
                         .mapToObj(Member::new)

@@ -6,7 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
-import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
@@ -145,15 +145,16 @@ final class BlockAssessment {
     }
 
     /** Returns the stale and corrupt replicas on nodes that have no current one. */
-    List<JudgedReplica> findOutdatedReplicas() {
+    List<ClassifiedReplica> findOutdatedReplicas() {
         int slot = BlockId.getSlot(blockId);
         if (cluster.locations().findIrregularSlot(slot, slot + 1) < 0) {
             return List.of();
         }
-        List<JudgedReplica> replicas = cluster.locations().getReplicas(blockId);
-        replicas.removeIf(judged -> (judged.verdict() != Verdict.STALE && judged.verdict() != Verdict.CORRUPT)
-                || countedNodes.contains(judged.nodeIndex())
-                || leavingNodes.contains(judged.nodeIndex()));
+        List<ClassifiedReplica> replicas = cluster.locations().getReplicas(blockId);
+        replicas.removeIf(
+                classified -> (classified.verdict() != Verdict.STALE && classified.verdict() != Verdict.CORRUPT)
+                        || countedNodes.contains(classified.nodeIndex())
+                        || leavingNodes.contains(classified.nodeIndex()));
         return replicas;
     }
 

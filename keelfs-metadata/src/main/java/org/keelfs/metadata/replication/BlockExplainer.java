@@ -64,7 +64,7 @@ final class BlockExplainer {
                                     + " of them are on absent volumes, and count until those are declared lost.");
         }
         if (block.getDeficit(counts) <= awaitedNodes.size() && !awaitedNodes.isEmpty()) {
-            return summary + "Waiting for the receipt of " + formatNodes(awaitedNodes) + ".";
+            return summary + "Waiting for the report of " + formatNodes(awaitedNodes) + ".";
         }
         if (counts.unaccountedNodeCount() > 0 && (block.getDeficit(counts) == 0 || block.getReplicaCount() == 0)) {
             IntList unaccountedNodes = IntArrayList.toList(

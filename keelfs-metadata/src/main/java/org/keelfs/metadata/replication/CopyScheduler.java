@@ -17,7 +17,7 @@ import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
-import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
@@ -257,9 +257,10 @@ final class CopyScheduler {
     /** Returns the nodes whose replica has a later stamp, which a copy must not replace. */
     private IntList findIrreplaceableNodes(ReplicaVersion version) {
         IntList nodeIndexes = new IntArrayList(0);
-        for (JudgedReplica judged : cluster.locations().getReplicas(version.getBlockId())) {
-            if (judged.verdict() == Verdict.UNKNOWN || judged.replica().stamp() > version.getGenerationStamp()) {
-                nodeIndexes.add(judged.nodeIndex());
+        for (ClassifiedReplica classified : cluster.locations().getReplicas(version.getBlockId())) {
+            if (classified.verdict() == Verdict.UNKNOWN
+                    || classified.replica().stamp() > version.getGenerationStamp()) {
+                nodeIndexes.add(classified.nodeIndex());
             }
         }
         return nodeIndexes;

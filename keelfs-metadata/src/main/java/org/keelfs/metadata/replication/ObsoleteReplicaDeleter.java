@@ -12,7 +12,7 @@ import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.DeleteOrder;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.runtime.Cancellable;
-import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Replica;
 import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.order.OrderSender;
@@ -88,11 +88,11 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
         int slotCount = cluster.blocks().getSlotCount();
         int slot = cluster.locations().findIrregularSlot(nextSlot, slotCount);
         for (int visitedCount = 0; slot >= 0 && visitedCount < MAX_SLOTS_PER_PASS; visitedCount++) {
-            for (JudgedReplica judged : cluster.locations().getReplicasAt(slot)) {
-                if (judged.verdict() == Verdict.OBSOLETE
-                        && !skippedNodes.get(judged.nodeIndex())
-                        && cluster.liveness().isResponsive(judged.nodeIndex())) {
-                    addToOrder(judged, ordersByNode);
+            for (ClassifiedReplica classified : cluster.locations().getReplicasAt(slot)) {
+                if (classified.verdict() == Verdict.OBSOLETE
+                        && !skippedNodes.get(classified.nodeIndex())
+                        && cluster.liveness().isResponsive(classified.nodeIndex())) {
+                    addToOrder(classified, ordersByNode);
                 }
             }
             slot = cluster.locations().findIrregularSlot(slot + 1, slotCount);
@@ -101,15 +101,15 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
         return ordersByNode;
     }
 
-    private void addToOrder(JudgedReplica judged, Int2ObjectMap<DeleteOrder.Builder> ordersByNode) {
-        Replica replica = judged.replica();
+    private void addToOrder(ClassifiedReplica classified, Int2ObjectMap<DeleteOrder.Builder> ordersByNode) {
+        Replica replica = classified.replica();
         // A collision only delays a deletion.
         long key = HashCommon.murmurHash3(HashCommon.murmurHash3(replica.blockId()) + replica.stamp())
                 + replica.volumeIndex();
         if (recentlyOrdered.contains(key) || previouslyOrdered.contains(key)) {
             return;
         }
-        DeleteOrder.Builder order = ordersByNode.computeIfAbsent(judged.nodeIndex(), _ -> DeleteOrder.newBuilder());
+        DeleteOrder.Builder order = ordersByNode.computeIfAbsent(classified.nodeIndex(), _ -> DeleteOrder.newBuilder());
         if (!isFull(order)) {
             order.addReplicas(OrderProtocol.createVersion(replica.blockId(), replica.stamp(), 0));
             recentlyOrdered.add(key);

@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
-import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
@@ -27,7 +27,7 @@ record PipelineAssessment(long blockId, IntList members, int availableCount, int
     static PipelineAssessment assessBlock(
             ClusterView cluster, RepairEvidence evidence, BitSet presumedAbsentVolumes, long blockId) {
         IntList members = IntList.of(cluster.blocks().getMembers(blockId));
-        List<JudgedReplica> replicas = cluster.locations().getReplicas(blockId);
+        List<ClassifiedReplica> replicas = cluster.locations().getReplicas(blockId);
         boolean hasLostReplica = evidence.hasLostReplicaWhileOpen(blockId);
         boolean hasBytes = cluster.blocks().getLength(blockId) > 0;
         int availableCount = 0;
@@ -35,8 +35,9 @@ record PipelineAssessment(long blockId, IntList members, int availableCount, int
         for (int position = 0; position < members.size(); position++) {
             RosterNode node = cluster.roster().getNode(members.getInt(position));
             MemberState state = replicas.stream()
-                    .filter(judged -> judged.nodeIndex() == node.index())
-                    .map(judged -> classifyReplica(cluster.roster(), presumedAbsentVolumes, judged, hasLostReplica))
+                    .filter(classified -> classified.nodeIndex() == node.index())
+                    .map(classified ->
+                            classifyReplica(cluster.roster(), presumedAbsentVolumes, classified, hasLostReplica))
                     .min(Comparator.naturalOrder())
                     .orElseGet(() -> classifyUnreported(
                             cluster.roster(), presumedAbsentVolumes, node, hasLostReplica || hasBytes));
@@ -52,10 +53,10 @@ record PipelineAssessment(long blockId, IntList members, int availableCount, int
 
     /** Without a loss, a stale replica is one whose report of the new generation stamp is on its way. */
     private static MemberState classifyReplica(
-            Roster roster, BitSet presumedAbsentVolumes, JudgedReplica judged, boolean hasLostReplica) {
-        RosterVolume volume = roster.getVolume(judged.replica().volumeIndex());
+            Roster roster, BitSet presumedAbsentVolumes, ClassifiedReplica classified, boolean hasLostReplica) {
+        RosterVolume volume = roster.getVolume(classified.replica().volumeIndex());
         boolean isUsable =
-                judged.verdict() == Verdict.CURRENT || (judged.verdict() == Verdict.STALE && !hasLostReplica);
+                classified.verdict() == Verdict.CURRENT || (classified.verdict() == Verdict.STALE && !hasLostReplica);
         if (!isUsable || volume.isLost()) {
             return MemberState.LOST;
         }

@@ -18,7 +18,7 @@ import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.DeleteOrder;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.ReplicaVersion;
-import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
@@ -96,12 +96,12 @@ final class ReplicaTrimmer {
             survivors.rem(victim);
             victimsByNode.put(victim, version);
         }
-        for (JudgedReplica judged : block.findOutdatedReplicas()) {
-            if (cluster.liveness().isResponsive(judged.nodeIndex())) {
+        for (ClassifiedReplica classified : block.findOutdatedReplicas()) {
+            if (cluster.liveness().isResponsive(classified.nodeIndex())) {
                 victimsByNode.put(
-                        judged.nodeIndex(),
+                        classified.nodeIndex(),
                         OrderProtocol.createVersion(
-                                version.getBlockId(), judged.replica().stamp(), 0));
+                                version.getBlockId(), classified.replica().stamp(), 0));
             }
         }
         if (victimsByNode.isEmpty()) {

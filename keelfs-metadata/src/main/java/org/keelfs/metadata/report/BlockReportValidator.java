@@ -12,7 +12,7 @@ import org.keelfs.core.report.proto.FullReportVerdict;
 import org.keelfs.core.report.proto.RecheckRequest;
 import org.keelfs.core.report.proto.RecheckResult;
 import org.keelfs.core.report.proto.ServerReportMessage;
-import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.metadata.block.ReplicaScanner;
 import org.keelfs.metadata.block.Verdict;
@@ -68,10 +68,10 @@ final class BlockReportValidator {
         }
         RecheckResult.Builder result = RecheckResult.newBuilder();
         for (long blockId : request.getBlockIdsList()) {
-            for (JudgedReplica judged : locations.getReplicas(blockId)) {
-                if (judged.nodeIndex() == nodeIndex && judged.verdict() == Verdict.CURRENT) {
+            for (ClassifiedReplica classified : locations.getReplicas(blockId)) {
+                if (classified.nodeIndex() == nodeIndex && classified.verdict() == Verdict.CURRENT) {
                     result.addCurrentBlockIds(blockId)
-                            .addCurrentStamps(judged.replica().stamp());
+                            .addCurrentStamps(classified.replica().stamp());
                 }
             }
         }
@@ -106,11 +106,11 @@ final class BlockReportValidator {
             rejectionsByVolume.put(volumeIndex, new Rejections(new LongArrayList(), new LongArrayList()));
         }
         AtomicInteger replicaCount = new AtomicInteger();
-        scanner.visitReplicasNotCurrent(judged -> {
-            Rejections rejections = rejectionsByVolume.get(judged.replica().volumeIndex());
+        scanner.visitReplicasNotCurrent(classified -> {
+            Rejections rejections = rejectionsByVolume.get(classified.replica().volumeIndex());
             if (rejections != null) {
-                rejections.blockIds().add(judged.replica().blockId());
-                rejections.stamps().add(judged.replica().stamp());
+                rejections.blockIds().add(classified.replica().blockId());
+                rejections.stamps().add(classified.replica().stamp());
                 replicaCount.incrementAndGet();
                 while (replicaCount.get() > MAX_REPLICAS_PER_PASS && rejectionsByVolume.size() > 1) {
                     replicaCount.addAndGet(

@@ -131,7 +131,7 @@ final class NodeReportStream {
         }
     }
 
-    /** Forgets the replicas of a volume that is declared lost, and asks for them again in case the node is alive. */
+    /** Discards the replicas of a volume that is declared lost, and asks for them again in case the node is alive. */
     void purgeLostVolume(RosterVolume rosterVolume) {
         VolumeReport volume = volumesById.get(rosterVolume.id());
         if (volume != null) {
@@ -140,7 +140,7 @@ final class NodeReportStream {
         }
     }
 
-    /** Forgets what a lost volume has reported since, because it went away again before its return was journaled. */
+    /** Discards what a lost volume has reported since, because it went away again before its return was journaled. */
     void purgeUnfinishedReturn(RosterVolume rosterVolume) {
         VolumeReport volume = volumesById.get(rosterVolume.id());
         if (volume != null && volume.needsPurge()) {

@@ -229,7 +229,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
 
     /**
      * The threshold must hold when the grace period starts and when it ends. A dip in between does not restart it: on a
-     * small, busy cluster each block whose receipts are on their way causes one. Until the log is replayed a dip does
+     * small, busy cluster each block whose incremental reports are on their way causes one. Until the log is replayed a dip does
      * restart it, because the threshold was then met for fewer blocks than there are.
      */
     private void checkCoverage() {

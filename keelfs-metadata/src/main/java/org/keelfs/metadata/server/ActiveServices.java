@@ -121,7 +121,7 @@ public final class ActiveServices implements AutoCloseable {
                 runtime.getClock());
         RepairOperations.addHandlers(
                 adminHandlers, view, editLog, orders, recovery, namespace.getBlockReplacer(), repair, repairReports);
-        reportListener = namespace::onReceipt;
+        reportListener = namespace::onIncrementalReport;
         state.locations().addBlockReportListener(reportListener);
     }
 

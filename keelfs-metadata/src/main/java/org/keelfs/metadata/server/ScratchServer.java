@@ -67,7 +67,7 @@ public final class ScratchServer implements AutoCloseable {
     /** The commit position trails by a varying number of records, so that every branch of the undo log is taken. */
     private static final int MAX_COMMIT_LAG = 11;
 
-    private static final int BLOCKS_PER_DELAYED_RECEIPT = 16;
+    private static final int BLOCKS_PER_DELAYED_REPORT = 16;
 
     private final NodeRuntime runtime;
     private final EventLoop loop;
@@ -178,10 +178,10 @@ public final class ScratchServer implements AutoCloseable {
     }
 
     /** Reports the replicas of a new block; now and then so late that the file's close has to wait. */
-    private void scheduleReceipts(long blockId) {
+    private void scheduleIncrementalReports(long blockId) {
         long stamp = state.blocks().getStamp(blockId);
         int[] memberNodeIndexes = state.blocks().getMembers(blockId);
-        loop.schedule(Duration.ofMillis(stamp % BLOCKS_PER_DELAYED_RECEIPT == 0 ? 1 : 0), () -> {
+        loop.schedule(Duration.ofMillis(stamp % BLOCKS_PER_DELAYED_REPORT == 0 ? 1 : 0), () -> {
             if (closed) {
                 return;
             }
@@ -191,7 +191,7 @@ public final class ScratchServer implements AutoCloseable {
                 updater.applyChange(
                         new Replica(volumeIndex, blockId, stamp, BLOCK_LENGTH, ReplicaStatus.REPLICA_STATUS_FINALIZED),
                         new ReplicaDigest());
-                namespace.onReceipt(blockId);
+                namespace.onIncrementalReport(blockId);
             }
         });
     }
@@ -208,7 +208,7 @@ public final class ScratchServer implements AutoCloseable {
                     record, transactionId + 1, transactionId - transactionId * transactionId % MAX_COMMIT_LAG);
             var _ = record.toByteString();
             if (record.getNamespace().hasAddBlock()) {
-                scheduleReceipts(state.namespace().getLastOutcome().id());
+                scheduleIncrementalReports(state.namespace().getLastOutcome().id());
             }
             return ++transactionId;
         }

@@ -39,7 +39,7 @@ class BlockTableTest {
         assertThat(blocks.exists(oldBlockId)).isFalse();
         assertThat(locations.getCurrentNodes(newBlockId)).isEmpty();
         assertThat(locations.getReplicas(oldBlockId))
-                .extracting(JudgedReplica::verdict)
+                .extracting(ClassifiedReplica::verdict)
                 .containsExactly(Verdict.OBSOLETE);
     }
 
@@ -64,14 +64,14 @@ class BlockTableTest {
 
     @ParameterizedTest
     @ValueSource(longs = {0, -1, Long.MIN_VALUE + 1, Integer.MAX_VALUE, 2, (1L << 32) + 1})
-    void judgesReplicaWithUnissuedIdUnknown(long blockId) {
+    void classifiesReplicaWithUnissuedIdUnknown(long blockId) {
         long stamp = blocks.getStamp(addClosedBlock());
 
         reportReplica(1, blockId, stamp);
 
         assertThat(blocks.exists(blockId)).isFalse();
         assertThat(locations.getReplicas(blockId))
-                .extracting(JudgedReplica::verdict)
+                .extracting(ClassifiedReplica::verdict)
                 .containsExactly(Verdict.UNKNOWN);
     }
 

@@ -89,7 +89,7 @@ class ReplicaMapTest {
                 expected.put(volumeIndex, new Replica(volumeIndex, blockId, blocks.getStamp(blockId), LENGTH, status));
             }
             assertThat(locations.getReplicas(blockId))
-                    .extracting(JudgedReplica::replica)
+                    .extracting(ClassifiedReplica::replica)
                     .containsExactlyInAnyOrderElementsOf(expected.values());
             assertThat(locations.getCoveredBlockCount())
                     .isEqualTo(model.values().stream()
@@ -126,7 +126,7 @@ class ReplicaMapTest {
                         .contains(0, 2, 4)
                         .doesNotContain(1, 3, 5, 7);
                 assertThat(locations.getReplicas(blockIds[0]))
-                        .extracting(JudgedReplica::nodeIndex)
+                        .extracting(ClassifiedReplica::nodeIndex)
                         .contains(0, 2, 4)
                         .isSubsetOf(0, 2, 4, 6);
             }
@@ -147,7 +147,7 @@ class ReplicaMapTest {
         };
 
         assertThat(locations.getReplicas(blockId))
-                .extracting(JudgedReplica::verdict)
+                .extracting(ClassifiedReplica::verdict)
                 .containsExactly(Verdict.OBSOLETE);
     }
 

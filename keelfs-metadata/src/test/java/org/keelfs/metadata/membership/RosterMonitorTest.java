@@ -216,7 +216,7 @@ class RosterMonitorTest {
 
     @ParameterizedTest
     @EnumSource
-    void forgetsPartialReportOfLostVolumeThatGoesAwayAgain(VolumeFault fault) {
+    void discardsPartialReportOfLostVolumeThatGoesAwayAgain(VolumeFault fault) {
         BlockServer server = cluster.active;
         long blockId = server.writeBlock(node);
         crashNodes(0);

@@ -163,7 +163,7 @@ class BlockLocationsTest extends NamespaceFixture {
     }
 
     @Test
-    void callsBlockMissingOnlyAfterItsReceiptsHadTimeToArrive() {
+    void callsBlockMissingOnlyAfterItsReportsHadTimeToArrive() {
         cluster.nodesByBlock.put(writeFile("/f", 1).blockId(), new int[0]);
         assertRefused(RETRIABLE, new GetBlockLocations("/f", 0, 1));
         simulation.runFor(Duration.ofSeconds(5));

@@ -34,7 +34,7 @@ import org.keelfs.metadata.api.NodeLocation;
 
 class WriteCallsTest extends NamespaceFixture {
     @Test
-    void holdsCompleteUntilEveryBlockHasTheMinimumReceipts() {
+    void holdsCompleteUntilEveryBlockHasTheMinimumReports() {
         cluster.defaultNodes = new int[] {0};
         BlockVersion first = withLength(startFile("/f"), BLOCK_SIZE);
         BlockVersion last = withLength(addBlock("/f", first), 10);
@@ -44,14 +44,14 @@ class WriteCallsTest extends NamespaceFixture {
         assertThat(completion).isNotDone();
 
         cluster.nodesByBlock.put(first.blockId(), new int[] {0, 1});
-        service.onReceipt(first.blockId());
+        service.onIncrementalReport(first.blockId());
 
         assertThat(completion).isCompletedWithValue(true);
         assertThat(getBlocks("/f")).containsExactly(first, last);
     }
 
     @Test
-    void failsCompleteWithoutReceiptsAndLeavesTheFileOpen() {
+    void failsCompleteWithoutReportsAndLeavesTheFileOpen() {
         cluster.defaultNodes = new int[] {0};
         Complete request = new Complete("/f", 0, WRITER, withLength(startFile("/f"), 10));
         cluster.unaccountedVolume = true;

@@ -139,7 +139,7 @@ class RandomReportsTest {
         int volumeIndex = server.roster.findNode(node.getName()).volumeIndexes().getInt(volume);
         return blockIds.stream()
                 .flatMap(blockId -> server.locations.getReplicas(blockId).stream())
-                .map(judged -> judged.replica())
+                .map(classified -> classified.replica())
                 .filter(replica -> replica.volumeIndex() == volumeIndex)
                 .map(replica -> ReplicaChange.newBuilder()
                         .setVolumeId(node.getVolumeId(volume))

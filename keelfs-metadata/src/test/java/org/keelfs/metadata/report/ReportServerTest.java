@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.report.proto.ReplicaChange;
-import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.membership.VolumeAccounting.ReportState;
 
@@ -377,7 +377,7 @@ class ReportServerTest {
 
     private static List<Verdict> getVerdicts(BlockServer server, long blockId) {
         return server.locations.getReplicas(blockId).stream()
-                .map(JudgedReplica::verdict)
+                .map(ClassifiedReplica::verdict)
                 .toList();
     }
 }

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.membership.RosterNode;
@@ -152,7 +152,7 @@ class SafeModeTest {
         node.reportTo(cluster.restartActive());
         cluster.simulation.runFor(ofSeconds(5));
         BlockServer server = cluster.restartActive();
-        appendEdit(server.safeMode.createLeaveEdit("alice", "impatient"));
+        appendEdit(server.safeMode.createLeaveEdit("alice", "manual leave"));
         assertThat(server.safeMode.isOn()).isTrue();
         assertThat(server.safeMode.getStatus().describe()).contains("generation stamp " + laterStamp);
 
@@ -166,7 +166,7 @@ class SafeModeTest {
         assertThat(newBlockId).isNotEqualTo(laterBlockId);
         assertThat(server.blocks.getStamp(newBlockId)).isGreaterThan(laterStamp);
         assertThat(server.locations.getReplicas(laterBlockId))
-                .extracting(JudgedReplica::verdict)
+                .extracting(ClassifiedReplica::verdict)
                 .containsExactly(Verdict.UNKNOWN);
         assertThat(List.of(oldBlockId, newBlockId))
                 .allSatisfy(blockId -> assertThat(server.getHolders(blockId)).containsExactly("storage-0"));

@@ -25,7 +25,7 @@ import org.keelfs.journal.proto.LogReply;
 import org.keelfs.journal.proto.LogRequest;
 import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
-import org.keelfs.journal.proto.Witness;
+import org.keelfs.journal.proto.Watermark;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.sim.SimulatedNode;
 
@@ -128,7 +128,7 @@ final class CommittedLog {
         buffer.get(contents);
         try {
             Position position = RecordFile.VERSIONED
-                    .decode(WATERMARK_FILE, contents, Witness.parser())
+                    .decode(WATERMARK_FILE, contents, Watermark.parser())
                     .getPosition();
             if (writersByEpoch.get(position.getEpoch()) == server) {
                 watermarkIdsByEpoch.merge(position.getEpoch(), position.getTransactionId(), Math::max);

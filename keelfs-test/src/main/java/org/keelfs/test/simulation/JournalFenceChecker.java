@@ -34,7 +34,7 @@ final class JournalFenceChecker {
         this.log = log;
     }
 
-    /** Forgets a node's promise, because its disk has just been changed. Its log may still hold timely batches. */
+    /** Discards a node's promise, because its disk has just been changed. Its log may still hold timely batches. */
     void resetNode(SimulatedNode node) {
         Fence fence = getFence(node);
         fence.promisedEpoch = 0;

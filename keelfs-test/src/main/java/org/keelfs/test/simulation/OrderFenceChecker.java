@@ -17,7 +17,7 @@ final class OrderFenceChecker {
     private final Map<OrderId, Arrival> arrivals = new HashMap<>();
     private final Map<SimulatedNode, Long> obeyedEpochs = new HashMap<>();
 
-    /** Forgets what a node has seen, because it has lost the disk that says so. */
+    /** Discards what a node has seen, because it has lost the disk that says so. */
     void resetNode(SimulatedNode node) {
         obeyedEpochs.remove(node);
     }

@@ -20,7 +20,7 @@ import org.keelfs.core.report.SlotGroup;
 import org.keelfs.core.report.proto.FullReportChunk;
 import org.keelfs.core.report.proto.ReportAcknowledgement;
 import org.keelfs.metadata.block.BlockTable;
-import org.keelfs.metadata.block.JudgedReplica;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.metadata.block.ReplicaUpdater;
 import org.keelfs.metadata.table.NativeTableMemory;
@@ -73,7 +73,7 @@ class CompactReportTest {
         assertThat(mappedDigest.matches(writer.createEnd().getDigest())).isTrue();
         for (Replica replica : replicas) {
             assertThat(locations.getReplicasAt(BlockId.getSlot(replica.blockId())).stream()
-                            .map(JudgedReplica::replica)
+                            .map(ClassifiedReplica::replica)
                             .toList())
                     .isEqualTo(List.of(new org.keelfs.metadata.block.Replica(
                             0,

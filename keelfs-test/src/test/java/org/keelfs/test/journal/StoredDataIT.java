@@ -32,7 +32,7 @@ import org.keelfs.core.disk.RecordFile;
 import org.keelfs.journal.backup.BackupDirectory;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.StoredCheckpoint;
-import org.keelfs.journal.proto.Witness;
+import org.keelfs.journal.proto.Watermark;
 import org.keelfs.metadata.checkpoint.proto.CheckpointManifest;
 import org.keelfs.metadata.proto.EditRecord;
 
@@ -67,7 +67,7 @@ class StoredDataIT {
         try (FileSystem archive = FileSystems.newFileSystem(FIXTURE_DIRECTORY.resolve("0.1.0-with-witness.zip"))) {
             Path file = archive.getPath("metadata-0", "journal-witness");
 
-            Witness watermark = RecordFile.VERSIONED.decode(file, Files.readAllBytes(file), Witness.parser());
+            Watermark watermark = RecordFile.VERSIONED.decode(file, Files.readAllBytes(file), Watermark.parser());
 
             assertThat(watermark.getComplete()).isTrue();
             assertThat(watermark.getEpoch()).isPositive();

@@ -84,7 +84,7 @@ class RepairGateTest {
     }
 
     @Test
-    void successorAwaitsTheReceiptOfItsPredecessorsCopy() throws IOException {
+    void successorAwaitsTheReportOfItsPredecessorsCopy() throws IOException {
         SimulatedNode active = cluster.awaitActiveServer();
         SimulatedNode standby = cluster.nodes.serverMachines.get(1 - cluster.nodes.serverMachines.indexOf(active));
         long blockId = cluster.writeFile("/file", 2, 0, 1);
@@ -220,14 +220,14 @@ class RepairGateTest {
     }
 
     @Test
-    void awaitsTheReceiptOfAMemberThatIsCutOff() throws IOException {
+    void awaitsTheReportOfAMemberThatIsCutOff() throws IOException {
         OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
         cluster.simulation.getNetwork().isolate(cluster.getStorageNode(0));
         long blockId = cluster.finishFile(file, file.members(), BLOCK_LENGTH);
         cluster.runSeconds(15);
         cluster.failOver();
         cluster.runSeconds(15);
-        assertThat(cluster.explainBlock(blockId)).contains("Waiting for the receipt of storage-0");
+        assertThat(cluster.explainBlock(blockId)).contains("Waiting for the report of storage-0");
 
         cluster.simulation.getNetwork().heal();
         cluster.runSeconds(15);
@@ -235,7 +235,7 @@ class RepairGateTest {
     }
 
     @Test
-    void standbyThatIsStillInSafeModeAwaitsReceiptsToo() throws IOException {
+    void standbyThatIsStillInSafeModeAwaitsReportsToo() throws IOException {
         ScriptedCluster slow = new ScriptedCluster(1, 4, Map.of(SafeModeSettings.GRACE_PERIOD.name(), "4s"));
         slow.runSeconds(5);
         slow.failOver();

@@ -117,7 +117,7 @@ class RepairSchedulerTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-    void fsckDoesNotCallABlockHealthyWhileALostVolumeIsBeingForgotten(long seed) throws IOException {
+    void fsckDoesNotCallABlockHealthyWhileALostVolumeIsBeingRemoved(long seed) throws IOException {
         ScriptedCluster seeded = new ScriptedCluster(seed, 4, SETTINGS);
         seeded.writeFile("/file", 3, 0, 1, 2);
         seeded.awaitActiveServer().setWorkerDelay(Duration.ofMillis(1), Duration.ofMillis(200));

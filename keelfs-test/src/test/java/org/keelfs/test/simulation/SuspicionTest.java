@@ -77,7 +77,7 @@ class SuspicionTest {
     }
 
     @Test
-    void blamesTheNodeThatFailedLinksHaveInCommon() {
+    void suspectsTheNodeThatFailedLinksHaveInCommon() {
         reportStatus(
                 1, DataPathStatus.newBuilder().addUnreachablePeers("storage-0").addUnreachablePeers("unknown"));
         cluster.runSeconds(2);

@@ -208,8 +208,8 @@ public final class NamespaceService implements AutoCloseable {
     }
 
     /** Resumes the closes that wait for a replica of {@code blockId}. It may append edits. */
-    public void onReceipt(long blockId) {
-        completions.onReceipt(blockId);
+    public void onIncrementalReport(long blockId) {
+        completions.onIncrementalReport(blockId);
     }
 
     @Override

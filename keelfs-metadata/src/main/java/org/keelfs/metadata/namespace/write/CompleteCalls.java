@@ -26,10 +26,10 @@ import org.keelfs.metadata.namespace.tree.InodeTable;
 
 /**
  * Closes a file once every block that its writer wrote has the minimum number of reported replicas (I5). A call that
- * overtakes the receipts is held without a thread, because a refusal would put the client to sleep for 400 ms.
+ * overtakes the incremental reports is held without a thread, because a refusal would put the client to sleep for 400 ms.
  */
 public final class CompleteCalls {
-    /** Replicas in a full report raise no receipt, so held calls are also run again at this interval. */
+    /** Replicas in a full report raise no incremental report, so held calls are also run again at this interval. */
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     /** The calls held for one file. They share a deadline, so that a client's timeouts and retries do not extend it. */
@@ -69,7 +69,7 @@ public final class CompleteCalls {
         }
         Lease lease = leaseManager.requireLease(file, request.clientName());
         long lastLength = PipelineCalls.getFinalLength(blocks, lease, request.last());
-        if (!hasReceipts(lease, lastLength)) {
+        if (!hasReportedReplicas(lease, lastLength)) {
             holdCall(file, call);
             return null;
         }
@@ -78,7 +78,7 @@ public final class CompleteCalls {
         return true;
     }
 
-    public void onReceipt(long blockId) {
+    public void onIncrementalReport(long blockId) {
         if (!holdsByFile.isEmpty()) {
             resumeCalls(blocks.findOwner(blockId));
         }
@@ -96,7 +96,7 @@ public final class CompleteCalls {
         return last == null ? lastBlockId == 0 : lastBlockId != 0 && last.equals(blocks.getVersion(lastBlockId));
     }
 
-    private boolean hasReceipts(Lease lease, long lastLength) {
+    private boolean hasReportedReplicas(Lease lease, long lastLength) {
         int file = lease.getInode();
         long openBlockId = blocks.findOpenBlock(file);
         if (lastLength > 0) {

@@ -65,7 +65,7 @@ public final class PipelineCalls {
         this.maxBlockCount = support.configuration().get(NamespaceSettings.MAX_BLOCKS_PER_FILE);
     }
 
-    /** Never waits for the previous block's receipts; {@link CompleteCalls} does, once per file. */
+    /** Never waits for the previous block's incremental reports; {@link CompleteCalls} does, once per file. */
     public LocatedBlock addBlock(Call call, AddBlock request) throws ClientException {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
         Lease lease = leaseManager.requireLease(file, request.clientName());

@@ -57,7 +57,7 @@ class LinearizabilityCheckerTest {
     }
 
     @Test
-    void detectsRetryThatForgetsItsFirstResult() {
+    void detectsRetryThatLosesItsFirstResult() {
         run.addCall(1, MAKE_DIRECTORY, Reply.OK);
         run.addCall(2, 5, RENAME, Reply.ofText(Outcome.REJECTED, ""));
         addListing(6, "d1=7");

@@ -79,7 +79,7 @@ class OrderCheckerTest {
     }
 
     @Test
-    void judgesDelayedCopyByItsOwnGeneration() {
+    void classifiesDelayedCopyByItsOwnGeneration() {
         appendToBlock(10, 3);
         run.addLogLine(13, 3, "ORDER", "kind=copy epoch=1 block=1 generation=" + GENERATION);
         assertThat(run.findViolatedPromises()).containsExactly(COPIES_ARE_JUSTIFIED);

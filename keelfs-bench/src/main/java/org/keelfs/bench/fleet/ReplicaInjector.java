@@ -18,7 +18,7 @@ import org.keelfs.core.netty.NettyTransport;
  * storage host that a node holds a finished replica, and the node reports it as usual. A message is the node index (4
  * bytes), the block id (8), the generation stamp (8) and the length (4).
  */
-public final class ReplicaReceipts {
+public final class ReplicaInjector {
     private static final int MESSAGE_BYTES = 24;
 
     /** Adds a replica to a node. */
@@ -29,7 +29,7 @@ public final class ReplicaReceipts {
     private final Channel[] channels;
 
     /** Connects to every host. All later calls must come from {@code eventLoop}. */
-    public ReplicaReceipts(EventLoop eventLoop, int firstPort, int nodeCount) {
+    public ReplicaInjector(EventLoop eventLoop, int firstPort, int nodeCount) {
         Bootstrap bootstrap = new Bootstrap().group(eventLoop).channel(NettyTransport.CHANNEL);
         channels = new Channel[StorageFleet.getHostCount(nodeCount)];
         for (int host = 0; host < channels.length; host++) {
@@ -44,7 +44,7 @@ public final class ReplicaReceipts {
     /** Listens for the host whose lowest node index is {@code hostIndex}. */
     public static void listen(int firstPort, int hostIndex, Handler handler) {
         new ServerBootstrap()
-                .group(NettyTransport.createGroup("receipts", 1))
+                .group(NettyTransport.createGroup("replica-injector", 1))
                 .channel(NettyTransport.SERVER_CHANNEL)
                 .childHandler(new ChannelInitializer<>() {
                     @Override

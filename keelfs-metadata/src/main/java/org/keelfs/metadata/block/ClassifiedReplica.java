@@ -1,4 +1,4 @@
 package org.keelfs.metadata.block;
 
 /** A reported replica, the node that holds it, and the verdict on it when it was read. */
-public record JudgedReplica(Replica replica, int nodeIndex, Verdict verdict) {}
+public record ClassifiedReplica(Replica replica, int nodeIndex, Verdict verdict) {}
