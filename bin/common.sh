@@ -32,8 +32,20 @@ find_java_home() {
 JAVA_HOME=$(find_java_home) || exit
 export JAVA_HOME
 
+# The protobuf plugin keeps the source file of a renamed or removed message, which then fails to compile.
+remove_stale_generated_sources() {
+  local proto_file target
+  for proto_file in "$KEELFS_HOME"/keelfs-*/src/main/proto/*.proto; do
+    target=${proto_file%/src/main/proto/*}/target
+    if [[ -d $target/generated-sources/protobuf && $proto_file -nt $target/generated-sources/protobuf ]]; then
+      rm -rf "$target/generated-sources/protobuf" "$target/protobuf-maven-plugin"
+    fi
+  done
+}
+
 run_maven() {
   command -v mvn >/dev/null || exit_with_error "building needs Apache Maven 3.8 or later, and mvn is not on PATH"
+  remove_stale_generated_sources
   (cd "$KEELFS_HOME" && mvn --batch-mode "$@")
 }
 
