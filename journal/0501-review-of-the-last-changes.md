@@ -1,6 +1,6 @@
 # Review of the last changes
 
-This continues [0500](0500-review-of-tests-and-seams.md), from 0de0585 to cebbe0a, and adds the election fixes of
+This continues [0500](0500-review-of-tests-and-seams.md), from 0de0585 to c9a9143, and adds the election fixes of
 [0450](0450-three-election-bugs.md). The verdicts are model-labelled, and come from reading unless they name a test.
 
 ## Changed tests and checks
@@ -15,6 +15,9 @@ This continues [0500](0500-review-of-tests-and-seams.md), from 0de0585 to cebbe0
 | `WaitingChecker` fails a read that waits behind a change | Stricter |
 | `GroupSourceTest` expects an error for an unknown user and for `--help` | As strict: `id` would exit with 0 if it took the name for an option. |
 | The model's largest case is split | Each half is as strict as its description, but three epochs with late promises are not checked to the end. |
+| `WholeFileChecker` takes an error that names `FileNotFoundException` for "not found" | Stricter: such a reply was not checked before. |
+| `HadoopFileClient` closes its stream without try-with-resources | As strict: a failed close still fails the call. |
+| Pinned clients of `RecordingClient` send no ping | Stricter. A ping would end a held call with an unknown outcome, before P2's bound is tested. They no longer cover a client of `hdfs://HOST:PORT/` with the generated files. |
 | `BlockedStartTest`, `StoredDataIT`, `FixtureWriter` | As strict, with more cases |
 
 ## Product changes
@@ -28,6 +31,9 @@ This continues [0500](0500-review-of-tests-and-seams.md), from 0de0585 to cebbe0
 | Space reservations | They only rank nodes, so they refuse no write. |
 | Trash ages | No pass adds more than the monotonic time that has passed. |
 | The first member does not check the minimum replica count of a new block | P1 holds for clients that follow the protocol. `addBlock` returns at least that count, `updatePipeline` refuses fewer, and `complete` counts the replicas. A client that silently wrote to fewer nodes would now get its `hsync` acknowledged, but not its `close`. |
+| A busy router thread polls every 0.5 ms | Sound. A pause lasts at most that long, follows a flush, and does not schedule the next. |
+| `client.rpc-timeout` is 1 s again | It changes only delays. |
+| A cut-off router holds a change of unknown outcome | Sound. A redirected Java call has a higher attempt number. A redirected Go call has an equal one, whose fence also refuses the first attempt. If that first attempt wrote the fence, the repeat gets an error. |
 | A failed group lookup is an error | **Fixed.** Failures were not cached, and the error is retryable. Each retry of a user without an account started `id` on one of four threads, ahead of other users' first calls. `GroupResolverTest` fails without the fix. The simulator has no group source. |
 | Renamed protobuf messages | **Fixed.** A checkout that had been built before a rename no longer compiled, because the old generated source stayed. The scripts in `bin/` now remove it. CI always starts clean. |
 
