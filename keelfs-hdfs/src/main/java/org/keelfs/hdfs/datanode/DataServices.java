@@ -55,6 +55,7 @@ public final class DataServices {
                 .setHeartbeatIntervalMillis(intervalMillis)
                 .setStopping(stopping)
                 .build());
+        node.setUnreachableListener(dataPort::setUnreachable);
         node.sendHeartbeats();
         RpcProtocol protocol =
                 ClientDatanodeService.createProtocol(replicas, runtime.getWorkerPool("datanode-rpc", RPC_WORKER_COUNT));

@@ -44,20 +44,31 @@ final class BlockTransfer {
             if (request.getTargetsCount() != 1) {
                 throw new ProtocolException("A transfer needs 1 target, got " + request.getTargetsCount());
             }
-            // hdfs-native names the length that it has buffered. The resumed pipeline checks the acknowledged one.
+            boolean rustClient = RUST_CLIENT_NAME
+                    .matcher(request.getHeader().getClientName())
+                    .matches();
             try (ReplicaReader reader = context.replicas().openReader(block, 0)) {
                 if (context.replicas().store().findReplica(block.getBlockId()) == null) {
                     throw new ReplicaException(Reason.NOT_FOUND, reader.getReplica() + " has been deleted");
+                }
+                // A short copy would fail the recovery, and the client would replace one member after another without
+                // end.
+                // hdfs-native names the length that it has buffered, not the acknowledged one.
+                if (!rustClient && reader.getReplica().length() < block.getNumBytes()) {
+                    throw new ReplicaException(
+                            Reason.MISMATCH,
+                            reader.getReplica() + " is shorter than the " + block.getNumBytes()
+                                    + " acknowledged bytes");
                 }
                 sendReplica(context, request, reader);
             } catch (ReplicaException e) {
                 // After a failed setup, hdfs-native asks a member that the request never reached, and fails its write
                 // if refused.
                 // There is nothing to send. The recovery creates both replicas, or fails if any byte was acknowledged.
+                // After that failure, only a refusal ends the client's replacements.
                 if (e.getReason() != Reason.NOT_FOUND
-                        || !RUST_CLIENT_NAME
-                                .matcher(request.getHeader().getClientName())
-                                .matches()) {
+                        || !rustClient
+                        || context.missingReplicas().containsBlock(block.getBlockId())) {
                     throw e;
                 }
             }

@@ -172,6 +172,11 @@ public final class DataTransferServer implements Closeable {
             return status;
         }
 
+        /** Records whether the active server suspects this node as UNREACHABLE. Never blocks. */
+        public void setUnreachable(boolean unreachable) {
+            context.peers().setLocalNodeUnreachable(unreachable);
+        }
+
         /** Refuses new connections, and tells the writer of each pipeline that this node is stopping. Repeatable. */
         public void announceRestart() throws IOException {
             channel.close();

@@ -59,7 +59,7 @@ final class PacketLoop {
         this.downstream = target == null ? null : target.getSocket();
         this.writer = writer;
         this.format = format;
-        this.acks = new PipelineAcks(client, upstream, downstream, context.settings(), writer);
+        this.acks = new PipelineAcks(client, upstream, downstream, context.settings(), context.peers(), writer);
         this.diskTimeout = context.settings().getDownstreamTimeout(request.getTargetsCount() + 1);
     }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
 import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.DataPathStatus;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Probes the data ports of other storage nodes. A probe needs no disk, so it tells a silent node from a busy one long before
  * {@code transfer.pipeline-timeout}. A node is probed while a caller asks about it, and then until it answers promptly.
- * Thread-safe; no method blocks.
+ * Thread-safe; only {@link #awaitSuspicion} blocks.
  */
 final class PeerMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
@@ -36,6 +37,9 @@ final class PeerMonitor {
 
     /** A probe is too small to show that a link has its bandwidth back, so this evidence expires. */
     private static final long SLOW_LINK_HOLD_MILLIS = 30_000;
+
+    /** One heartbeat reports a silent peer, and the reply to the next one carries the server's evaluation. */
+    private static final long SUSPICION_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
 
     private static final int MAX_PEER_COUNT = 128;
     private static final int COMPARED_PEER_COUNT = 3;
@@ -65,6 +69,8 @@ final class PeerMonitor {
     private final Executor threads;
     private final Map<Peer, PeerState> statesByPeer = new HashMap<>();
     private final SequencedSet<Peer> recentTargets = new LinkedHashSet<>();
+    private long suspicionDeadlineNanos;
+    private boolean localNodeUnreachable;
 
     PeerMonitor(SocketWatchdog watchdog, Executor threads) {
         this.watchdog = watchdog;
@@ -108,6 +114,34 @@ final class PeerMonitor {
                 .filter(peer -> requestProbe(peer).peakDiskWaitMillis < waitMillis)
                 .count();
         return fasterCount * 2 > recentTargets.size();
+    }
+
+    /** Records whether the active server suspects this node as UNREACHABLE. */
+    synchronized void setLocalNodeUnreachable(boolean unreachable) {
+        localNodeUnreachable = unreachable;
+        notifyAll();
+    }
+
+    /** Returns whether a failed connection to a peer counts as this node's failure. */
+    synchronized boolean isLocalNodeUnreachable() {
+        return localNodeUnreachable;
+    }
+
+    /**
+     * With several silent peers, waits until the active server has had time to evaluate them. Only it can tell whether they
+     * are down or this node is partitioned from them.
+     */
+    synchronized void awaitSuspicion() {
+        long silentCount = statesByPeer.values().stream()
+                .filter(state -> state.reachability == Reachability.SILENT)
+                .count();
+        try {
+            while (silentCount > 1 && !localNodeUnreachable && suspicionDeadlineNanos - System.nanoTime() > 0) {
+                TimeUnit.NANOSECONDS.timedWait(this, suspicionDeadlineNanos - System.nanoTime());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     /** Adds the unreachable and slow peers to {@code status}. */
@@ -180,6 +214,9 @@ final class PeerMonitor {
         boolean changed;
         synchronized (this) {
             changed = reachability != state.reachability;
+            if (changed && reachability == Reachability.SILENT) {
+                suspicionDeadlineNanos = System.nanoTime() + SUSPICION_DELAY_NANOS;
+            }
             state.reachability = reachability;
             state.peakDiskWaitMillis = peakDiskWaitMillis;
             boolean slow = reachability == Reachability.REACHABLE && System.nanoTime() - startNanos >= SLOW_PROBE_NANOS;

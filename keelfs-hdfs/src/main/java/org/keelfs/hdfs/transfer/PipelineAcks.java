@@ -32,6 +32,7 @@ final class PipelineAcks {
     private record PendingPacket(long sequenceNumber, long endOffset, boolean last) {}
 
     private final PipelineClient client;
+    private final PeerMonitor peers;
     private final long blockId;
     private final DataSocket upstream;
     private final @Nullable DataSocket downstream;
@@ -55,8 +56,10 @@ final class PipelineAcks {
             DataSocket upstream,
             @Nullable DataSocket downstream,
             TransferSettings settings,
+            PeerMonitor peers,
             ReplicaWriter writer) {
         this.client = client;
+        this.peers = peers;
         this.blockId = client.request().getHeader().getBaseHeader().getBlock().getBlockId();
         this.upstream = upstream;
         this.downstream = downstream;
@@ -111,7 +114,11 @@ final class PipelineAcks {
         try {
             return acceptAck(source.readMessage(PipelineAckProto.parser()), !source.hasBufferedInput());
         } catch (IOException e) {
-            reportFailure(List.of(Status.SUCCESS, Status.ERROR), "the next member failed: " + e);
+            if (peers.isLocalNodeUnreachable()) {
+                reportFailure(List.of(Status.ERROR), "this node is partitioned from other storage nodes: " + e);
+            } else {
+                reportFailure(List.of(Status.SUCCESS, Status.ERROR), "the next member failed: " + e);
+            }
             return false;
         }
     }

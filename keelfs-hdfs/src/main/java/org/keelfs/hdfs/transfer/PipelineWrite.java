@@ -118,7 +118,7 @@ final class PipelineWrite implements AutoCloseable {
                     request.toBuilder().removeTargets(0).setSource(next).build(),
                     client.canRecover());
         } catch (IOException e) {
-            throw refuseForDownstream(WireFormat.encodeError(e));
+            throw refuseForFailedConnection(e);
         }
     }
 
@@ -159,7 +159,11 @@ final class PipelineWrite implements AutoCloseable {
         try {
             return resumeReplica(request.getMaxBytesRcvd());
         } catch (ReplicaException e) {
-            if (e.getReason() != ReplicaException.Reason.NOT_FOUND || request.getMinBytesRcvd() != 0) {
+            if (e.getReason() != ReplicaException.Reason.NOT_FOUND) {
+                throw e;
+            }
+            if (request.getMinBytesRcvd() != 0) {
+                context.missingReplicas().addBlock(block.getBlockId());
                 throw e;
             }
             return context.replicas()
@@ -184,11 +188,22 @@ final class PipelineWrite implements AutoCloseable {
         try {
             response = downstream == null ? WireFormat.SUCCESS : downstream.readResponse();
         } catch (IOException e) {
-            throw refuseForDownstream(WireFormat.encodeError(e));
+            throw refuseForFailedConnection(e);
         }
         if (response.getStatus() != Status.SUCCESS) {
             throw refuseForDownstream(response.toBuilder());
         }
+    }
+
+    /** A node that is partitioned from the others names itself, or the client would drop every healthy member in turn. */
+    private RefusedRequestException refuseForFailedConnection(IOException error) throws IOException {
+        if (client.isRecovering() && !request.hasSource() && request.getTargetsCount() == 1) {
+            // The write fails if the client drops the wrong one of its last two members.
+            context.peers().awaitSuspicion();
+        }
+        return context.peers().isLocalNodeUnreachable()
+                ? RefusedRequestException.sendRefusal(upstream, WireFormat.encodeError(error))
+                : refuseForDownstream(WireFormat.encodeError(error));
     }
 
     /** The client drops the member that the response names, or the first member if it names none. */

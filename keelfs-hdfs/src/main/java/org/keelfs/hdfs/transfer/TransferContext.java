@@ -18,6 +18,7 @@ record TransferContext(
         DiskMonitor disks,
         RequestLimiter limiter,
         Set<PacketLoop> openPipelines,
+        MissingReplicas missingReplicas,
         TransferCounters counters) {
     TransferContext(
             ReplicaAccess replicas,
@@ -40,6 +41,7 @@ record TransferContext(
                 new DiskMonitor(replicas, peers, threads),
                 new RequestLimiter(settings),
                 ConcurrentHashMap.newKeySet(),
+                new MissingReplicas(),
                 new TransferCounters());
     }
 }

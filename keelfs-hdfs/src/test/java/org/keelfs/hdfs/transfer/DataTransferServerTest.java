@@ -145,9 +145,35 @@ final class DataTransferServerTest {
     void transfersReplicaShorterThanRequestedLength() throws IOException {
         openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1).sendPacket(contents, 0, 1024);
 
-        transferReplica(70_000);
+        assertThat(requestTransfer(new UUID(1, 1).toString(), 70_000).getStatus())
+                .isEqualTo(SUCCESS);
 
         assertThat(stores.get(2).findReplica(BLOCK_ID).length()).isEqualTo(1024);
+    }
+
+    /** Hadoop's client names the acknowledged length, which a member can lack after a power loss. */
+    @Test
+    void refusesTransferOfReplicaThatLacksAcknowledgedBytes() throws IOException {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1).sendPacket(contents, 0, 1024);
+
+        BlockOpResponseProto response = requestTransfer("DFSClient_1", 1025);
+
+        assertThat(response.getStatus()).isEqualTo(ERROR);
+        assertThat(response.getMessage()).contains("1025 acknowledged bytes");
+        assertThat(stores.get(2).findReplica(BLOCK_ID)).isNull();
+    }
+
+    @Test
+    void refusesEmptyTransferAfterRecoveryFoundNoReplica() throws IOException {
+        String rustClientName = new UUID(1, 1).toString();
+        assertThat(requestTransfer(rustClientName, 700).getStatus()).isEqualTo(SUCCESS);
+
+        connect(0)
+                .sendRequest(
+                        WireFormat.WRITE_BLOCK,
+                        createWrite(PIPELINE_SETUP_STREAMING_RECOVERY, 2, 512, addresses.subList(1, 2)));
+
+        assertThat(requestTransfer(rustClientName, 700).getStatus()).isEqualTo(ERROR);
     }
 
     @Test
@@ -242,6 +268,46 @@ final class DataTransferServerTest {
 
         assertThat(pipeline.sendPacket(contents, 512, 800).getReplyList().indexOf(ERROR))
                 .isEqualTo(failedIndex);
+    }
+
+    @Test
+    void unreachableMemberNamesItselfWhenItsConnectionFails() throws IOException {
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2);
+        listeners.getFirst().setUnreachable(true);
+        assertThat(pipeline.sendPacket(contents, 0, 700).getReplyList()).containsOnly(SUCCESS);
+        listeners.get(1).close();
+
+        assertThat(pipeline.sendPacket(contents, 512, 800).getReplyList()).containsExactly(ERROR);
+        assertThat(requestFailingRecovery(addresses.subList(1, 3))).isEmpty();
+
+        listeners.getFirst().setUnreachable(false);
+        assertThat(requestFailingRecovery(addresses.subList(1, 3)))
+                .endsWith(":" + addresses.get(1).getPort());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void awaitsSuspicionBeforeNamingLastOtherMember(boolean unreachable) throws Exception {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2).sendPacket(contents, 0, 700);
+        for (int node = 1; node < 3; node++) {
+            addresses.set(node, (InetSocketAddress)
+                    closeLater(new ServerSocket(0, 50, LOOPBACK)).getLocalSocketAddress());
+        }
+        assertThat(requestFailingRecovery(addresses.subList(1, 3)))
+                .endsWith(":" + addresses.get(1).getPort());
+        FutureTask<String> firstBadLink = new FutureTask<>(() -> requestFailingRecovery(addresses.subList(2, 3)));
+        Thread.ofPlatform().start(firstBadLink);
+        await().until(() -> listeners.getFirst().describeDataPath().getUnreachablePeersCount() == 2);
+        await().during(Duration.ofMillis(500)).until(() -> !firstBadLink.isDone());
+
+        listeners.getFirst().setUnreachable(unreachable);
+
+        assertThat(firstBadLink.get())
+                .isEqualTo(
+                        unreachable
+                                ? ""
+                                : WireFormat.getAddress(
+                                        describeNode(addresses.get(2)).getId()));
     }
 
     /** With a timeout of an hour, only the probe can end the wait. */
@@ -492,14 +558,28 @@ final class DataTransferServerTest {
                 .hasToString("ERROR");
     }
 
+    /** Returns the address of the member that node 0 reports as failed, which is empty for itself. */
+    private String requestFailingRecovery(List<InetSocketAddress> targets) throws IOException {
+        long newStamp = stores.getFirst().findReplica(BLOCK_ID).generationStamp() + 1;
+        BlockOpResponseProto response = connect(0)
+                .sendRequest(
+                        WireFormat.WRITE_BLOCK, createWrite(PIPELINE_SETUP_STREAMING_RECOVERY, newStamp, 700, targets));
+        assertThat(response.getStatus()).isEqualTo(ERROR);
+        return response.getFirstBadLink();
+    }
+
     /** Has node 0 seed node 2. */
     private void transferReplica(int acknowledgedLength) throws IOException {
+        assertThat(requestTransfer("DFSClient_1", acknowledgedLength).getStatus())
+                .isEqualTo(SUCCESS);
+    }
+
+    private BlockOpResponseProto requestTransfer(String clientName, int length) throws IOException {
         OpTransferBlockProto transfer = OpTransferBlockProto.newBuilder()
-                .setHeader(createHeader(1, acknowledgedLength))
+                .setHeader(createHeader(1, length).toBuilder().setClientName(clientName))
                 .addTargets(describeNode(addresses.get(2)))
                 .build();
-        assertThat(connect(0).sendRequest(WireFormat.TRANSFER_BLOCK, transfer).getStatus())
-                .isEqualTo(SUCCESS);
+        return connect(0).sendRequest(WireFormat.TRANSFER_BLOCK, transfer);
     }
 
     private byte[] requestChecksum(BlockChecksumTypeProto type, int length) throws IOException {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
@@ -54,6 +55,7 @@ public final class HeartbeatServer implements AutoCloseable {
     private volatile HeartbeatReply replyTemplate = HeartbeatReply.getDefaultInstance();
     private volatile FeatureVersion featureVersion = new FeatureVersion();
     private volatile Runnable registrationListener = () -> {};
+    private volatile Predicate<String> unreachablePredicate = _ -> false;
     private Listener listener = () -> {};
     private Cancellable tickTimer = () -> {};
     private long lastTickNanos;
@@ -79,6 +81,11 @@ public final class HeartbeatServer implements AutoCloseable {
     /** Refuses the nodes that do not support {@code version}. */
     public void requireFeatureVersion(FeatureVersion version) {
         featureVersion = version;
+    }
+
+    /** Sets the test, by node name, for a reply's {@code unreachable} field. It runs on the heartbeat thread. */
+    public void setUnreachablePredicate(Predicate<String> predicate) {
+        unreachablePredicate = predicate;
     }
 
     public ForeignNodes getForeignNodes() {
@@ -195,6 +202,7 @@ public final class HeartbeatServer implements AutoCloseable {
             NodeHeartbeat previous = liveness.findHeartbeat(heartbeat.getNodeName());
             liveness.recordHeartbeat(heartbeat);
             connection.send(replyTemplate.toBuilder()
+                    .setUnreachable(unreachablePredicate.test(heartbeat.getNodeName()))
                     .setWallTimeMillis(runtime.getClock().wallTimeMillis())
                     .setSequence(heartbeat.getSequence())
                     .build());

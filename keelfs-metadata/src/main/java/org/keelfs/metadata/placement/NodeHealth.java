@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
@@ -22,16 +24,16 @@ public final class NodeHealth implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeHealth.class);
     private static final Duration EVALUATION_INTERVAL = Duration.ofMillis(250);
 
-    /** By node index. */
+    /** The arrays are by node index. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
     private record Evaluation(
-            @Nullable Suspicion[] suspicions, @Nullable String[] ipAddresses) {}
+            @Nullable Suspicion[] suspicions, @Nullable String[] ipAddresses, Set<String> unreachableNames) {}
 
     private final Roster roster;
     private final Liveness liveness;
     private final ClientFailures clientFailures = new ClientFailures();
     private final EventLoop applyLoop;
-    private volatile Evaluation evaluation = new Evaluation(new Suspicion[0], new String[0]);
+    private volatile Evaluation evaluation = new Evaluation(new Suspicion[0], new String[0], Set.of());
     private Cancellable timer = () -> {};
 
     public NodeHealth(EventLoop applyLoop, Roster roster, Liveness liveness) {
@@ -50,6 +52,11 @@ public final class NodeHealth implements AutoCloseable {
     public @Nullable Suspicion findSuspicion(int nodeIndex) {
         @Nullable Suspicion[] suspicions = evaluation.suspicions();
         return nodeIndex < suspicions.length ? suspicions[nodeIndex] : null;
+    }
+
+    /** Returns whether the node called {@code nodeName} is suspected as UNREACHABLE. */
+    public boolean isUnreachable(String nodeName) {
+        return evaluation.unreachableNames().contains(nodeName);
     }
 
     /** Returns the address that a client on the node's machine has. For a node that has not said, it is the rostered host. */
@@ -106,7 +113,14 @@ public final class NodeHealth implements AutoCloseable {
         Suspicion[] suspicions = new SuspicionPolicy(roster, heartbeatsByNode, liveness.getListeningNanos())
                 .findSuspicions(clientFailures);
         logChanges(suspicions);
-        evaluation = new Evaluation(suspicions, ipAddresses);
+        Set<String> unreachableNames = new HashSet<>();
+        for (RosterNode node : roster.getNodes()) {
+            Suspicion suspicion = suspicions[node.index()];
+            if (suspicion != null && suspicion.cause() == Suspicion.Cause.UNREACHABLE) {
+                unreachableNames.add(node.name());
+            }
+        }
+        evaluation = new Evaluation(suspicions, ipAddresses, unreachableNames);
     }
 
     private void logChanges(@Nullable Suspicion[] suspicions) {

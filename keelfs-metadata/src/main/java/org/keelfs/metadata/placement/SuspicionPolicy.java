@@ -82,6 +82,8 @@ final class SuspicionPolicy {
                 RosterNode peer = roster.findNode(name);
                 if (peer != null
                         && isEstablished(peer.index())
+                        // If most nodes have died, none of them is suspected.
+                        && !isHeartbeatLate(peer.index())
                         && suspicions[node] == null
                         && suspicions[peer.index()] == null) {
                     links.addLink(node, peer.index());

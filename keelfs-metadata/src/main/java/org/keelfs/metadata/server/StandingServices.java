@@ -55,6 +55,7 @@ public final class StandingServices implements AutoCloseable {
                 scanner);
         state.safeMode().watchStorageNodes(state.roster(), accounting, heartbeatServer.getForeignNodes());
         heartbeatServer.requireFeatureVersion(state.features().getVersion());
+        heartbeatServer.setUnreachablePredicate(health::isUnreachable);
         heartbeatServer.listen(context.getAddress());
         reportServer.listen(context.getAddress());
     }

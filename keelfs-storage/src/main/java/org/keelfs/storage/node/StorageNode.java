@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -58,6 +59,7 @@ public final class StorageNode implements AutoCloseable {
     private final Listener orderListener;
     private volatile Supplier<DataPathStatus> dataPathSource = DataPathStatus::getDefaultInstance;
     private volatile LongConsumer heartbeatLatencyListener = _ -> {};
+    private volatile Consumer<Boolean> unreachableListener = _ -> {};
 
     private StorageNode(
             NodeRuntime runtime,
@@ -190,6 +192,11 @@ public final class StorageNode implements AutoCloseable {
         dataPathSource = source;
     }
 
+    /** Sets the consumer of whether the active server suspects this node as UNREACHABLE. It is called on the heartbeat loop. */
+    public void setUnreachableListener(Consumer<Boolean> listener) {
+        unreachableListener = listener;
+    }
+
     /** Sends a heartbeat to every server ahead of the interval. */
     public void sendHeartbeats() {
         heartbeatLoop.execute(() -> heartbeatSenders.forEach(HeartbeatSender::sendEarly));
@@ -234,6 +241,7 @@ public final class StorageNode implements AutoCloseable {
                 tokenClock.recordServerTime(serverIndex, reply.getWallTimeMillis());
             }
             if (reply.getActive() && reply.getRefusal().isEmpty()) {
+                unreachableListener.accept(reply.getUnreachable());
                 featureVersion.raiseTo(reply.getFeatureVersion());
                 controlLoop.execute(() -> positionStore.observePosition(reply.getNamespaceId(), reply.getPosition()));
             }

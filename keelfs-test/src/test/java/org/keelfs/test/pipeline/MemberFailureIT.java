@@ -8,9 +8,11 @@ import static org.keelfs.test.pipeline.PipelineCluster.createContents;
 import static org.keelfs.test.pipeline.PipelineCluster.writeRange;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -105,6 +107,36 @@ class MemberFailureIT {
         output.hflush();
 
         finishFile(output, FLUSHED_LENGTH + 10);
+    }
+
+    /** Restoring the synced files stands for a power loss. The client must not replace members without end. */
+    @Test
+    void failsWriteWhenEveryMemberLostFlushedBytes() throws IOException {
+        DFSOutputStream output = createFlushedFile();
+        output.hsync();
+        List<String> members = cluster.getNodeNames(output.getPipeline());
+        long blockId = cluster.getBlocks(path).getFirst().getBlock().getBlockId();
+        Map<Path, byte[]> syncedBytesByFile = new HashMap<>();
+        for (String member : members) {
+            for (Path file : cluster.findReplicaPaths(member, blockId)) {
+                syncedBytesByFile.put(file, Files.readAllBytes(file));
+            }
+        }
+        writeRange(output, FLUSHED_LENGTH, 2 * FLUSHED_LENGTH);
+        output.hflush();
+        cluster.runAfterNextCall("getAdditionalDatanode", _ -> {
+            cluster.processes.kill(members.toArray(String[]::new));
+            for (Map.Entry<Path, byte[]> entry : syncedBytesByFile.entrySet()) {
+                Files.write(entry.getKey(), entry.getValue());
+            }
+            cluster.processes.startAll();
+        });
+        cluster.processes.kill(members.getLast());
+
+        assertThatIOException().isThrownBy(output::close);
+
+        cluster.recoverLease(path);
+        cluster.assertReplicasIdentical(path, FLUSHED_LENGTH);
     }
 
     /** The second failure hits the transfer's source, or the recovered pipeline before or after it is committed. */

@@ -192,17 +192,23 @@ final class PipelineCluster implements AutoCloseable {
 
     /** Returns the names of a node's files for a block, outside the trash. */
     List<String> findReplicaFiles(String nodeName, long blockId) throws IOException {
-        List<String> names = new ArrayList<>();
+        return findReplicaPaths(nodeName, blockId).stream()
+                .map(file -> file.getFileName().toString())
+                .toList();
+    }
+
+    List<Path> findReplicaPaths(String nodeName, long blockId) throws IOException {
+        List<Path> paths = new ArrayList<>();
         for (Path volume : NodeSettings.getVolumes(processes.getConfiguration(), nodeName)) {
             try (var directories = Files.newDirectoryStream(volume.resolve("blocks"))) {
                 for (Path directory : directories) {
                     try (var files = Files.newDirectoryStream(directory, blockId + "_*")) {
-                        files.forEach(file -> names.add(file.getFileName().toString()));
+                        files.forEach(paths::add);
                     }
                 }
             }
         }
-        return names;
+        return paths;
     }
 
     byte[] readFile(String path) throws IOException {

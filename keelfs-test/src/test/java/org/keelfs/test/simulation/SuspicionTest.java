@@ -3,6 +3,7 @@ package org.keelfs.test.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,34 @@ class SuspicionTest {
         reportStatus(5, DataPathStatus.newBuilder().addAllSlowPeers(List.of("storage-3", "storage-4", "storage-6")));
         cluster.runSeconds(2);
         assertThat(getCauses()).isEqualTo(Map.of("storage-0", "UNREACHABLE", "storage-5", "SLOW_NETWORK"));
+    }
+
+    @Test
+    void notifiesOnlyUnreachableNodeUntilItsLinksRecover() {
+        Map<Integer, Boolean> unreachableByNode = new HashMap<>();
+        for (int index : new int[] {0, 1}) {
+            cluster.nodes
+                    .findStorageProcess(cluster.getStorageNode(index))
+                    .node()
+                    .setUnreachableListener(unreachable -> unreachableByNode.put(index, unreachable));
+        }
+        cluster.runSeconds(3);
+        reportStatus(0, DataPathStatus.newBuilder().addAllUnreachablePeers(List.of("storage-1", "storage-2")));
+        cluster.runSeconds(3);
+        assertThat(unreachableByNode).isEqualTo(Map.of(0, true, 1, false));
+
+        reportStatus(0, DataPathStatus.newBuilder());
+        cluster.runSeconds(3);
+        assertThat(unreachableByNode).isEqualTo(Map.of(0, false, 1, false));
+    }
+
+    @Test
+    void doesNotSuspectSurvivorWhenMostNodesHaveDied() {
+        cluster.runSeconds(3);
+        IntStream.rangeClosed(1, 6).mapToObj(cluster::getStorageNode).forEach(SimulatedNode::pause);
+        reportStatus(0, DataPathStatus.newBuilder().addAllUnreachablePeers(List.of("storage-1", "storage-2")));
+        cluster.runSeconds(3);
+        assertThat(getCauses()).isEmpty();
     }
 
     @Test
