@@ -84,6 +84,15 @@ class KeelfsTest {
     }
 
     @Test
+    void rejectsRackFileWithoutNodes() throws IOException {
+        Files.writeString(directory.resolve("racks"), "# name address rack\n\n");
+        Path file = Files.copy(Path.of("../conf/keelfs.conf.example"), directory.resolve("keelfs.conf"));
+
+        assertThat(run("settings", "--config", file.toString())).isEqualTo(ExitCode.USAGE);
+        assertThat(errors.toString()).contains("racks: lists no storage node");
+    }
+
+    @Test
     void configurationPageListsEverySetting() throws IOException {
         run("settings");
 

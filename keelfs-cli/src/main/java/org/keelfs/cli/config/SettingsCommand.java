@@ -11,6 +11,7 @@ import org.keelfs.cli.support.Output;
 import org.keelfs.cli.support.Text;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.core.config.ConfigurationException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -79,6 +80,10 @@ public final class SettingsCommand implements Callable<Integer> {
         NodeSettings.getVolumes(configuration, NodeKind.STORAGE_NODE.getNodeName(0));
         boolean hasRackFile = configuration.find(NodeSettings.RACK_FILE).isPresent();
         List<RackFile.Entry> storageNodes = hasRackFile ? RackFile.read(RackFile.getFile(configuration)) : List.of();
+        if (hasRackFile && storageNodes.isEmpty()) {
+            throw new ConfigurationException(RackFile.getFile(configuration)
+                    + ": lists no storage node; expected one line NAME HOST:PORT RACK for each");
+        }
         SettingConstraints.validatePorts(configuration, storageNodes);
         return new CheckedFiles(configuration.getEntries(), storageNodes);
     }
