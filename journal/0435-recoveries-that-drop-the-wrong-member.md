@@ -24,6 +24,9 @@ It reported each next member until it was alone, and the write failed after 11 s
 
 A pipeline that is not replenished has two members left just as the second link fails, so its first member waits up to 3 s for the reply.
 
+On five local nodes of a busy machine, with a packet filter on the first member's connections to the other data ports, Hadoop's client then
+finished its write in about 7 s: with the generated configuration, and with its defaults both with and without an earlier `hflush`.
+
 The suspicion now removes members, which exposed a flaw in it: when most nodes died, none was suspected for a late heartbeat, and the links
 to them counted against a survivor. Links to a node with a late heartbeat no longer count.
 

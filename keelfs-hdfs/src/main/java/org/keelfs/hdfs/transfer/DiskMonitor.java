@@ -20,9 +20,6 @@ final class DiskMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
     private static final long STALL_MILLIS = 2000;
 
-    /** An older call has timed its volume out, and says nothing about the volumes that still serve. */
-    private static final long MAX_SAMPLED_WAIT_MILLIS = 15_000;
-
     private static final int PEER_SPEED_FACTOR = 4;
 
     private final ReplicaAccess replicas;
@@ -61,11 +58,8 @@ final class DiskMonitor {
 
     /** One thread calls this every {@link SocketWatchdog#CHECK_INTERVAL}. */
     void checkCalls() {
-        long oldestMillis = watches.stream()
-                .mapToLong(DiskWatch::getWaitMillis)
-                .filter(millis -> millis <= MAX_SAMPLED_WAIT_MILLIS)
-                .max()
-                .orElse(0);
+        long oldestMillis =
+                watches.stream().mapToLong(DiskWatch::getWaitMillis).max().orElse(0);
         // A faster increase means that this process was paused.
         long waitMillis = Math.min(oldestMillis, lastWaitMillis + 2 * SocketWatchdog.CHECK_INTERVAL.toMillis());
         lastWaitMillis = waitMillis;

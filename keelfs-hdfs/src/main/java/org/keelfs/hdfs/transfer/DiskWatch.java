@@ -4,8 +4,9 @@ import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.runtime.StallScope;
 
-/** Times the disk calls of one connection's thread for the {@link DiskMonitor}. Thread-safe. */
+/** Times the disk calls of one connection's thread for the {@link DiskMonitor}. That thread opens and closes it; the rest is thread-safe. */
 final class DiskWatch implements AutoCloseable {
     /** A disk call with a result. */
     interface DiskCall<T> {
@@ -18,12 +19,15 @@ final class DiskWatch implements AutoCloseable {
     }
 
     private final Consumer<DiskWatch> closeListener;
+    private final StallScope scope;
     private boolean inCall;
     private long startNanos;
     private @Nullable Runnable stallHandler;
 
     DiskWatch(Consumer<DiskWatch> closeListener) {
         this.closeListener = closeListener;
+        // A call that is stuck on a retired volume says nothing about the volumes that still serve.
+        this.scope = StallScope.open(() -> closeListener.accept(this));
     }
 
     /** Sets what sends the client to another node if a call stalls, or null if it has none. It runs on another thread. */
@@ -64,6 +68,7 @@ final class DiskWatch implements AutoCloseable {
 
     @Override
     public void close() {
+        scope.close();
         closeListener.accept(this);
     }
 

@@ -67,6 +67,7 @@ import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.core.report.proto.DataPathStatus;
+import org.keelfs.core.runtime.StallScope;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaState;
@@ -427,6 +428,28 @@ final class DataTransferServerTest {
         DataPathStatus.Builder status = DataPathStatus.newBuilder();
         monitor.fillStatus(status);
         assertThat(status.getSlowPeersList()).containsExactly("last");
+    }
+
+    @Test
+    void stopsSamplingDiskCallWhenItsVolumeIsRetired() throws IOException {
+        DiskMonitor monitor = new DiskMonitor(
+                new ReplicaAccess(stores.getFirst(), tokens, _ -> true),
+                new PeerMonitor(new SocketWatchdog(), _ -> {}),
+                _ -> {});
+        Runnable fillWindow = () -> IntStream.range(0, 30).forEach(_ -> monitor.checkCalls());
+        try (DiskWatch watch = monitor.openWatch();
+                StallScope callScope = StallScope.open(() -> {})) {
+            watch.runStep(() -> {
+                await().until(() -> watch.getWaitMillis() > 0);
+                fillWindow.run();
+                assertThat(monitor.getMedianWaitMillis()).isPositive();
+
+                callScope.reportStall();
+                fillWindow.run();
+
+                assertThat(monitor.getMedianWaitMillis()).isZero();
+            });
+        }
     }
 
     @Test
