@@ -34,7 +34,9 @@ final class AvailabilityChecker {
                 long sinceMicros = call.kind().getRole() == Role.FILE_STREAM ? streamOpenMicros : call.startMicros();
                 boolean hasFailed = call.outcome() == Outcome.UNKNOWN
                         || (isWholeFile && call.kind().getRole() == Role.FILE_CHANGE && !call.succeeded());
-                if (hasFailed && isWholeFile && overlapsDeletion(call, history)) {
+                // P4 lets a stream fail if its file is replaced. Hadoop's client then reports a changed block list.
+                boolean mayFailOnDeletion = isWholeFile || call.reply().text().endsWith(" has changed!");
+                if (hasFailed && mayFailOnDeletion && overlapsDeletion(call, history)) {
                     findings.incrementCount("queries that failed while their file was deleted");
                 } else {
                     checkCall(call, hasFailed, sinceMicros, faults, findings);
@@ -46,7 +48,7 @@ final class AvailabilityChecker {
     private static boolean overlapsDeletion(Operation query, List<Operation> history) {
         return query.kind().getRole() == Role.FILE_READ
                 && history.stream()
-                        .anyMatch(call -> call.kind() == Kind.DELETE
+                        .anyMatch(call -> (call.kind() == Kind.DELETE || call.kind() == Kind.CREATE)
                                 && call.startMicros() <= query.endMicros()
                                 && query.startMicros() <= call.effectDeadlineMicros());
     }

@@ -139,6 +139,18 @@ class FileCheckerTest {
     }
 
     @Test
+    void acceptsChangedBlockListOnlyDuringDeletion() {
+        Request read = Request.forFile(Request.Kind.READ, "/replaced");
+        Reply failure = Reply.ofText(Reply.Outcome.UNKNOWN, "Blocklist for /replaced has changed!");
+        run.addCall(10, Request.forFile(Request.Kind.CREATE, "/replaced", 3, 0), Reply.OK);
+        run.addCall(21, Request.forFile(Request.Kind.DELETE, "/replaced"), Reply.OK);
+        run.addCall(20, 22, read, failure);
+        assertThat(run.findViolatedPromises()).isEmpty();
+        run.addCall(15, 16, read, failure);
+        assertThat(run.findViolatedPromises()).containsExactly(CALLS_FAIL_ONLY_IN_FAULTS);
+    }
+
+    @Test
     void acceptsLateFailureOfStreamButNotOfNewRead() {
         run.addFault(7, 8, Fault.Kind.KILL, "storage-0");
         run.addCall(30, Request.forFile(Kind.HFLUSH, PATH), Reply.ofText(Outcome.UNKNOWN, ""));
