@@ -55,9 +55,10 @@ final class WholeFileChecker {
     }
 
     private void checkQuery(Operation query) {
-        // The Rust client reports some missing files as a general error.
-        boolean isNotFound =
-                query.outcome() == Outcome.REJECTED || query.reply().text().contains("FileNotFoundException");
+        // The Go and Rust clients report some missing files as a general error.
+        boolean isNotFound = query.outcome() == Outcome.REJECTED
+                || query.reply().text().contains("FileNotFoundException")
+                || query.reply().text().contains("rclone returned 404");
         if (isNotFound ? mustExist(query) : query.succeeded() && mustBeAbsent(query)) {
             findings.addViolation(Promise.READS_ARE_CURRENT, "an acknowledged change is not visible to " + query);
         }
