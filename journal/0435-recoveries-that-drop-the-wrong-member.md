@@ -30,6 +30,13 @@ finished its write in about 7 s: with the generated configuration, and with its 
 The suspicion now removes members, which exposed a flaw in it: when most nodes died, none was suspected for a late heartbeat, and the links
 to them counted against a survivor. Links to a node with a late heartbeat no longer count.
 
+## A rack is partitioned from the other storage nodes
+
+With those fixes, two writes still used up Hadoop's four attempts for a new block within 5 s. Their exclusions were not traced, but only two
+of the six nodes were partitioned, so healthy ones were among them. More attempts alone would soon exclude every node of so small a cluster.
+So the generated configuration has 10 retries, and a new block's first member also waits for the reply. When several machines die at once,
+that adds up to 3 s to the setups that were already sent toward them. The effect on throughput was not measured.
+
 ## Why the tests missed them
 
 The simulator's writer calls the replica store directly and tries one replacement. The local process tests had neither a power loss nor a

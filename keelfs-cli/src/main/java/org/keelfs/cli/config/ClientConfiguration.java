@@ -149,6 +149,9 @@ public final class ClientConfiguration {
         // By default a stream keeps a shrunken pipeline, and an idle one fails at its sixth lost member.
         properties.put("dfs.client.block.write.replace-datanode-on-failure.policy", "ALWAYS");
         properties.put("dfs.client.pipeline.recovery.max-retries", "50");
+        // Each failed setup of a new block excludes one node, and a partitioned rack can cause more than Hadoop's
+        // three.
+        properties.put("dfs.client.block.write.retries", "10");
         properties.put("dfs.client.socket.send.buffer.size", SEND_BUFFER_BYTES);
         // The client queues one packet more than this.
         properties.put(

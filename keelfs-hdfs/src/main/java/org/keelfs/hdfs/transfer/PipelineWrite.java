@@ -197,8 +197,9 @@ final class PipelineWrite implements AutoCloseable {
 
     /** A node that is partitioned from the others names itself, or the client would drop every healthy member in turn. */
     private RefusedRequestException refuseForFailedConnection(IOException error) throws IOException {
-        if (client.isRecovering() && !request.hasSource() && request.getTargetsCount() == 1) {
-            // The write fails if the client drops the wrong one of its last two members.
+        // Wrong reports fail the write if they use up the attempts for a new block, or leave this member alone.
+        boolean creating = request.getStage() == BlockConstructionStage.PIPELINE_SETUP_CREATE;
+        if (!request.hasSource() && (creating || (client.isRecovering() && request.getTargetsCount() == 1))) {
             context.peers().awaitSuspicion();
         }
         return context.peers().isLocalNodeUnreachable()

@@ -93,6 +93,7 @@ final class DataTransferServerTest {
     private final List<AutoCloseable> resources = new ArrayList<>(List.of(runtime));
     private byte[] token = tokens.issueWriteToken(BLOCK_ID, 5, 2);
     private volatile boolean readGateOpen = true;
+    private long lastRecoveryStamp = 1;
     private DataTransferServer sharedServer;
 
     @BeforeEach
@@ -287,8 +288,13 @@ final class DataTransferServerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void awaitsSuspicionBeforeNamingLastOtherMember(boolean unreachable) throws Exception {
+    @CsvSource({
+        "PIPELINE_SETUP_STREAMING_RECOVERY, true",
+        "PIPELINE_SETUP_STREAMING_RECOVERY, false",
+        "PIPELINE_SETUP_CREATE, true"
+    })
+    void awaitsSuspicionBeforeNamingSecondSilentPeer(BlockConstructionStage stage, boolean unreachable)
+            throws Exception {
         openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2).sendPacket(contents, 0, 700);
         for (int node = 1; node < 3; node++) {
             addresses.set(node, (InetSocketAddress)
@@ -296,7 +302,10 @@ final class DataTransferServerTest {
         }
         assertThat(requestFailingRecovery(addresses.subList(1, 3)))
                 .endsWith(":" + addresses.get(1).getPort());
-        FutureTask<String> firstBadLink = new FutureTask<>(() -> requestFailingRecovery(addresses.subList(2, 3)));
+        if (stage == PIPELINE_SETUP_CREATE) {
+            stores.getFirst().deleteReplica(BLOCK_ID, lastRecoveryStamp);
+        }
+        FutureTask<String> firstBadLink = new FutureTask<>(() -> requestFailingSetup(stage, addresses.subList(2, 3)));
         Thread.ofPlatform().start(firstBadLink);
         await().until(() -> listeners.getFirst().describeDataPath().getUnreachablePeersCount() == 2);
         await().during(Duration.ofMillis(500)).until(() -> !firstBadLink.isDone());
@@ -583,10 +592,14 @@ final class DataTransferServerTest {
 
     /** Returns the address of the member that node 0 reports as failed, which is empty for itself. */
     private String requestFailingRecovery(List<InetSocketAddress> targets) throws IOException {
-        long newStamp = stores.getFirst().findReplica(BLOCK_ID).generationStamp() + 1;
-        BlockOpResponseProto response = connect(0)
-                .sendRequest(
-                        WireFormat.WRITE_BLOCK, createWrite(PIPELINE_SETUP_STREAMING_RECOVERY, newStamp, 700, targets));
+        return requestFailingSetup(PIPELINE_SETUP_STREAMING_RECOVERY, targets);
+    }
+
+    private String requestFailingSetup(BlockConstructionStage stage, List<InetSocketAddress> targets)
+            throws IOException {
+        long newStamp = ++lastRecoveryStamp;
+        BlockOpResponseProto response =
+                connect(0).sendRequest(WireFormat.WRITE_BLOCK, createWrite(stage, newStamp, 700, targets));
         assertThat(response.getStatus()).isEqualTo(ERROR);
         return response.getFirstBadLink();
     }
