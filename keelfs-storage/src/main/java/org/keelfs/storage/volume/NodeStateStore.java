@@ -7,8 +7,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.core.disk.RecordFile;
@@ -34,6 +36,9 @@ final class NodeStateStore {
     private final List<Volume> damagedVolumes = new CopyOnWriteArrayList<>();
     private final AtomicLong lastSequence = new AtomicLong();
     private volatile NodeStateCopy current = NodeStateCopy.getDefaultInstance();
+
+    /** The copy of the latest save, even if that failed. It may be on a volume, and the node already fences by it. */
+    private volatile @Nullable NodeStateCopy attempted;
 
     NodeStateStore(Inventory inventory, List<Volume> volumes) {
         this.inventory = inventory;
@@ -81,12 +86,12 @@ final class NodeStateStore {
      * could then obey a deposed server's order for that volume's replicas.
      */
     void adoptVolume(Volume volume) throws IOException {
-        NodeStateCopy ours = current;
+        NodeStateCopy ours = Objects.requireNonNullElse(attempted, current);
         NodeStateCopy theirs = ours;
         try {
             theirs = readCopy(volume);
         } catch (IOException e) {
-            if (ours.getSequence() == 0) {
+            if (current.getSequence() == 0) {
                 throw e;
             }
         }
@@ -114,6 +119,7 @@ final class NodeStateStore {
                 .setSequence(lastSequence.incrementAndGet())
                 .setState(ByteString.copyFrom(state))
                 .build();
+        attempted = copy;
         List<Volume> instances = List.copyOf(volumes);
         List<VolumeStatus> targets = inventory.getVolumes().stream()
                 .filter(status -> status.state().isServing() || status.state() == VolumeState.SCANNING)

@@ -26,6 +26,7 @@ import org.keelfs.core.disk.DiskFile;
 import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.sim.SimulatedDisk;
+import org.keelfs.storage.order.proto.SavedLogPosition;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
@@ -47,6 +48,7 @@ final class HungVolumeTest {
     private final SimulatedDisk files = new SimulatedDisk(new SplittableRandom(1));
     private final Semaphore blockedCalls = new Semaphore(0);
     private volatile CountDownLatch hangEnd = new CountDownLatch(0);
+    private volatile boolean hangsOnlyInSync;
     private ProcessRuntime process;
     private NodeRuntime runtime;
     private DiskReplicaStore store;
@@ -115,6 +117,37 @@ final class HungVolumeTest {
         waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
     }
 
+    @Test
+    void reopensVolumeThatHoldsTheEpochOfATimedOutSave() throws Exception {
+        store = DiskReplicaStore.open(runtime, CONFIGURATION, List.of(HUNG_VOLUME));
+        waitForStates(VolumeState.HEALTHY);
+        store.saveNodeState(encodeEpoch(2));
+
+        hangsOnlyInSync = true;
+        hangEnd = new CountDownLatch(1);
+        FutureTask<Boolean> stuckSave = new FutureTask<>(() -> {
+            store.saveNodeState(encodeEpoch(3));
+            return true;
+        });
+        runtime.getWorkerPool("test", 1).execute(stuckSave);
+        waitForStates(VolumeState.TIMED_OUT);
+        hangEnd.countDown();
+        assertThatThrownBy(stuckSave::get).hasCauseInstanceOf(IOException.class);
+
+        waitForStates(VolumeState.HEALTHY);
+        assertThat(store.getNodeState()).isEqualTo(encodeEpoch(2));
+        store.saveNodeState(encodeEpoch(3));
+        assertThat(store.getNodeState()).isEqualTo(encodeEpoch(3));
+    }
+
+    private static byte[] encodeEpoch(long epoch) {
+        return SavedLogPosition.newBuilder()
+                .setNamespaceId(7)
+                .setEpoch(epoch)
+                .build()
+                .toByteArray();
+    }
+
     private void waitForStates(VolumeState... expected) throws InterruptedException {
         while (!store.getVolumes().stream().map(VolumeStatus::state).toList().equals(List.of(expected))) {
             Thread.sleep(10);
@@ -125,7 +158,9 @@ final class HungVolumeTest {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                     Path path = arguments != null && arguments[0] instanceof Path argument ? argument : defaultPath;
-                    if (path.startsWith(HUNG_VOLUME) && hangEnd.getCount() > 0) {
+                    if (path.startsWith(HUNG_VOLUME)
+                            && hangEnd.getCount() > 0
+                            && (!hangsOnlyInSync || method.getName().equals("sync"))) {
                         blockedCalls.release(method.getName().equals("write") ? 1 : 0);
                         hangEnd.await();
                     }
