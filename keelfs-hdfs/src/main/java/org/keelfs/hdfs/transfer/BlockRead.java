@@ -41,7 +41,9 @@ final class BlockRead {
                     reader,
                     startOffset,
                     endOffset,
-                    PacketSender.countChunks(format, PACKET_DATA_BYTES));
+                    PacketSender.countChunks(format, PACKET_DATA_BYTES),
+                    // The Go client notices a wrong checksum, but still returns those bytes without an error.
+                    PipelineClient.isGoClient(request.getHeader().getClientName()));
             context.counters().readBytes().add(endOffset - startOffset);
         }
     }

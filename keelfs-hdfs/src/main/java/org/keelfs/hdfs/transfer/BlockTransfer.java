@@ -139,7 +139,8 @@ final class BlockTransfer {
                     reader,
                     0,
                     length,
-                    PacketSender.countChunks(format, PACKET_DATA_BYTES));
+                    PacketSender.countChunks(format, PACKET_DATA_BYTES),
+                    /* verifiesData= */ false);
             requireSuccess(target, targetId);
         }
     }

@@ -6,13 +6,14 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.PacketHeaderProt
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaReader;
 
-/** Streams a range of a replica as packets. Only headers and checksums pass through this process's memory. */
+/** Streams a range of a replica as packets. The data is sent without a copy. */
 final class PacketSender {
     private PacketSender() {}
 
     /**
      * Sends {@code preamble}, the packets from the chunk boundary {@code startOffset} to {@code endOffset}, and an
-     * empty last packet. Packets end at multiples of {@code chunksPerPacket} chunks.
+     * empty last packet. Packets end at multiples of {@code chunksPerPacket} chunks. With {@code verifiesData}, no part
+     * of a packet with a wrong checksum is sent.
      */
     static void sendRange(
             DataSocket socket,
@@ -21,7 +22,8 @@ final class PacketSender {
             ReplicaReader reader,
             long startOffset,
             long endOffset,
-            int chunksPerPacket)
+            int chunksPerPacket,
+            boolean verifiesData)
             throws IOException {
         ChecksumFormat format = reader.getChecksumFormat();
         int packetDataBytes = chunksPerPacket * format.chunkBytes();
@@ -34,6 +36,9 @@ final class PacketSender {
             int dataBytes = (int) Math.min(packetDataBytes - offset % packetDataBytes, endOffset - offset);
             Packet.putHeader(output, createHeader(sequenceNumber++, offset, dataBytes), format);
             long packetOffset = offset;
+            if (verifiesData) {
+                disk.runStep(() -> reader.verifyRange(packetOffset, dataBytes));
+            }
             disk.runStep(() -> reader.readChecksums(packetOffset, dataBytes, output));
             socket.writeFully(output.flip());
             socket.writeReplicaData(reader, offset, dataBytes);

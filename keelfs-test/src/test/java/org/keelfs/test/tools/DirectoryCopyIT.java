@@ -5,17 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileSystem;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -79,6 +84,38 @@ class DirectoryCopyIT {
         runShell("-get", "/rclone", shellCopy.toString());
 
         assertThat(readTree(rcloneCopy)).isEqualTo(readTree(source)).isEqualTo(readTree(shellCopy));
+    }
+
+    /** The Go client returns the bytes of a chunk whose checksum is wrong, so a node must not send them. */
+    @Test
+    void rcloneReadsOnlyTheIntactReplicaOfEachBlock() throws Exception {
+        assumeTrue(Rclone.isAvailable(), "rclone is not on PATH");
+        int blockBytes = 600 * 1024;
+        byte[] bytes = new byte[12 * blockBytes];
+        new Random(1).nextBytes(bytes);
+        try (FileSystem fileSystem = cluster.createFileSystem();
+                OutputStream output = fileSystem.create(
+                        new org.apache.hadoop.fs.Path("/corrupt/file"), false, 4096, (short) 3, blockBytes)) {
+            output.write(bytes);
+        }
+        for (String node : List.of("storage-0", "storage-1")) {
+            try (Stream<Path> paths = Files.walk(cluster.getDirectory().resolve(node))) {
+                List<Path> replicas = paths.filter(path -> path.toString().endsWith("_" + blockBytes + ".finalized"))
+                        .toList();
+                assertThat(replicas).hasSize(12);
+                for (Path replica : replicas) {
+                    try (FileChannel file = FileChannel.open(replica, StandardOpenOption.WRITE)) {
+                        file.write(ByteBuffer.allocate(64), node.equals("storage-0") ? 20_000 : 400_000);
+                    }
+                }
+            }
+        }
+
+        Path copy = directory.resolve("corrupt-copy");
+        runRclone(":hdfs:/corrupt", copy.toString());
+
+        assertThat(Arrays.mismatch(Files.readAllBytes(copy.resolve("file")), bytes))
+                .isEqualTo(-1);
     }
 
     /** With three nodes, a pipeline that loses its last ack twice cannot recover. */
