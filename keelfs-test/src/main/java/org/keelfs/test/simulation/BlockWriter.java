@@ -122,9 +122,10 @@ final class BlockWriter {
     }
 
     CompletableFuture<Done> finalizeReplicas() {
-        return runOnMembers((_, writer) -> {
+        return runOnMembers((node, writer) -> {
                     try (writer) {
                         writer.finalizeReplica();
+                        disks.noteSync(node, facts.blockId);
                     }
                 })
                 .thenCompose(succeeded -> succeeded

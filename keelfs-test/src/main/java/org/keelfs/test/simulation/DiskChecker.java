@@ -252,14 +252,18 @@ final class DiskChecker {
                 holding.finalizedVersions.add(replica.finalizedVersion());
             }
         }
-        // A crash in the middle of a step can leave a finalized header that is not durable, and was never reported.
+        // A crash or a disk timeout can leave a finalized header that is not durable, and was never reported.
         if (holding.replicas.size() == 1
                 && key.node().isRunning()
-                && (syncedKeys.contains(key) || holding.replicas.getFirst().finalizedVersion() != null)) {
+                && (syncedKeys.contains(key) || isFinalizationComplete(holding.replicas.getFirst()))) {
             holding.syncedData = holding.replicas.getFirst().data();
         } else if (holding.replicas.isEmpty()) {
             holding.syncedData = new byte[0];
         }
+    }
+
+    private static boolean isFinalizationComplete(DiskReplica replica) {
+        return replica.finalizedVersion() != null && replica.file().toString().endsWith(".finalized");
     }
 
     private void checkRemoval(Key key, Holding holding, BlockFacts facts, long length) {
