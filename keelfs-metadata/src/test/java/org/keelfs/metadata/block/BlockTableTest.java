@@ -22,7 +22,9 @@ import org.keelfs.metadata.table.HeapTableMemory;
 class BlockTableTest {
     private static final long LENGTH = 512;
 
-    private final BlockTable blocks = new BlockTable(new HeapTableMemory(1 << 20));
+    /** In the worst interleaving of the concurrent reports, live and freed overflow records take 1.1 MiB. */
+    private final BlockTable blocks = new BlockTable(new HeapTableMemory(2 << 20));
+
     private final ReplicaLocations locations = new ReplicaLocations(blocks, volumeIndex -> volumeIndex);
     private final ReplicaUpdater updater = new ReplicaUpdater(blocks, locations);
 

@@ -1,0 +1,28 @@
+# Three findings of the last checks
+
+## Corrupt bytes through the Go client
+
+The black-box check flipped a bit in one of three replicas, and rclone returned the file with that bit and no error. The Go client
+verifies checksums, but drops the error if the same read also returned bytes. Storage nodes sent data with `sendfile` and left
+verification to the client, as HDFS does. No earlier check had both a Go reader and corrupt replicas.
+
+| Option | Result |
+| --- | --- |
+| Verify on the node for every client | Not tried: it would add a copy and a CRC to reads whose clients verify correctly |
+| Verify each packet before sending it, for client names that start with `go-hdfs-` | Chosen. The node marks the replica corrupt and closes the connection, and the client continues on another node. |
+
+`DirectoryCopyIT` corrupts two replicas of each of 12 blocks. Without the change rclone's copy differed at byte 391,808. The cost to
+Go reads is not measured.
+
+## A node that refused all of its volumes
+
+Simulator seed 48357502 at 1003da5, one of 120,000. A save of a new epoch timed out on both volumes, but reached them. A returning volume
+is refused if it has seen a later epoch than the node has *saved*, and the node had no volume left to save it on. The node fences by
+the epoch from the moment it starts the save, so a volume is now compared with the last attempted save.
+
+## A test that hung on two cores
+
+`BlockTableTest` gave the replica map 1 MiB. On two cores its report threads run one after another, so each block's record passes through
+every size class, which takes up to 1.1 MiB. The first guess was a lost unlock in the lock-free map. A heap dump showed the exception for
+exhausted memory instead, thrown while a slot was locked. A server halts on that exception; the test's other threads spun. The test now
+has 2 MiB, with the same threads and assertions.
