@@ -292,7 +292,18 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
             return _ -> true;
         }
         IntList currentNodes = IntList.of(cluster.locations().getCurrentNodes(blockId));
-        return nodeIndex -> currentNodes.contains(nodeIndex) || cluster.roster().isLost(nodeIndex);
+        return nodeIndex ->
+                currentNodes.contains(nodeIndex) || (cluster.roster().isLost(nodeIndex) && !isStreaming(nodeIndex));
+    }
+
+    /** A lost node gets new replicas as soon as one volume is streaming, which is before its return is journaled. */
+    private boolean isStreaming(int nodeIndex) {
+        return !cluster.liveness().isSilent(nodeIndex)
+                && cluster.roster()
+                        .hasVolume(
+                                cluster.roster().getNode(nodeIndex),
+                                volume -> cluster.accounting().getReportState(volume.index())
+                                        == VolumeAccounting.ReportState.STREAMING);
     }
 
     /** As after a reload, an undone block keeps its awaited nodes and has only its proven deficit. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -86,6 +87,43 @@ class NeedlessCopyTest {
         cluster.runSeconds(12 * 60);
 
         assertThat(blockIds).allMatch(blockId -> cluster.countRacks(blockId) == 3);
+    }
+
+    @Test
+    void awaitsAMemberWhoseReturnIsNotJournaledYet() throws IOException {
+        long blockId = writeUnreportedReplicaOnReturningNode();
+
+        cluster.runSeconds(3);
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(0, 0);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    @Test
+    void replacesAMemberThatCrashesBeforeItsReturnIsJournaled() throws IOException {
+        long blockId = writeUnreportedReplicaOnReturningNode();
+
+        cluster.simulation.getNetwork().heal();
+        firstRack[0].crash();
+        cluster.runSeconds(30);
+
+        cluster.assertOrderCounts(1, 0);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    /** Closes a block on a lost node that has just sent its full report, and blocks that node's messages to the servers. */
+    private long writeUnreportedReplicaOnReturningNode() throws IOException {
+        SimulatedNode node = firstRack[0];
+        cluster.killAndDeclareLost(node);
+        cluster.nodes.startNode(node);
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        ScriptedCluster.OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
+        assertThat(file.members()).contains(node);
+        cluster.nodes.serverMachines.forEach(
+                server -> cluster.simulation.getNetwork().block(node, server));
+        return cluster.finishFile(file, file.members(), BLOCK_LENGTH);
     }
 
     private List<Long> loseAndRepairFirstRack() throws IOException {
