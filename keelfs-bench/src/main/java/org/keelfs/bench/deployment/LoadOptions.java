@@ -102,8 +102,7 @@ public final class LoadOptions {
                 clientProfile.selectSettings(overrideClientSettings(deployment.getClientSettings())),
                 clientCount,
                 Math.clamp(hadoopClientCount, 1, clientCount),
-                checksLocations,
-                /* awaitsReplicas= */ false);
+                checksLocations);
     }
 
     /** Raises the rate in steps, so that cold JVMs build no backlog, and leaves the load running at the full rate. */

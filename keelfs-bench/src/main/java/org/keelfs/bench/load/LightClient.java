@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
@@ -380,41 +379,16 @@ final class LightClient {
                 ExtendedBlockProto block = located.getB().toBuilder()
                         .setNumBytes(ClientFiles.FILE_LENGTH)
                         .build();
-                storeReplicas(block, located.getLocsList(), () -> completeFile(change, fileId, block));
+                for (DatanodeInfoProto location : located.getLocsList()) {
+                    int nodeIndex = FleetSpec.getNodeIndex(
+                            context.spec().fleet().firstPort(), location.getId().getXferPort());
+                    context.replicaInjector()
+                            .addReplica(
+                                    nodeIndex, block.getBlockId(), block.getGenerationStamp(), ClientFiles.FILE_LENGTH);
+                }
+                completeFile(change, fileId, block);
                 return false;
             });
-        }
-
-        /** Runs {@code continuation} at once or, with {@link LoadSpec#awaitsReplicas}, after the last acknowledgement. */
-        private void storeReplicas(ExtendedBlockProto block, List<DatanodeInfoProto> locations, Runnable continuation) {
-            Runnable callback = null;
-            if (context.spec().awaitsReplicas()) {
-                AtomicInteger pendingCount = new AtomicInteger(locations.size());
-                callback = () -> {
-                    if (pendingCount.decrementAndGet() == 0) {
-                        callDueNanos = System.nanoTime();
-                        continuation.run();
-                    }
-                };
-                // A new step makes onResponse record the addBlock call.
-                step = _ -> {
-                    throw new IOException("a response arrived before block " + block.getBlockId() + " was stored");
-                };
-            }
-            for (DatanodeInfoProto location : locations) {
-                int nodeIndex = FleetSpec.getNodeIndex(
-                        context.spec().fleet().firstPort(), location.getId().getXferPort());
-                context.replicaInjector()
-                        .addReplica(
-                                nodeIndex,
-                                block.getBlockId(),
-                                block.getGenerationStamp(),
-                                ClientFiles.FILE_LENGTH,
-                                callback);
-            }
-            if (callback == null) {
-                continuation.run();
-            }
         }
 
         private void completeFile(Change change, long fileId, ExtendedBlockProto block) {

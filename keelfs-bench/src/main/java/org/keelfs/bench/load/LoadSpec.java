@@ -11,8 +11,6 @@ import org.keelfs.bench.fleet.FleetSpec;
  * @param clientSettings the Hadoop configuration, including {@code fs.defaultFS}
  * @param hadoopClientCount how many of the clients are unmodified Hadoop clients; the others are light clients
  * @param checksLocations whether a replica elsewhere than the dataset placed it is a violation
- * @param awaitsReplicas whether a light client closes a file only after its replicas are stored, as a Hadoop client does.
- *     It prevents copy orders when a storage host stalls. It is off where only metadata calls are timed (journal/0472).
  */
 public record LoadSpec(
         String name,
@@ -20,8 +18,7 @@ public record LoadSpec(
         Map<String, String> clientSettings,
         int clientCount,
         int hadoopClientCount,
-        boolean checksLocations,
-        boolean awaitsReplicas)
+        boolean checksLocations)
         implements Serializable {
     /** A load of light clients alone leaves the largest directory out, so that a benchmark can delete it meanwhile. */
     boolean sparesLargeDirectory() {
@@ -29,12 +26,7 @@ public record LoadSpec(
     }
 
     LoadSpec withoutHadoopClients() {
-        return new LoadSpec(name, fleet, clientSettings, clientCount, 0, checksLocations, awaitsReplicas);
-    }
-
-    /** Returns a copy with {@code awaitsReplicas} set. */
-    public LoadSpec withAwaitedReplicas() {
-        return new LoadSpec(name, fleet, clientSettings, clientCount, hadoopClientCount, checksLocations, true);
+        return new LoadSpec(name, fleet, clientSettings, clientCount, 0, checksLocations);
     }
 
     /** Returns a copy with at most {@code maxClientCount} clients. */
@@ -45,7 +37,6 @@ public record LoadSpec(
                 clientSettings,
                 Math.min(clientCount, maxClientCount),
                 Math.min(hadoopClientCount, maxClientCount),
-                checksLocations,
-                awaitsReplicas);
+                checksLocations);
     }
 }

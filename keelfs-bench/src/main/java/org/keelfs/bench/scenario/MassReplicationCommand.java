@@ -68,10 +68,7 @@ public final class MassReplicationCommand extends BenchCommand {
                 deployment.startAll();
             }
             try (Load load = Load.startHadoopClients(
-                    loadOptions
-                            .createSpec("hadoop", deployment, event == Event.NONE)
-                            .withAwaitedReplicas(),
-                    runDirectory)) {
+                    loadOptions.createSpec("hadoop", deployment, event == Event.NONE), runDirectory)) {
                 loadOptions.warmUp(load, results);
                 measurePhase(scenario, load, "control");
                 startEvent(scenario);
