@@ -172,8 +172,12 @@ final class DiskChecker {
             // A copy whose result never reached the server does not count: the server saw the block written short.
             BlockFacts facts = reference.getFacts(truncation.getReservedBlockId());
             for (RosterNode node : reference.state.roster().getNodes()) {
-                getHolding(new Key(cluster.simulation.getNode(node.name()), facts.blockId)).leftOutOfTruncation =
-                        !truncation.getMembersList().contains(node.index());
+                Holding holding = getHolding(new Key(cluster.simulation.getNode(node.name()), facts.blockId));
+                holding.leftOutOfTruncation = !truncation.getMembersList().contains(node.index());
+                if (holding.leftOutOfTruncation) {
+                    // Its copy may have failed between the rename and the directory's sync.
+                    holding.syncedData = new byte[0];
+                }
             }
         }
         if (record.getNamespace().hasClose()) {
@@ -259,6 +263,11 @@ final class DiskChecker {
             holding.syncedData = holding.replicas.getFirst().data();
         } else if (holding.replicas.isEmpty()) {
             holding.syncedData = new byte[0];
+        } else if (key.node().isRunning()
+                && facts.savedLength <= intactLength
+                && intactLength < holding.syncedData.length) {
+            // Pipeline recovery discards synced bytes that were never acknowledged to the client.
+            holding.syncedData = Arrays.copyOf(holding.syncedData, intactLength);
         }
     }
 
