@@ -1,4 +1,4 @@
-# Three findings of the last checks
+# Findings of the last checks
 
 ## Corrupt bytes through the Go client
 
@@ -26,3 +26,9 @@ the epoch from the moment it starts the save, so a volume is now compared with t
 every size class, which takes up to 1.1 MiB. The first guess was a lost unlock in the lock-free map. A heap dump showed the exception for
 exhausted memory instead, thrown while a slot was locked. A server halts on that exception; the test's other threads spun. The test now
 has 2 MiB, with the same threads and assertions.
+
+## A test whose fault had two forms
+
+`DataTransferServerTest` closed a pipeline's second member to break its connection. On two cores that member once sent an error ack
+between the shutdown of its input and of its output, and the first member rightly passed it on. The test now uses a member that only
+closes the connection, with the same assertions.

@@ -36,6 +36,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -273,11 +274,17 @@ final class DataTransferServerTest {
     }
 
     @Test
-    void unreachableMemberNamesItselfWhenItsConnectionFails() throws IOException {
+    void unreachableMemberNamesItselfWhenItsConnectionFails() throws Exception {
         WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2);
         listeners.getFirst().setUnreachable(true);
         assertThat(pipeline.sendPacket(contents, 0, 700).getReplyList()).containsOnly(SUCCESS);
         listeners.get(1).close();
+        // A real member that is closed can still send an error ack, which is not a failure of the connection.
+        try (ServerSocket nextNode = new ServerSocket(0, 1, LOOPBACK)) {
+            Future<Socket> setup = acceptSetupAsSecondMember(nextNode);
+            pipeline = openPipeline(PIPELINE_SETUP_STREAMING_RECOVERY, ++lastRecoveryStamp, 700, 0, 1, 2);
+            setup.get().close();
+        }
 
         assertThat(pipeline.sendPacket(contents, 512, 800).getReplyList()).containsExactly(ERROR);
         assertThat(requestFailingRecovery(addresses.subList(1, 3))).isEmpty();
@@ -326,13 +333,7 @@ final class DataTransferServerTest {
     void namesSilentMemberAndKeepsItsPacketInvisible(String pipelineTimeout) throws Exception {
         replaceFirstNode(stores.getFirst(), Map.of(TransferSettings.PIPELINE_TIMEOUT.name(), pipelineTimeout));
         ServerSocket silentNode = closeLater(new ServerSocket(0, 1, LOOPBACK));
-        addresses.set(1, (InetSocketAddress) silentNode.getLocalSocketAddress());
-        FutureTask<Socket> setup = new FutureTask<>(() -> {
-            Socket socket = silentNode.accept();
-            WireFormat.SUCCESS.writeDelimitedTo(socket.getOutputStream());
-            return socket;
-        });
-        Thread.ofPlatform().start(setup);
+        Future<Socket> setup = acceptSetupAsSecondMember(silentNode);
         WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1);
         closeLater(setup.get());
 
@@ -591,6 +592,19 @@ final class DataTransferServerTest {
     }
 
     /** Returns the address of the member that node 0 reports as failed, which is empty for itself. */
+    private Future<Socket> acceptSetupAsSecondMember(ServerSocket listener) {
+        addresses.set(1, (InetSocketAddress) listener.getLocalSocketAddress());
+        FutureTask<Socket> setup = new FutureTask<>(() -> {
+            Socket socket = listener.accept();
+            socket.getInputStream().skipNBytes(Short.BYTES + Byte.BYTES);
+            var _ = OpWriteBlockProto.parseDelimitedFrom(socket.getInputStream());
+            WireFormat.SUCCESS.writeDelimitedTo(socket.getOutputStream());
+            return socket;
+        });
+        Thread.ofPlatform().start(setup);
+        return setup;
+    }
+
     private String requestFailingRecovery(List<InetSocketAddress> targets) throws IOException {
         return requestFailingSetup(PIPELINE_SETUP_STREAMING_RECOVERY, targets);
     }
