@@ -591,7 +591,6 @@ final class DataTransferServerTest {
                 .hasToString("ERROR");
     }
 
-    /** Returns the address of the member that node 0 reports as failed, which is empty for itself. */
     private Future<Socket> acceptSetupAsSecondMember(ServerSocket listener) {
         addresses.set(1, (InetSocketAddress) listener.getLocalSocketAddress());
         FutureTask<Socket> setup = new FutureTask<>(() -> {
@@ -605,6 +604,7 @@ final class DataTransferServerTest {
         return setup;
     }
 
+    /** Returns the address of the member that node 0 reports as failed, which is empty for itself. */
     private String requestFailingRecovery(List<InetSocketAddress> targets) throws IOException {
         return requestFailingSetup(PIPELINE_SETUP_STREAMING_RECOVERY, targets);
     }
