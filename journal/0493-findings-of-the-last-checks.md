@@ -14,6 +14,11 @@ verification to the client, as HDFS does. No earlier check had both a Go reader 
 `DirectoryCopyIT` corrupts two replicas of each of 12 blocks. Without the change rclone's copy differed at byte 391,808. The cost to
 Go reads is not measured.
 
+That fix was too narrow. The next run, with 2,000 corrupt replicas, had two wrong Rust reads: hdfs-native rejects the corrupt packet, but
+then takes the same connection's next packet in its place. Nodes now verify for every client whose name is not Java's. hdfs-native also fails
+a read whose stream breaks, so for it the whole range is verified before the response, and a refusal sends it to the next node. That
+delays its first byte by one read of the range; the cost is not measured.
+
 ## A node that refused all of its volumes
 
 Simulator seed 48357502 at 1003da5, one of 120,000. A save of a new epoch timed out on both volumes, but reached them. A returning volume

@@ -17,6 +17,9 @@ import org.keelfs.storage.replica.ReplicaReader;
 final class BlockRead {
     private static final int PACKET_DATA_BYTES = 256 << 10;
 
+    /** The Go and Rust clients can return bytes with a wrong checksum, so the node verifies for every client but this. */
+    private static final String JAVA_CLIENT_NAME_PREFIX = "DFSClient_";
+
     private BlockRead() {}
 
     static void serveRequest(TransferContext context, DataSocket socket, DiskWatch disk, OpReadBlockProto request)
@@ -28,6 +31,11 @@ final class BlockRead {
             long startOffset = format.getChunkStart(request.getOffset());
             long endOffset = Math.min(
                     reader.getReplica().length(), format.getChunkStart(requestedEnd + format.chunkBytes() - 1));
+            if (BlockTransfer.RUST_CLIENT_NAME
+                    .matcher(request.getHeader().getClientName())
+                    .matches()) {
+                verifyBeforeResponse(socket, disk, reader, startOffset, endOffset);
+            }
             BlockOpResponseProto response = BlockOpResponseProto.newBuilder()
                     .setStatus(Status.SUCCESS)
                     .setReadOpChecksumInfo(ReadOpChecksumInfoProto.newBuilder()
@@ -42,9 +50,22 @@ final class BlockRead {
                     startOffset,
                     endOffset,
                     PacketSender.countChunks(format, PACKET_DATA_BYTES),
-                    // The Go client notices a wrong checksum, but still returns those bytes without an error.
-                    PipelineClient.isGoClient(request.getHeader().getClientName()));
+                    !request.getHeader().getClientName().startsWith(JAVA_CLIENT_NAME_PREFIX));
             context.counters().readBytes().add(endOffset - startOffset);
+        }
+    }
+
+    /** hdfs-native moves to another node after a refusal, but fails the read if a stream breaks. */
+    private static void verifyBeforeResponse(
+            DataSocket socket, DiskWatch disk, ReplicaReader reader, long startOffset, long endOffset)
+            throws IOException {
+        try {
+            for (long offset = startOffset; offset < endOffset; offset += PACKET_DATA_BYTES) {
+                long stepOffset = offset;
+                disk.runStep(() -> reader.verifyRange(stepOffset, Math.min(PACKET_DATA_BYTES, endOffset - stepOffset)));
+            }
+        } catch (IOException e) {
+            throw RefusedRequestException.sendRefusal(socket, WireFormat.encodeError(e));
         }
     }
 

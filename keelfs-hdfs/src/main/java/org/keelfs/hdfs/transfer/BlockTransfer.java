@@ -30,7 +30,7 @@ final class BlockTransfer {
     private static final int PACKET_DATA_BYTES = 64 << 10;
 
     /** On data connections, only hdfs-native names itself with a bare UUID. */
-    private static final Pattern RUST_CLIENT_NAME = Pattern.compile("[0-9a-f-]{36}");
+    static final Pattern RUST_CLIENT_NAME = Pattern.compile("[0-9a-f-]{36}");
 
     private BlockTransfer() {}
 

@@ -16,11 +16,7 @@ record PipelineClient(OpWriteBlockProto request, InetAddress upstreamAddress, In
 
     /** Returns false for the Go client, whose write fails at the first error, and so is better off waiting. */
     boolean canRecover() {
-        return !isGoClient(request.getHeader().getClientName());
-    }
-
-    static boolean isGoClient(String clientName) {
-        return clientName.startsWith(GO_CLIENT_NAME_PREFIX);
+        return !request.getHeader().getClientName().startsWith(GO_CLIENT_NAME_PREFIX);
     }
 
     /** Returns whether the request replaces a pipeline that has failed. */

@@ -26,13 +26,19 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelfs.cli.Keelfs;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
+import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.hdfs.namenode.NameNodeSettings;
 import org.keelfs.reference.ChildProcess;
+import org.keelfs.reference.client.ClientDriver;
+import org.keelfs.reference.client.ClientKind;
+import org.keelfs.reference.client.ClientSession;
 import org.keelfs.test.clients.DeltaLake;
 import org.keelfs.test.clients.Rclone;
 
@@ -86,16 +92,17 @@ class DirectoryCopyIT {
         assertThat(readTree(rcloneCopy)).isEqualTo(readTree(source)).isEqualTo(readTree(shellCopy));
     }
 
-    /** The Go client returns the bytes of a chunk whose checksum is wrong, so a node must not send them. */
-    @Test
-    void rcloneReadsOnlyTheIntactReplicaOfEachBlock() throws Exception {
-        assumeTrue(Rclone.isAvailable(), "rclone is not on PATH");
-        int blockBytes = 600 * 1024;
+    /** These clients mishandle a chunk whose checksum is wrong, so a node must not send it. */
+    @ParameterizedTest
+    @CsvSource({"GO, 614400", "RUST, 615424"})
+    void readsOnlyTheIntactReplicaOfEachBlock(ClientKind kind, int blockBytes) throws Exception {
+        assumeTrue(kind == ClientKind.GO ? Rclone.isAvailable() : DeltaLake.isAvailable(), kind + " is not installed");
+        String name = "/corrupt-" + kind;
         byte[] bytes = new byte[12 * blockBytes];
         new Random(1).nextBytes(bytes);
         try (FileSystem fileSystem = cluster.createFileSystem();
-                OutputStream output = fileSystem.create(
-                        new org.apache.hadoop.fs.Path("/corrupt/file"), false, 4096, (short) 3, blockBytes)) {
+                OutputStream output =
+                        fileSystem.create(new org.apache.hadoop.fs.Path(name), false, 4096, (short) 3, blockBytes)) {
             output.write(bytes);
         }
         for (String node : List.of("storage-0", "storage-1")) {
@@ -111,11 +118,13 @@ class DirectoryCopyIT {
             }
         }
 
-        Path copy = directory.resolve("corrupt-copy");
-        runRclone(":hdfs:/corrupt", copy.toString());
-
-        assertThat(Arrays.mismatch(Files.readAllBytes(copy.resolve("file")), bytes))
-                .isEqualTo(-1);
+        try (ClientDriver driver = kind.startDriver(
+                        ClientConfiguration.createProperties(cluster.getConfiguration()),
+                        System.getProperty("user.name"),
+                        directory.resolve(kind.name()));
+                ClientSession session = driver.openSession(Duration.ofMinutes(1))) {
+            assertThat(Arrays.mismatch(session.readFile(name), bytes)).isEqualTo(-1);
+        }
     }
 
     /** With three nodes, a pipeline that loses its last ack twice cannot recover. */
