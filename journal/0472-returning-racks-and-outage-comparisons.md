@@ -44,7 +44,7 @@ bin/keelfs-bench $O --warm-up 15
 bin/keelfs-bench $O --system hdfs --rate 5000 --warm-up 45 --timeout 3m
 ```
 
-Cells are the longest write / read in seconds, in the order of the runs, on one machine. 0.1.0 is the tag `bench-0.1.0` (`02abd5d`), and its
+Cells are the longest write / read in seconds, in the order of the runs, on one machine. 0.1.0 is `1304c9b` with the new `keelfs-bench` and `keelfs-reference`, and its
 cold restart includes its unit's restart delay of 1 s. KeelFS had 40,000 operations a second and HDFS 5,000. `generated` includes that load.
 
 | Run | Cold restart, `generated` | `java` | Planned, `generated` | `java` | Kill, `generated` | `java` | Start to coverage | Mean withheld cores |

@@ -17,7 +17,7 @@ Go reads is not measured.
 That fix was too narrow. The next run, with 2,000 corrupt replicas, had two wrong Rust reads: hdfs-native rejects the corrupt packet, but
 then takes the same connection's next packet in its place. Nodes now verify for every client whose name is not Java's. hdfs-native also fails
 a read whose stream breaks, so for it the whole range is verified before the response, and a refusal sends it to the next node. That
-delays its first byte by one read of the range; the cost is not measured.
+delays its first byte by one read of the range; the cost is not measured. Without it, the Rust case of the same test ended in a panic.
 
 ## A node that refused all of its volumes
 
