@@ -37,3 +37,13 @@ has 2 MiB, with the same threads and assertions.
 `DataTransferServerTest` closed a pipeline's second member to break its connection. On two cores that member once sent an error ack
 between the shutdown of its input and of its output, and the first member rightly passed it on. The test now uses a member that only
 closes the connection, with the same assertions.
+
+## Open: `BlackBoxIT` fails on two cores
+
+One run of e0f9de0 on two hardware threads of a busy machine had 58 findings, all about availability. None is fixed, and the test is unchanged.
+
+| Count | Finding | Likely cause |
+| --- | --- | --- |
+| 55 | Go calls got "connection refused" after every node had been killed | The recorded fault ends when the processes are launched, but 13 JVMs starting at once took the routers about 19 s from the kill |
+| 2 | A Java read of an open file could not obtain the block's length, in the run's first seconds | All three cold storage nodes exceeded the new `client.data-timeout` of 1.5 s. If so, it is a real cost of that default. |
+| 1 | A stat ended after a waiting change of its connection | Not traced |
