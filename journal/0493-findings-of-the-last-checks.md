@@ -47,3 +47,10 @@ One run of e0f9de0 on two hardware threads of a busy machine had 58 findings, al
 | 55 | Go calls got "connection refused" after every node had been killed | The recorded fault ends when the processes are launched, but 13 JVMs starting at once took the routers about 19 s from the kill |
 | 2 | A Java read of an open file could not obtain the block's length, in the run's first seconds | All three cold storage nodes exceeded the new `client.data-timeout` of 1.5 s. If so, it is a real cost of that default. |
 | 1 | A stat ended after a waiting change of its connection | Not traced |
+
+## A returned volume taken for lost
+
+Finding L of [0480](0480-black-box-check-with-three-clients.md), simulator seed 49245514 at 4dd5300. Two members had lost power, and the third answered a fence
+while its volume was timed out. When that volume returned, its node became accounted for, and lease recovery read the old answer as a journaled loss.
+It closed the block at 893 of 1,436 flushed bytes. Such an answer now counts only if the node was accounted for before the fence was sent;
+otherwise the next fence decides. That seed and 2,000 others pass. The change has no test of its own, and came after the last run on separate machines.

@@ -102,9 +102,11 @@ final class RecoveryAttempt {
         for (Member member : members) {
             if (fencing && !member.orderOutstanding && !member.hasResponded()) {
                 member.orderOutstanding = true;
+                boolean accountedFor = memberStates.isAccountedFor().test(member.nodeIndex);
                 orderSender.sendOrder(member.nodeIndex, Order.newBuilder().setFence(fence), result -> {
                     member.orderOutstanding = false;
                     member.result = result;
+                    member.accountedForBeforeResult = accountedFor;
                     if (fencing && members.stream().noneMatch(other -> other.orderOutstanding)) {
                         decideIfPossible();
                     }
@@ -173,6 +175,7 @@ final class RecoveryAttempt {
 
     private boolean isReplicaLost(Member member) {
         boolean volumeIsLost = member.result.getOutcome() == Outcome.OUTCOME_VOLUME_UNAVAILABLE
+                && member.accountedForBeforeResult
                 && memberStates.isAccountedFor().test(member.nodeIndex);
         return volumeIsLost || memberStates.isLost().test(member.nodeIndex);
     }
@@ -251,6 +254,9 @@ final class RecoveryAttempt {
         final int nodeIndex;
         OrderResult result = OrderResult.getDefaultInstance();
         boolean orderOutstanding;
+
+        /** If false, a volume that {@code result} calls unavailable may have been accounted for by returning. */
+        boolean accountedForBeforeResult;
 
         Member(int nodeIndex) {
             this.nodeIndex = nodeIndex;
