@@ -72,7 +72,7 @@ A to D came from reading the failures that the checker permits during faults.
 | I | A Rust read failed when a storage node restarted. From its source, one broken connection can use up all replicas. | Documented |
 | J | A Java read failed with a changed block list while its file was deleted or truncated | P4 allows it. The checker still flags it for a truncation. |
 | K | A partition and a paused journal node left both servers without a majority for 3 s. Both routers sent clients to their next address instead of holding the calls, and Go then failed for 5 s more. | Open at `4dd5300` |
-| L | Seed 49245514: **lease recovery closed a block at 893 of 1,436 flushed bytes.** Two members had lost power. The third answered that its volume was unavailable, and when that volume returned, `RecoveryAttempt` took the old answer for a loss. | Open at `4dd5300` |
+| L | Seed 49245514: **lease recovery closed a block at 893 of 1,436 flushed bytes.** Two members had lost power. The third answered that its volume was unavailable, and when that volume returned, `RecoveryAttempt` took the old answer for a loss. | Fixed afterwards ([0493](0493-findings-of-the-last-checks.md)) |
 
 H needs a corrupt replica of more than one packet, which 100 corrupted replicas never gave.
 Java calls can also fail while the active server reaches no storage node, and writes do if no standby can take over. For some
