@@ -45,6 +45,10 @@ final class CallForwarder {
     static final Duration MAX_REFUSED_HOLD = Duration.ofSeconds(5);
     /** Longer than a standby takes to notice a failure, and than a link takes to be replaced by a relayed one. */
     static final Duration REDIRECT_DELAY = Duration.ofMillis(1250);
+    /** The Go client skips an address for 5 s after a refusal, and fails a call if that leaves it none. */
+    static final Duration GO_REDIRECT_DELAY = Duration.ofMillis(5500);
+    /** The Rust client tries each address once, so two routers together hold its call for {@link #MAX_HOLD}. */
+    static final Duration FIRST_ATTEMPT_REDIRECT_DELAY = MAX_HOLD.dividedBy(2);
     /** How long a response waits for the retry of a detached call. */
     static final Duration STORED_RESPONSE_LIFETIME = Duration.ofSeconds(2);
     /** How long a stopping router waits for a client to stop sending. */
@@ -63,7 +67,8 @@ final class CallForwarder {
     private int activeIndex = NONE;
     private @Nullable ServiceState activeState;
     private long activeStateStartNanos;
-    private int cutOffCheckCount;
+    private long cutOffCheckCount;
+    private long cutOffNumber;
     private int callCount;
     private boolean draining;
 
@@ -202,6 +207,9 @@ final class CallForwarder {
     /** Refuses the calls that have waited too long, and repeats some that were refused. */
     void checkCalls() {
         cutOffCheckCount = selector.isCutOff() ? cutOffCheckCount + 1 : 0;
+        if (cutOffCheckCount == 1) {
+            cutOffNumber++;
+        }
         if (CHECK_INTERVAL.multipliedBy(cutOffCheckCount).compareTo(REDIRECT_DELAY) >= 0) {
             redirectCalls();
         }
@@ -352,11 +360,34 @@ final class CallForwarder {
     private void redirectCalls() {
         for (Session session : sessionsById.values()) {
             for (RoutedCall call : List.copyOf(session.callsById.values())) {
-                if (call.kind != RoutedCall.Kind.SERVER_STATUS && call.canRedirect()) {
+                if (call.kind != RoutedCall.Kind.SERVER_STATUS && call.canRedirect() && isRedirectDue(call)) {
+                    session.redirectedCutOffNumber = cutOffNumber;
                     redirectCall(call, "This router cannot reach the active metadata server");
                 }
             }
         }
+    }
+
+    /**
+     * A router cannot tell whether the others are cut off too. It therefore refuses a call only when the client would survive
+     * the same refusal at each of its addresses.
+     */
+    private boolean isRedirectDue(RoutedCall call) {
+        if (call.retryCount > 0) {
+            // Only the Java client counts retries, and it cycles through its addresses for minutes.
+            return true;
+        }
+        if (ownServerIndex == NONE) {
+            // The clients of a client machine's router may have no other address.
+            return false;
+        }
+        long ageNanos = nanoClock.getAsLong() - call.arrivalNanos;
+        if (call.retryCountOmitted) {
+            return ageNanos >= GO_REDIRECT_DELAY.toNanos();
+        }
+        // The Rust client returns with every read until a change has succeeded elsewhere, so it waits only once.
+        return call.session.redirectedCutOffNumber == cutOffNumber
+                || ageNanos >= FIRST_ATTEMPT_REDIRECT_DELAY.toNanos();
     }
 
     private void redirectCall(RoutedCall call, String reason) {

@@ -26,6 +26,9 @@ final class Session {
     /** The indexes of the servers on which the session is open. */
     final BitSet openServers = new BitSet();
 
+    /** The last period without a reachable active server in which the client was sent to its next address. */
+    long redirectedCutOffNumber = -1;
+
     /** The last of its thread's check periods in which the client sent a call. */
     long lastActivePeriod = -1;
 

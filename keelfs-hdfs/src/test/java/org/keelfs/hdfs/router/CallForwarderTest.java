@@ -31,7 +31,7 @@ class CallForwarderTest {
     private final ServerSelector selector = new ServerSelector(2);
     private final Recorder recorder = new Recorder();
     private long nowNanos;
-    private final CallForwarder forwarder = new CallForwarder(() -> nowNanos, recorder, selector, 0);
+    private CallForwarder forwarder = new CallForwarder(() -> nowNanos, recorder, selector, 0);
     private final Session session =
             new Session(1, OpenSession.getDefaultInstance(), recorder, budget.openAccount("ana"));
 
@@ -113,11 +113,71 @@ class CallForwarderTest {
     @Test
     void redirectsWhileActiveServerIsOutOfReach() {
         forwarder.updateServer(0, null);
-        addCall(1, 0, Kind.CHANGE);
+        addCall(1, 1, Kind.CHANGE);
 
         advanceTime(CallForwarder.REDIRECT_DELAY);
 
         assertThat(refusals).extracting(Refusal::kind).containsExactly(ErrorKind.STANDBY);
+    }
+
+    @Test
+    void holdsGoAndRustCallsWhileNoServerHasJournalMajority() {
+        isolateOwnServer();
+        addCall(1, -1, Kind.QUERY).retryCountOmitted = true;
+        addCall(2, 0, Kind.CHANGE);
+        advanceTime(Duration.ofSeconds(3));
+        addCall(3, 0, Kind.QUERY);
+        advanceTime(Duration.ofSeconds(2));
+
+        announceActive(0, 2, SafeModePhase.OFF);
+
+        assertThat(refusals).isEmpty();
+        assertThat(sentCalls).extracting(SentCall::callId).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void redirectsEachGoCallOnlyAfterItsOtherAddressIsUsableAgain() {
+        isolateOwnServer();
+        for (int callId = 0; callId < 10; callId++) {
+            addCall(callId, -1, Kind.CHANGE).retryCountOmitted = true;
+            advanceTime(Duration.ofMillis(5100));
+            assertThat(refusals).hasSize(callId);
+            advanceTime(Duration.ofMillis(500));
+            assertThat(refusals).hasSize(callId + 1);
+        }
+        assertThat(refusals).extracting(Refusal::kind).containsOnly(ErrorKind.STANDBY);
+    }
+
+    @Test
+    void delaysRustClientOncePerPartitionOnMinoritySide() {
+        for (int epoch = 2; epoch < 4; epoch++) {
+            refusals.clear();
+            isolateOwnServer();
+            addCall(1, 0, Kind.QUERY);
+            advanceTime(Duration.ofSeconds(14));
+            assertThat(refusals).isEmpty();
+            advanceTime(Duration.ofSeconds(1));
+            addCall(2, 0, Kind.QUERY);
+            advanceTime(CallForwarder.CHECK_INTERVAL);
+
+            assertThat(refusals).extracting(Refusal::kind).containsExactly(ErrorKind.STANDBY, ErrorKind.STANDBY);
+            announceActive(0, epoch, SafeModePhase.OFF);
+            advanceTime(CallForwarder.CHECK_INTERVAL);
+        }
+    }
+
+    @Test
+    void redirectsOnlyRetryingJavaClientFromClientMachine() {
+        forwarder = new CallForwarder(() -> nowNanos, recorder, selector, ServerSelector.NONE);
+        forwarder.addSession(session);
+        isolateOwnServer();
+        addCall(1, -1, Kind.QUERY).retryCountOmitted = true;
+        addCall(2, 0, Kind.QUERY);
+        addCall(3, 1, Kind.QUERY);
+
+        advanceTime(CallForwarder.MAX_HOLD.minusSeconds(1));
+
+        assertThat(refusals).extracting(Refusal::callId).containsExactly(3);
     }
 
     @Test
@@ -244,6 +304,12 @@ class CallForwarderTest {
                         .setEpoch(epoch)
                         .setSafeMode(phase)
                         .build());
+    }
+
+    private void isolateOwnServer() {
+        announceRole(0, Role.ISOLATED);
+        forwarder.updateServer(1, null);
+        selector.setSilent(1, true);
     }
 
     private void announceRole(int serverIndex, Role role) {
