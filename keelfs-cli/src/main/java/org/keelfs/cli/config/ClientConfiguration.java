@@ -158,6 +158,8 @@ public final class ClientConfiguration {
                 "dfs.client.write.max-packets-in-flight",
                 Integer.toString(Math.clamp(configuration.get(WRITE_WINDOW) / PACKET_BYTES - 1, 1, MAX_PACKET_COUNT)));
         properties.put("dfs.client.socket-timeout", formatMillis(configuration.get(DATA_TIMEOUT)));
+        // A read tries every cached connection to a dead node in turn, so they expire within one timeout.
+        properties.put("dfs.client.socketcache.expiryMsec", formatMillis(configuration.get(DATA_TIMEOUT)));
         properties.put(
                 "dfs.datanode.socket.write.timeout",
                 formatMillis(configuration.get(DATA_TIMEOUT).plus(configuration.get(RECOVERY_TIMEOUT))));
