@@ -3,6 +3,9 @@ package org.keelfs.test.blackbox;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,12 +13,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.keelfs.cli.Keelfs;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.cluster.NodeProcess;
 import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.config.NodeSettings;
+import org.keelfs.core.net.Port;
 import org.keelfs.test.blackbox.checker.ClusterParameters;
 import org.keelfs.test.blackbox.history.Fault;
 import org.keelfs.test.blackbox.history.Fault.Kind;
@@ -26,6 +34,7 @@ import org.keelfs.test.blackbox.history.JsonLines;
 final class FaultInjector {
     private static final int MAX_FAULT_MILLIS = 1500;
     private static final int MAX_GAP_MILLIS = 1500;
+    private static final int POLL_MILLIS = 50;
 
     /** A repair deadline is checked only if the outage outlasts it. */
     private static final Duration DEADLINE_MARGIN = Duration.ofSeconds(1);
@@ -38,6 +47,7 @@ final class FaultInjector {
     private final JsonLines<Fault> faultLog;
     private final Random random;
     private final boolean mayDestroyReplicas;
+    private final List<Future<Fault>> pendingOutages = new ArrayList<>();
 
     FaultInjector(LocalCluster cluster, JsonLines<Fault> faultLog, long seed, boolean mayDestroyReplicas) {
         this.mayDestroyReplicas = mayDestroyReplicas;
@@ -83,8 +93,7 @@ final class FaultInjector {
         for (Step step : steps) {
             Thread.sleep(random.nextInt(MAX_GAP_MILLIS));
             step.run();
-            cluster.waitUntilWritable();
-            requireAllRunning();
+            waitForRecovery();
         }
         List<String> storageNodes = List.of(drawNodes(
                 NodeKind.STORAGE_NODE,
@@ -95,8 +104,7 @@ final class FaultInjector {
                 parameters.rackCount(),
                 storageNodes.subList(1, storageNodes.size()));
         killNodes(() -> Thread.sleep(repairTime.plus(DEADLINE_MARGIN)), storageNodes.getFirst());
-        cluster.waitUntilWritable();
-        requireAllRunning();
+        waitForRecovery();
     }
 
     /** Leaves many files with both reported and unreported blocks. */
@@ -117,7 +125,7 @@ final class FaultInjector {
     }
 
     private void killNodes(Step whileDown, String... nodes) throws IOException, InterruptedException {
-        logFault(Kind.KILL, List.of(nodes), () -> {
+        logOutage(Kind.KILL, List.of(nodes), () -> {
             cluster.kill(nodes);
             whileDown.run();
             cluster.restart(nodes);
@@ -133,7 +141,7 @@ final class FaultInjector {
     }
 
     private void replaceDisk(String node) throws IOException, InterruptedException {
-        logFault(Kind.REPLACE, List.of(node), () -> {
+        logOutage(Kind.REPLACE, List.of(node), () -> {
             cluster.replaceDisk(node);
             cluster.restart(node);
         });
@@ -150,7 +158,7 @@ final class FaultInjector {
         Path copy = data.resolveSibling("old-data");
         killNodes(() -> PathUtils.copyDirectory(data, copy), node);
         Thread.sleep(2 * MAX_FAULT_MILLIS);
-        logFault(Kind.REPLACE, List.of(node), () -> {
+        logOutage(Kind.REPLACE, List.of(node), () -> {
             cluster.kill(node);
             PathUtils.deleteDirectory(data);
             Files.move(copy, data);
@@ -192,6 +200,47 @@ final class FaultInjector {
         long startMicros = HistoryClock.readMicros();
         fault.run();
         faultLog.append(new Fault(kind, nodes, startMicros, HistoryClock.readMicros()));
+    }
+
+    /** Runs {@code fault}, which ends by launching {@code nodes}. They are down until they listen, which no later fault waits for. */
+    private void logOutage(Kind kind, List<String> nodes, Step fault) throws IOException, InterruptedException {
+        long startMicros = HistoryClock.readMicros();
+        fault.run();
+        FutureTask<Fault> outage = new FutureTask<>(() -> {
+            for (String node : nodes) {
+                waitUntilListening(cluster.getNode(node));
+            }
+            return new Fault(kind, nodes, startMicros, HistoryClock.readMicros());
+        });
+        pendingOutages.add(outage);
+        Thread.ofPlatform().daemon().start(outage);
+    }
+
+    private void waitUntilListening(NodeProcess node) throws IOException, InterruptedException {
+        // A metadata server's main port is its router's.
+        InetSocketAddress address = NodeSettings.getAddress(cluster.getConfiguration(), node.getName())
+                .resolve(node.getKind() == NodeKind.METADATA_SERVER ? Port.HTTP : Port.MAIN);
+        while (node.getState() != NodeProcess.State.STOPPED) {
+            try (Socket socket = new Socket()) {
+                socket.connect(address);
+                return;
+            } catch (ConnectException _) {
+                Thread.sleep(POLL_MILLIS);
+            }
+        }
+    }
+
+    private void waitForRecovery() throws IOException, InterruptedException {
+        cluster.waitUntilWritable();
+        requireAllRunning();
+        try {
+            for (Future<Fault> outage : pendingOutages) {
+                faultLog.append(outage.get());
+            }
+        } catch (ExecutionException error) {
+            throw new IOException("cannot connect to a restarted node", error);
+        }
+        pendingOutages.clear();
     }
 
     private void requireAllRunning() throws IOException {

@@ -108,7 +108,7 @@ final class OrderChecker {
         }
     }
 
-    /** A fault ends when its processes are launched, and on a busy machine a storage node starts much later. */
+    /** A fault ends when its processes listen, and on a busy machine a storage node finishes its scan much later. */
     private long findLatestReport(String node, Fault fault) {
         long usualMicros = fault.endMicros() + REPORT_MICROS;
         if (!RESTARTING_KINDS.contains(fault.kind()) || !fault.nodes().contains(node)) {
