@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.reference.client.ClientSettings;
@@ -13,6 +14,7 @@ import org.keelfs.test.blackbox.checker.ClusterParameters;
 import org.keelfs.test.blackbox.checker.Findings;
 import org.keelfs.test.blackbox.workload.LoadParameters;
 import org.keelfs.test.blackbox.workload.Overload;
+import org.keelfs.test.blackbox.workload.UpgradeFilter;
 import org.keelfs.test.blackbox.workload.Workload;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -97,7 +99,17 @@ public final class BlackBoxCommand {
                             paramLabel = "DURATION",
                             required = true,
                             description = "All faults must be undone by then.")
-                    Duration duration)
+                    Duration duration,
+            @Option(
+                            names = "--local-router-conf",
+                            paramLabel = "DIR",
+                            description = "Adds clients with this configuration, which names a router on this machine.")
+                    Optional<Path> localRouterConfigurationDirectory,
+            @Option(
+                            names = "--upgrade",
+                            description =
+                                    "Withholds the calls that release 0.1.0 answers wrongly, until the files metadata-upgraded and storage-upgraded exist in --dir.")
+                    boolean isUpgrade)
             throws IOException, InterruptedException {
         RunDirectory run = new RunDirectory(Files.createDirectories(directory));
         try (Workload workload = new Workload(
@@ -105,11 +117,20 @@ public final class BlackBoxCommand {
                 "/blackbox-" + load.seed,
                 run.getHistoryFile(),
                 load.seed)) {
+            if (isUpgrade) {
+                workload.setCallFilter(new UpgradeFilter(run.path()));
+            }
             workload.startClients(load.maxThinkTime, load.replications);
             workload.startMixedClients(
                     load.toParameters(),
                     ClientSettings.readSiteFiles(clientConfigurationDirectory),
                     run.getDriverDirectory());
+            if (localRouterConfigurationDirectory.isPresent()) {
+                workload.startLocalRouterClients(
+                        load.toParameters(),
+                        ClientSettings.readSiteFiles(localRouterConfigurationDirectory.get()),
+                        run.getDriverDirectory());
+            }
             Thread.sleep(duration);
             workload.finishRun();
         }

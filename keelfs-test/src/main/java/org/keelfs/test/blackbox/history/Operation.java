@@ -2,6 +2,9 @@ package org.keelfs.test.blackbox.history;
 
 /** A request and its reply. Times are microseconds since the epoch, from one monotonic clock. */
 public record Operation(String client, long startMicros, long endMicros, Request request, Reply reply) {
+    /** Part of the name of each client that uses a router on its own machine. */
+    public static final String LOCAL_ROUTER_TAG = "local-router";
+
     public Request.Kind kind() {
         return request.kind();
     }
@@ -18,6 +21,10 @@ public record Operation(String client, long startMicros, long endMicros, Request
     public boolean usesPinnedClient() {
         ClientType type = clientType();
         return type == ClientType.PINNED || type == ClientType.WAITING;
+    }
+
+    public boolean usesLocalRouter() {
+        return client.contains(LOCAL_ROUTER_TAG);
     }
 
     public ClientType clientType() {

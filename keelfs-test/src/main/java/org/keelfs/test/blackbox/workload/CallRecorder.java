@@ -28,8 +28,8 @@ record CallRecorder(String clientName, JsonLines<Operation> history) {
         Reply invoke() throws IOException, InterruptedException;
     }
 
-    boolean retriesCalls() {
-        return ClientType.parseName(clientName).retriesCalls();
+    ClientType getClientType() {
+        return ClientType.parseName(clientName);
     }
 
     Reply recordCall(Request request, Call call) throws InterruptedException {
@@ -52,7 +52,7 @@ record CallRecorder(String clientName, JsonLines<Operation> history) {
         Outcome outcome = Outcome.UNKNOWN;
         if (REJECTIONS.contains(className)) {
             outcome = Outcome.REJECTED;
-        } else if (!retriesCalls()
+        } else if (!getClientType().retriesCalls()
                 && REFUSALS.contains(className)
                 && !message.contains("The call may still take effect")) {
             outcome = Outcome.REFUSED;

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.reference.client.ClientDriver;
 import org.keelfs.reference.client.ClientSession;
+import org.keelfs.test.blackbox.history.ClientType;
 import org.keelfs.test.blackbox.history.Reply;
 import org.keelfs.test.blackbox.history.Request;
 import org.keelfs.test.blackbox.history.Request.Kind;
@@ -24,6 +25,11 @@ final class DriverFileClient implements WholeFileClient {
     DriverFileClient(ClientDriver driver, CallRecorder recorder) {
         this.driver = driver;
         this.recorder = recorder;
+    }
+
+    @Override
+    public ClientType getClientType() {
+        return recorder.getClientType();
     }
 
     @Override

@@ -15,6 +15,7 @@ import org.apache.hadoop.fs.Options.Rename;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.io.IOUtils;
+import org.keelfs.test.blackbox.history.ClientType;
 import org.keelfs.test.blackbox.history.Reply;
 import org.keelfs.test.blackbox.history.Request;
 import org.keelfs.test.blackbox.history.Request.Kind;
@@ -23,6 +24,11 @@ import org.keelfs.test.blackbox.history.WholeFile;
 /** Hadoop's client, which also asks for ranges, checksums and block locations. */
 record HadoopFileClient(RecordingClient client) implements WholeFileClient {
     private static final int MD5_BYTES = 16;
+
+    @Override
+    public ClientType getClientType() {
+        return client.getClientType();
+    }
 
     @Override
     public List<Kind> getQueryKinds() {

@@ -45,7 +45,7 @@ final class NamespaceActor implements Actor {
     @Override
     public void runStep() throws InterruptedException {
         Directory directory = directories.drawDirectory(random);
-        if (directory.isExhausted() && client.retriesCalls()) {
+        if (directory.isExhausted() && client.getClientType().retriesCalls()) {
             try {
                 directories.replaceDirectory(client.getFileSystem(), directory.slot());
             } catch (IOException error) {

@@ -7,6 +7,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.security.UserGroupInformation;
+import org.keelfs.test.blackbox.history.ClientType;
 import org.keelfs.test.blackbox.history.Reply;
 import org.keelfs.test.blackbox.history.Reply.Outcome;
 import org.keelfs.test.blackbox.history.Request;
@@ -53,8 +54,8 @@ final class RecordingClient implements Closeable {
         return new RecordingClient(recorder, server, pinned);
     }
 
-    boolean retriesCalls() {
-        return recorder.retriesCalls();
+    ClientType getClientType() {
+        return recorder.getClientType();
     }
 
     /** Returns the client, for set-up and clean-up calls that the checkers do not model. */

@@ -10,12 +10,17 @@ import org.keelfs.test.blackbox.history.Request.Kind;
 import org.keelfs.test.blackbox.history.WholeFile;
 
 /** Queries the whole files of every writer. */
-record WholeFileReader(WholeFileClient client, WholeFiles files, RandomGenerator random) implements Actor {
+record WholeFileReader(WholeFileClient client, WholeFiles files, CallFilter filter, RandomGenerator random)
+        implements Actor {
     @Override
     public void runStep() throws InterruptedException {
         Optional<WholeFile> file = files.drawFile(random);
         if (file.isPresent()) {
-            client.recordCall(drawQuery(file.get()));
+            Request query = drawQuery(file.get());
+            int blockCount = Math.ceilDiv(file.get().length(), file.get().blockBytes());
+            if (filter.permitsCall(client.getClientType(), query.kind(), blockCount)) {
+                client.recordCall(query);
+            }
         }
     }
 

@@ -43,6 +43,7 @@ final class WholeFileWriter implements Actor {
     private final WholeFileClient client;
     private final RecordingClient hadoopClient;
     private final WholeFiles files;
+    private final CallFilter filter;
     private final Shape shape;
     private final short replication;
     private final RandomGenerator random;
@@ -53,12 +54,14 @@ final class WholeFileWriter implements Actor {
             WholeFileClient client,
             RecordingClient hadoopClient,
             WholeFiles files,
+            CallFilter filter,
             Shape shape,
             short replication,
             RandomGenerator random) {
         this.client = client;
         this.hadoopClient = hadoopClient;
         this.files = files;
+        this.filter = filter;
         this.shape = shape;
         this.replication = replication;
         this.random = random;
@@ -71,7 +74,10 @@ final class WholeFileWriter implements Actor {
             client.recordCall(file.createRequest(Kind.DELETE, FINAL_NAME, 0, 0));
             files.unpublishFile(file);
         } else {
-            writeFile(files.allocateFile(random.nextInt(shape.minLength, shape.maxLength), shape.blockBytes));
+            int length = random.nextInt(shape.minLength, shape.maxLength);
+            if (filter.permitsCall(client.getClientType(), Kind.PUT, Math.ceilDiv(length, shape.blockBytes))) {
+                writeFile(files.allocateFile(length, shape.blockBytes));
+            }
         }
     }
 

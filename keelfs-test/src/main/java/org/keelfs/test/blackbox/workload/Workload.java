@@ -71,6 +71,7 @@ public final class Workload implements Closeable {
     private final WholeFiles smallFiles;
     private final WholeFiles largeFiles;
     private final List<ClientDriver> drivers = new ArrayList<>();
+    private CallFilter filter = CallFilter.PERMIT_ALL;
     private int clientCount;
     private volatile boolean isStopping;
 
@@ -94,6 +95,11 @@ public final class Workload implements Closeable {
         files = new DataFiles(rootPath + "/data");
         smallFiles = new WholeFiles(rootPath + "/small");
         largeFiles = new WholeFiles(rootPath + "/large");
+    }
+
+    /** Restricts the calls of the clients that start afterwards. */
+    public void setCallFilter(CallFilter filter) {
+        this.filter = filter;
     }
 
     /** Starts the clients, whose new files have replication 3. */
@@ -147,20 +153,9 @@ public final class Workload implements Closeable {
                 startActor(new NamespaceActor(client, directories, random.split()), thinkTime.multipliedBy(4));
             }
         }
-        Configuration defaults = new Configuration();
-        ClientSettings.selectAddressSettings(settings).forEach(defaults::set);
+        Configuration defaults = createConfiguration(ClientSettings.selectAddressSettings(settings));
         String defaultsPrefix = ClientType.DEFAULTS.getPrefix();
-        startActor(
-                new WriterActor(
-                        connectClient(defaultsPrefix + "writer", defaults),
-                        connectClient("recovery"),
-                        files,
-                        DEFAULT_REPLICATION,
-                        random.split()),
-                thinkTime.multipliedBy(4));
-        startActor(
-                new ReaderActor(connectClient(defaultsPrefix + "reader", defaults), files, random.split()),
-                thinkTime.multipliedBy(4));
+        startWriterAndReader(defaultsPrefix, defaults, thinkTime.multipliedBy(4));
 
         Configuration compositeCrc = new Configuration(configuration);
         compositeCrc.set("dfs.checksum.combine.mode", "COMPOSITE_CRC");
@@ -180,14 +175,7 @@ public final class Workload implements Closeable {
                 DEFAULT_REPLICATION,
                 load);
         for (ClientKind kind : List.of(ClientKind.GO, ClientKind.RUST, ClientKind.RUST_GENERATED)) {
-            ClientDriver driver = kind.startDriver(
-                    settings, System.getProperty("user.name"), driverDirectory.resolve(kind.toString()));
-            drivers.add(driver);
-            startWholeFileActors(
-                    () -> new DriverFileClient(driver, createRecorder(kind.toString())),
-                    Shape.ONE_BLOCK,
-                    DEFAULT_REPLICATION,
-                    load);
+            startDriverActors(kind, kind.toString(), load, settings, driverDirectory);
         }
         if (load.hasLargeFiles()) {
             for (Shape shape : List.of(Shape.THOUSAND_BLOCKS, Shape.LARGE_BLOCKS)) {
@@ -197,11 +185,30 @@ public final class Workload implements Closeable {
                                 new HadoopFileClient(client),
                                 client,
                                 largeFiles,
+                                filter,
                                 shape,
                                 DEFAULT_REPLICATION,
                                 random.split()),
                         LARGE_FILE_THINK_TIME);
             }
+        }
+    }
+
+    /** Adds clients of each library that use the router on this machine, whose generated configuration is {@code settings}. */
+    public void startLocalRouterClients(LoadParameters load, Map<String, String> settings, Path driverDirectory)
+            throws IOException, InterruptedException {
+        Duration thinkTime = load.maxThinkTime().multipliedBy(4);
+        for (ClientType type : List.of(ClientType.GENERATED, ClientType.DEFAULTS)) {
+            Configuration local = createConfiguration(
+                    type == ClientType.GENERATED ? settings : ClientSettings.selectAddressSettings(settings));
+            String prefix = type.getPrefix() + Operation.LOCAL_ROUTER_TAG + "-";
+            startActor(
+                    new NamespaceActor(connectClient(prefix + "namespace", local), directories, random.split()),
+                    thinkTime);
+            startWriterAndReader(prefix, local, thinkTime);
+        }
+        for (ClientKind kind : List.of(ClientKind.GO, ClientKind.RUST)) {
+            startDriverActors(kind, kind + "-" + Operation.LOCAL_ROUTER_TAG, load, settings, driverDirectory);
         }
     }
 
@@ -247,6 +254,37 @@ public final class Workload implements Closeable {
                 .toList();
     }
 
+    private static Configuration createConfiguration(Map<String, String> settings) {
+        Configuration created = new Configuration();
+        settings.forEach(created::set);
+        return created;
+    }
+
+    private void startWriterAndReader(String prefix, Configuration clientConfiguration, Duration maxThinkTime)
+            throws IOException, InterruptedException {
+        startActor(
+                new WriterActor(
+                        connectClient(prefix + "writer", clientConfiguration),
+                        connectClient("recovery"),
+                        files,
+                        DEFAULT_REPLICATION,
+                        random.split()),
+                maxThinkTime);
+        startActor(
+                new ReaderActor(connectClient(prefix + "reader", clientConfiguration), files, random.split()),
+                maxThinkTime);
+    }
+
+    private void startDriverActors(
+            ClientKind kind, String role, LoadParameters load, Map<String, String> settings, Path driverDirectory)
+            throws IOException, InterruptedException {
+        ClientDriver driver =
+                kind.startDriver(settings, System.getProperty("user.name"), driverDirectory.resolve(role));
+        drivers.add(driver);
+        startWholeFileActors(
+                () -> new DriverFileClient(driver, createRecorder(role)), Shape.ONE_BLOCK, DEFAULT_REPLICATION, load);
+    }
+
     private void startWholeFileActors(ClientFactory factory, Shape shape, short replication, LoadParameters load)
             throws IOException, InterruptedException {
         startActor(
@@ -254,17 +292,20 @@ public final class Workload implements Closeable {
                         factory.createClient(),
                         connectClient("locator"),
                         smallFiles,
+                        filter,
                         shape,
                         replication,
                         random.split()),
                 load.maxThinkTime().multipliedBy(shape == Shape.ONE_BLOCK ? 10 : 40));
         for (int index = 0; index < READERS_PER_CLIENT_KIND; index++) {
             startActor(
-                    new WholeFileReader(factory.createClient(), smallFiles, random.split()),
+                    new WholeFileReader(factory.createClient(), smallFiles, filter, random.split()),
                     load.maxThinkTime().multipliedBy(10));
         }
         if (load.hasLargeFiles()) {
-            startActor(new WholeFileReader(factory.createClient(), largeFiles, random.split()), LARGE_FILE_THINK_TIME);
+            startActor(
+                    new WholeFileReader(factory.createClient(), largeFiles, filter, random.split()),
+                    LARGE_FILE_THINK_TIME);
         }
     }
 
