@@ -1,6 +1,7 @@
 package org.keelfs.test.blackbox.checker;
 
 import java.util.List;
+import java.util.Set;
 import org.keelfs.test.blackbox.checker.Findings.Promise;
 import org.keelfs.test.blackbox.history.ClientType;
 import org.keelfs.test.blackbox.history.Fault;
@@ -15,6 +16,7 @@ import org.keelfs.test.blackbox.history.Request.Role;
  */
 final class AvailabilityChecker {
     private static final int MAX_ERROR_LENGTH = 110;
+    private static final Set<Kind> REMOVING_KINDS = Set.of(Kind.DELETE, Kind.CREATE, Kind.TRUNCATE);
 
     /** The time from the effect of {@code admin safemode enter} to the end of that command. */
     private static final long COMMAND_MICROS = 2_000_000;
@@ -34,10 +36,8 @@ final class AvailabilityChecker {
                 long sinceMicros = call.kind().getRole() == Role.FILE_STREAM ? streamOpenMicros : call.startMicros();
                 boolean hasFailed = call.outcome() == Outcome.UNKNOWN
                         || (isWholeFile && call.kind().getRole() == Role.FILE_CHANGE && !call.succeeded());
-                // P4 lets a stream fail if its file is replaced. Hadoop's client then reports a changed block list.
-                boolean mayFailOnDeletion = isWholeFile || call.reply().text().endsWith(" has changed!");
-                if (hasFailed && mayFailOnDeletion && overlapsDeletion(call, history)) {
-                    findings.incrementCount("queries that failed while their file was deleted");
+                if (hasFailed && overlapsRemovalOfBytes(call, history)) {
+                    findings.incrementCount("failures while the file's bytes were removed: " + summarizeFailure(call));
                 } else {
                     checkCall(call, hasFailed, sinceMicros, faults, findings);
                 }
@@ -45,10 +45,15 @@ final class AvailabilityChecker {
         }
     }
 
-    private static boolean overlapsDeletion(Operation query, List<Operation> history) {
+    /** P4 lets a stream fail if it was opened before its file was deleted, overwritten or truncated. */
+    private static boolean overlapsRemovalOfBytes(Operation query, List<Operation> history) {
         return query.kind().getRole() == Role.FILE_READ
                 && history.stream()
-                        .anyMatch(call -> (call.kind() == Kind.DELETE || call.kind() == Kind.CREATE)
+                        .filter(call -> call.kind().getRole() == Role.FILE_CHANGE)
+                        // The first change creates the file.
+                        .skip(1)
+                        .anyMatch(call -> REMOVING_KINDS.contains(call.kind())
+                                && (call.succeeded() || call.outcome() == Outcome.UNKNOWN)
                                 && call.startMicros() <= query.endMicros()
                                 && query.startMicros() <= call.effectDeadlineMicros());
     }
@@ -63,7 +68,7 @@ final class AvailabilityChecker {
         boolean hasRouters = nearFaults.stream().noneMatch(fault -> fault.kind() == Fault.Kind.NO_ROUTER);
         if (nearFaults.stream().noneMatch(fault -> mayFailCall(fault, call, sinceMicros, hasRouters))) {
             findings.incrementCount("calls that must not fail");
-            findings.incrementCount("calls that must not fail: " + call.clientType());
+            findings.incrementCount("calls that must not fail: " + describeClient(call));
             if (call.kind().isNamespaceCall()
                     && nearFaults.size() == 1
                     && nearFaults.getFirst().kind() == Fault.Kind.OVERLOAD) {
@@ -91,17 +96,21 @@ final class AvailabilityChecker {
             default ->
                 isUnplanned
                         && (fault.affectsStorage()
-                                || fault.affectsRouter()
+                                || (fault.affectsRouter() && !call.usesLocalRouter())
                                 || !hasRouters
                                 || call.durationMicros()
                                         >= WaitingChecker.MAX_WAIT_MICROS - ClusterParameters.CLOCK_SKEW_MICROS);
         };
     }
 
+    private static String describeClient(Operation call) {
+        return call.clientType() + (call.usesLocalRouter() ? " behind a local router" : "");
+    }
+
     /** Returns the start of the error without its numbers, so that equal causes are counted together. */
     private static String summarizeFailure(Operation call) {
         String error = call.reply().text().replaceAll("\\d+", "N");
-        return call.clientType() + " " + call.kind().getRole() + " "
+        return describeClient(call) + " " + call.kind().getRole() + " "
                 + error.substring(0, Math.min(error.length(), MAX_ERROR_LENGTH));
     }
 }

@@ -151,6 +151,21 @@ class FileCheckerTest {
     }
 
     @Test
+    void acceptsFailedReadDuringTruncateButNotDuringAppendOrFirstCreate() {
+        Request read = Request.forFile(Kind.READ, PATH);
+        Reply failure = Reply.ofText(Outcome.UNKNOWN, "");
+        run.addCall(7, Request.forFile(Kind.CLOSE, PATH), Reply.OK);
+        run.addCall(11, Request.forFile(Kind.TRUNCATE, PATH, 0, 50), Reply.OK);
+        run.addCall(10, 12, read, failure);
+        assertThat(run.findViolatedPromises()).isEmpty();
+        run.addCall(21, Request.forFile(Kind.CREATE, "/new", 3, 0), Reply.OK);
+        run.addCall(22, Request.forFile(Kind.CLOSE, "/new"), Reply.OK);
+        run.addCall(23, Request.forFile(Kind.APPEND, "/new"), Reply.OK);
+        run.addCall(20, 24, Request.forFile(Kind.READ, "/new"), failure);
+        assertThat(run.findViolatedPromises()).containsExactly(CALLS_FAIL_ONLY_IN_FAULTS);
+    }
+
+    @Test
     void acceptsLateFailureOfStreamButNotOfNewRead() {
         run.addFault(7, 8, Fault.Kind.KILL, "storage-0");
         run.addCall(30, Request.forFile(Kind.HFLUSH, PATH), Reply.ofText(Outcome.UNKNOWN, ""));

@@ -82,6 +82,7 @@ class WholeFileCheckerTest {
         "go-1, KILL, metadata-0, false",
         "rust-1, PAUSE, journal-0, false",
         "go-1, KILL, router-0, true",
+        "go-local-router-1, KILL, router-0, false",
         "defaults-1, KILL, router-0, false",
         "reader-1, POWER_LOSS, metadata-0, false",
         "reader-1, KILL, storage-0, true",
