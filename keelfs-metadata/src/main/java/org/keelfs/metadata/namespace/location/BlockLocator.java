@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -196,7 +197,18 @@ public final class BlockLocator {
                 responsiveCount++;
             }
         }
+        separateFirstRacks(locations, healthyCount);
         return new LocatedBlock(blocks.getVersion(blockId), offset, locations, tokenSource);
+    }
+
+    /** Makes the second location one of another rack, so that a dead rack costs a reader the timeouts of only one node. */
+    private static void separateFirstRacks(List<NodeLocation> locations, int healthyCount) {
+        for (int index = 1; index < healthyCount; index++) {
+            if (!locations.get(index).rack().equals(locations.getFirst().rack())) {
+                Collections.swap(locations, 1, index);
+                return;
+            }
+        }
     }
 
     /**
