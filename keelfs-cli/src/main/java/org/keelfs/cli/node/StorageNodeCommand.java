@@ -43,7 +43,8 @@ public final class StorageNodeCommand extends NodeCommand {
         BlockTokens tokens = new BlockTokens(ClusterSecret.load(configuration), node.getTokenClock(), configuration);
         DataTransferServer.Listener dataPort =
                 services.listen(entry.address(), new ReplicaAccess(store, tokens, node.getReadGate()), node);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> services.drainWrites(node, dataPort), "drain-writes"));
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(() -> services.drainRequests(node, dataPort), "drain-requests"));
         if (configuration.get(NodeSettings.KILL_IF_HUNG)) {
             KillSocket.open(entry.address(), ClusterSecret.load(configuration), node.getSessionId());
         }

@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.datanode;
 
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.transfer.DataTransferServer;
 import org.keelfs.hdfs.transfer.ReplicaAccess;
+import org.keelfs.hdfs.warmup.DatanodeWarmUp;
 import org.keelfs.storage.node.StorageNode;
 import org.keelfs.storage.node.StorageNodeSettings;
 import org.slf4j.Logger;
@@ -30,12 +32,15 @@ public final class DataServices {
     private final NodeRuntime runtime;
     private final Configuration configuration;
     private final DataTransferServer transferServer;
+    private final EventLoopGroup rpcEventLoops = NettyTransport.createGroup("datanode-rpc", 1);
     private volatile boolean stopping;
 
+    /** Also warms up the RPC server, so create this before the node registers. */
     public DataServices(NodeRuntime runtime, Configuration configuration) throws IOException {
         this.runtime = runtime;
         this.configuration = configuration;
         this.transferServer = new DataTransferServer(configuration);
+        DatanodeWarmUp.runCall(rpcEventLoops, configuration);
     }
 
     /** Returns the number of replicas that clients are writing now. Thread-safe. */
@@ -59,29 +64,28 @@ public final class DataServices {
         node.sendHeartbeats();
         RpcProtocol protocol =
                 ClientDatanodeService.createProtocol(replicas, runtime.getWorkerPool("datanode-rpc", RPC_WORKER_COUNT));
-        var _ = new RpcServer(
-                NettyTransport.createGroup("datanode-rpc", 1),
-                address.resolve(Port.DATANODE_RPC),
-                configuration,
-                List.of(protocol));
+        var _ = new RpcServer(rpcEventLoops, address.resolve(Port.DATANODE_RPC), configuration, List.of(protocol));
         return dataPort;
     }
 
     /**
-     * Prepares the process's exit, within 2 s: the node gets no more blocks, short writes finish, and the other writers learn
-     * that this is a restart. No saved data depends on it.
+     * Prepares the process's exit, within 2 s: the node gets no more blocks, short requests finish, and the other writers
+     * and Rust readers are sent to other nodes. No saved data depends on it.
      */
-    public void drainWrites(StorageNode node, DataTransferServer.Listener dataPort) {
+    public void drainRequests(StorageNode node, DataTransferServer.Listener dataPort) {
         stopping = true;
         node.sendHeartbeats();
         try {
             Thread.sleep(ARRIVAL_DELAY);
-            for (int pollCount = 0; pollCount < 2 * MAX_POLL_COUNT && getWriteCount() > 0; pollCount++) {
+            for (int pollCount = 0;
+                    pollCount < 2 * MAX_POLL_COUNT && (getWriteCount() > 0 || dataPort.hasRustReads());
+                    pollCount++) {
                 if (pollCount >= MAX_POLL_COUNT) {
                     dataPort.announceRestart();
                 }
                 Thread.sleep(POLL_INTERVAL);
             }
+            dataPort.announceRestart();
             // The incremental block reports of the last writes are still being sent.
             Thread.sleep(POLL_INTERVAL);
         } catch (IOException | InterruptedException e) {

@@ -31,41 +31,39 @@ final class BlockRead {
             long startOffset = format.getChunkStart(request.getOffset());
             long endOffset = Math.min(
                     reader.getReplica().length(), format.getChunkStart(requestedEnd + format.chunkBytes() - 1));
-            if (BlockTransfer.RUST_CLIENT_NAME
-                    .matcher(request.getHeader().getClientName())
-                    .matches()) {
-                verifyBeforeResponse(socket, disk, reader, startOffset, endOffset);
-            }
             BlockOpResponseProto response = BlockOpResponseProto.newBuilder()
                     .setStatus(Status.SUCCESS)
                     .setReadOpChecksumInfo(ReadOpChecksumInfoProto.newBuilder()
                             .setChecksum(WireFormat.encodeChecksumFormat(format))
                             .setChunkOffset(startOffset))
                     .build();
-            PacketSender.sendRange(
-                    socket,
-                    disk,
-                    DataSocket.encodeMessage(response),
-                    reader,
-                    startOffset,
-                    endOffset,
-                    PacketSender.countChunks(format, PACKET_DATA_BYTES),
-                    !request.getHeader().getClientName().startsWith(JAVA_CLIENT_NAME_PREFIX));
+            PacketSender sender =
+                    new PacketSender(socket, disk, reader, DataSocket.encodeMessage(response), PACKET_DATA_BYTES);
+            String clientName = request.getHeader().getClientName();
+            boolean javaClient = clientName.startsWith(JAVA_CLIENT_NAME_PREFIX);
+            if (!javaClient
+                    && BlockTransfer.RUST_CLIENT_NAME.matcher(clientName).matches()) {
+                sendToRustClient(context, disk, sender, startOffset, endOffset);
+            } else {
+                sender.sendRange(startOffset, endOffset, /* verifiesData= */ !javaClient);
+            }
             context.counters().readBytes().add(endOffset - startOffset);
         }
     }
 
-    /** hdfs-native moves to another node after a refusal, but fails the read if a stream breaks. */
-    private static void verifyBeforeResponse(
-            DataSocket socket, DiskWatch disk, ReplicaReader reader, long startOffset, long endOffset)
+    /** hdfs-native fails a read whose connection breaks, so a corrupt packet, a stalled disk and a stop each end the range. */
+    private static void sendToRustClient(
+            TransferContext context, DiskWatch disk, PacketSender sender, long startOffset, long endOffset)
             throws IOException {
+        disk.setStallHandler(sender::endRange);
+        context.rustReads().add(sender);
         try {
-            for (long offset = startOffset; offset < endOffset; offset += PACKET_DATA_BYTES) {
-                long stepOffset = offset;
-                disk.runStep(() -> reader.verifyRange(stepOffset, Math.min(PACKET_DATA_BYTES, endOffset - stepOffset)));
-            }
+            sender.sendRange(startOffset, endOffset, /* verifiesData= */ true);
         } catch (IOException e) {
-            throw RefusedRequestException.sendRefusal(socket, WireFormat.encodeError(e));
+            sender.endRange();
+            throw e;
+        } finally {
+            context.rustReads().remove(sender);
         }
     }
 

@@ -132,15 +132,8 @@ final class BlockTransfer {
         try (WriteTarget target = new WriteTarget(context, targetId, writeRequest, true);
                 DiskWatch disk = context.disks().openWatch()) {
             requireSuccess(target, targetId);
-            PacketSender.sendRange(
-                    target.getSocket(),
-                    disk,
-                    ByteBuffer.allocate(0),
-                    reader,
-                    0,
-                    length,
-                    PacketSender.countChunks(format, PACKET_DATA_BYTES),
-                    /* verifiesData= */ false);
+            new PacketSender(target.getSocket(), disk, reader, ByteBuffer.allocate(0), PACKET_DATA_BYTES)
+                    .sendRange(0, length, /* verifiesData= */ false);
             requireSuccess(target, targetId);
         }
     }

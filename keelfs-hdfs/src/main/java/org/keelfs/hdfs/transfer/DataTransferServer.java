@@ -177,13 +177,21 @@ public final class DataTransferServer implements Closeable {
             context.peers().setLocalNodeUnreachable(unreachable);
         }
 
-        /** Refuses new connections, and tells the writer of each pipeline that this node is stopping. Repeatable. */
+        /** Returns whether a read is in progress that would fail if this process exited. */
+        public boolean hasRustReads() {
+            return !context.rustReads().isEmpty();
+        }
+
+        /** Refuses new connections, and sends each writer and Rust reader to other nodes. Repeatable. */
         public void announceRestart() throws IOException {
             channel.close();
             selector.wakeup();
             for (PacketLoop pipeline : context.openPipelines()) {
                 context.openPipelines().remove(pipeline);
                 threads.execute(pipeline::reportRestart);
+            }
+            for (PacketSender sender : context.rustReads()) {
+                sender.requestEnd();
             }
         }
 

@@ -18,6 +18,7 @@ record TransferContext(
         DiskMonitor disks,
         RequestLimiter limiter,
         Set<PacketLoop> openPipelines,
+        Set<PacketSender> rustReads,
         MissingReplicas missingReplicas,
         TransferCounters counters) {
     TransferContext(
@@ -40,6 +41,7 @@ record TransferContext(
                 peers,
                 new DiskMonitor(replicas, peers, threads),
                 new RequestLimiter(settings),
+                ConcurrentHashMap.newKeySet(),
                 ConcurrentHashMap.newKeySet(),
                 new MissingReplicas(),
                 new TransferCounters());

@@ -42,11 +42,16 @@ final class WarmUpConnection implements AutoCloseable {
     private final InetSocketAddress address;
     private final String user;
     private final ByteString clientId;
-    private final ByteBuffer input = ByteBuffer.allocateDirect(MAX_RESPONSE_BYTES);
+    private final ByteBuffer input;
     private SocketChannel channel = SocketChannel.open();
     private int callId;
 
     WarmUpConnection(InetSocketAddress address, String user, byte[] clientId) throws IOException {
+        this(address, user, clientId, MAX_RESPONSE_BYTES);
+    }
+
+    WarmUpConnection(InetSocketAddress address, String user, byte[] clientId, int maxResponseBytes) throws IOException {
+        this.input = ByteBuffer.allocateDirect(maxResponseBytes);
         this.address = address;
         this.user = user;
         this.clientId = ByteString.copyFrom(clientId);

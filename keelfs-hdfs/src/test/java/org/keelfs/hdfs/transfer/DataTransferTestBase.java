@@ -1,0 +1,199 @@
+package org.keelfs.hdfs.transfer;
+
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage.PIPELINE_SETUP_CREATE;
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.SUCCESS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BaseHeaderProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.ClientOperationHeaderProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpReadBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
+import org.apache.hadoop.security.proto.SecurityProtos.TokenProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.core.token.BlockTokens;
+import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.ReplicaStore;
+import org.keelfs.storage.volume.DiskReplicaStore;
+import org.keelfs.storage.volume.VolumeFormatter;
+
+/** Three nodes with real sockets and disks, driven packet by packet. */
+abstract class DataTransferTestBase {
+    static final long BLOCK_ID = 11;
+    static final ChecksumFormat FORMAT = ChecksumFormat.DEFAULT;
+    static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+    static final ClusterSecret SECRET = new ClusterSecret("the secret of this cluster");
+    static final Configuration CONFIGURATION = Configuration.of(Map.of("cluster.id", "test"));
+
+    final byte[] contents = new byte[700_123];
+    final ProcessRuntime runtime = new ProcessRuntime("test", SECRET);
+    final BlockTokens tokens = new BlockTokens(SECRET, runtime, CONFIGURATION);
+    final List<DiskReplicaStore> stores = new ArrayList<>();
+    final List<DataTransferServer.Listener> listeners = new ArrayList<>();
+    final List<InetSocketAddress> addresses = new ArrayList<>();
+    final List<AutoCloseable> resources = new ArrayList<>(List.of(runtime));
+    byte[] token = tokens.issueWriteToken(BLOCK_ID, 5, 2);
+    volatile boolean readGateOpen = true;
+    DataTransferServer sharedServer;
+
+    @BeforeEach
+    void startNodes(@TempDir Path directory) throws IOException {
+        new SplittableRandom(1).nextBytes(contents);
+        sharedServer = closeLater(new DataTransferServer(CONFIGURATION));
+        for (int index = 0; index < 3; index++) {
+            List<Path> volumes = List.of(directory.resolve("node-" + index));
+            VolumeFormatter.format(runtime, CONFIGURATION, volumes);
+            DiskReplicaStore store = closeLater(DiskReplicaStore.open(runtime, CONFIGURATION, volumes));
+            await().pollDelay(Duration.ZERO)
+                    .until(() -> store.getVolumes().getFirst().state().isServing());
+            stores.add(store);
+            listeners.add(sharedServer.listen(
+                    new InetSocketAddress(LOOPBACK, 0), new ReplicaAccess(store, tokens, _ -> readGateOpen)));
+            addresses.add(listeners.getLast().getAddress());
+        }
+    }
+
+    @AfterEach
+    void closeResources() throws Exception {
+        for (AutoCloseable resource : resources.reversed()) {
+            resource.close();
+        }
+    }
+
+    /** Writes all of {@code contents} with stamp 1, sending every packet before it reads an ack. */
+    void writeBlock() throws IOException {
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2);
+        int[] boundaries = {0, 512, 65_536, 131_072, 600_064, contents.length, contents.length};
+        for (int index = 1; index < boundaries.length; index++) {
+            pipeline.sendBytes(pipeline.encodePacket(contents, boundaries[index - 1], boundaries[index]));
+        }
+        for (int sequenceNumber = 0; sequenceNumber < boundaries.length - 1; sequenceNumber++) {
+            assertThat(pipeline.readAck())
+                    .returns((long) sequenceNumber, ack -> ack.getSeqno())
+                    .returns(List.of(SUCCESS, SUCCESS, SUCCESS), ack -> ack.getReplyList());
+        }
+    }
+
+    byte[] readRange(int node, long stamp, int offset, int length) throws IOException {
+        WireClient client = connect(node);
+        assertThat(client.sendRequest(WireFormat.READ_BLOCK, createRead(stamp, offset, length))
+                        .getStatus())
+                .isEqualTo(SUCCESS);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (Packet packet = client.readPacket();
+                !packet.header().getLastPacketInBlock();
+                packet = client.readPacket()) {
+            assertThat(FORMAT.computeChecksums(packet.data())).isEqualTo(packet.checksums());
+            Channels.newChannel(bytes).write(packet.data());
+        }
+        return bytes.toByteArray();
+    }
+
+    WireClient openPipeline(BlockConstructionStage stage, long newStamp, int acknowledgedLength, int... nodes)
+            throws IOException {
+        List<InetSocketAddress> targets =
+                Arrays.stream(nodes).skip(1).mapToObj(addresses::get).toList();
+        WireClient client = connect(nodes[0]);
+        assertThat(client.sendRequest(
+                        WireFormat.WRITE_BLOCK, createWrite(stage, newStamp, acknowledgedLength, targets)))
+                .isEqualTo(WireFormat.SUCCESS);
+        return client;
+    }
+
+    OpWriteBlockProto createWrite(
+            BlockConstructionStage stage, long newStamp, int acknowledgedLength, List<InetSocketAddress> targets) {
+        return OpWriteBlockProto.newBuilder()
+                .setHeader(createHeader(1, 1 << 20))
+                .addAllTargets(
+                        targets.stream().map(DataTransferTestBase::describeNode).toList())
+                .setStage(stage)
+                .setPipelineSize(targets.size() + 1)
+                .setMinBytesRcvd(acknowledgedLength)
+                .setMaxBytesRcvd(contents.length)
+                .setLatestGenerationStamp(newStamp)
+                .setRequestedChecksum(WireFormat.encodeChecksumFormat(FORMAT))
+                .build();
+    }
+
+    OpReadBlockProto createRead(long stamp, int offset, int length) {
+        return OpReadBlockProto.newBuilder()
+                .setHeader(createHeader(stamp, 0))
+                .setOffset(offset)
+                .setLen(length)
+                .build();
+    }
+
+    ClientOperationHeaderProto createHeader(long stamp, long length) {
+        ExtendedBlockProto.Builder block = ExtendedBlockProto.newBuilder()
+                .setPoolId("test")
+                .setBlockId(BLOCK_ID)
+                .setGenerationStamp(stamp)
+                .setNumBytes(length);
+        TokenProto.Builder blockToken = TokenProto.newBuilder()
+                .setIdentifier(ByteString.copyFrom(token))
+                .setPassword(ByteString.EMPTY)
+                .setKind("")
+                .setService("");
+        return ClientOperationHeaderProto.newBuilder()
+                .setBaseHeader(BaseHeaderProto.newBuilder().setBlock(block).setToken(blockToken))
+                .setClientName("test")
+                .build();
+    }
+
+    static DatanodeInfoProto describeNode(InetSocketAddress address) {
+        return DatanodeInfoProto.newBuilder()
+                .setId(DatanodeIDProto.newBuilder()
+                        .setIpAddr(LOOPBACK.getHostAddress())
+                        .setHostName("localhost")
+                        .setDatanodeUuid("")
+                        .setXferPort(address.getPort())
+                        .setInfoPort(0)
+                        .setIpcPort(0))
+                .build();
+    }
+
+    /** Serves {@code store} as node 0. */
+    DataTransferServer.Listener replaceFirstNode(ReplicaStore store, Map<String, String> settings) throws IOException {
+        DataTransferServer.Listener listener = closeLater(new DataTransferServer(CONFIGURATION.with(settings)))
+                .listen(new InetSocketAddress(LOOPBACK, 0), new ReplicaAccess(store, tokens, _ -> true));
+        addresses.set(0, listener.getAddress());
+        return listener;
+    }
+
+    static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    }
+
+    WireClient connect(int node) throws IOException {
+        return closeLater(new WireClient(addresses.get(node)));
+    }
+
+    <T extends AutoCloseable> T closeLater(T resource) {
+        resources.add(resource);
+        return resource;
+    }
+}

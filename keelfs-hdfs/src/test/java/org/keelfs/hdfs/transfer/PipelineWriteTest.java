@@ -1,0 +1,101 @@
+package org.keelfs.hdfs.transfer;
+
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage.PIPELINE_SETUP_CREATE;
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage.PIPELINE_SETUP_STREAMING_RECOVERY;
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.ERROR_CHECKSUM;
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.ERROR_INVALID;
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.SUCCESS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.keelfs.storage.replica.ReplicaState;
+
+/** Pipelines without a failure, and their admission. */
+final class PipelineWriteTest extends DataTransferTestBase {
+    @Test
+    void finalizesOnEveryMemberBeforeLastAckAndReadsRanges() throws IOException {
+        writeBlock();
+
+        for (int node = 0; node < 3; node++) {
+            assertThat(stores.get(node).findReplica(BLOCK_ID).state()).isEqualTo(ReplicaState.FINALIZED);
+            assertThat(readRange(node, 1, 0, contents.length)).isEqualTo(contents);
+        }
+        assertThat(readRange(0, 1, 524_000, 1000)).isEqualTo(Arrays.copyOfRange(contents, 523_776, 525_312));
+    }
+
+    /** hdfs-native shuts down its sending side after the last packet. */
+    @RepeatedTest(5)
+    void acknowledgesLastPacketAfterClientHalfCloses() throws IOException {
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2);
+        pipeline.sendPacket(contents, 0, 65_536);
+        pipeline.sendBytes(pipeline.encodePacket(contents, 65_536, 65_536));
+        pipeline.shutdownOutput();
+
+        assertThat(pipeline.readAck().getReplyList()).containsExactly(SUCCESS, SUCCESS, SUCCESS);
+    }
+
+    @Test
+    void acceptsNextWriteOnConnectionFromPreviousMember() throws IOException {
+        WireClient previousMember = connect(1);
+        for (BlockConstructionStage stage :
+                List.of(PIPELINE_SETUP_CREATE, BlockConstructionStage.PIPELINE_SETUP_APPEND)) {
+            int start = stage == PIPELINE_SETUP_CREATE ? 0 : 512;
+            OpWriteBlockProto request = createWrite(stage, 2, start, addresses.subList(2, 3)).toBuilder()
+                    .setSource(describeNode(addresses.get(1)))
+                    .build();
+            assertThat(previousMember.sendRequest(WireFormat.WRITE_BLOCK, request))
+                    .isEqualTo(WireFormat.SUCCESS);
+            previousMember.sendPacket(contents, start, start + 512);
+            assertThat(previousMember
+                            .sendPacket(contents, start + 512, start + 512)
+                            .getReplyList())
+                    .containsExactly(SUCCESS, SUCCESS);
+        }
+
+        assertThat(readRange(2, 2, 0, 1024)).isEqualTo(Arrays.copyOf(contents, 1024));
+    }
+
+    @Test
+    void writerBeyondConnectionLimitWaitsForItsTurn() throws Exception {
+        DataTransferServer.Listener listener = replaceFirstNode(
+                stores.getFirst(),
+                Map.of(TransferSettings.MAX_CONNECTIONS.name(), "1", TransferSettings.PIPELINE_TIMEOUT.name(), "1m"));
+        WireClient firstWriter = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1);
+        firstWriter.sendPacket(contents, 0, 512);
+        firstWriter.sendPacket(contents, 512, 512);
+        FutureTask<WireClient> secondWriter =
+                new FutureTask<>(() -> openPipeline(BlockConstructionStage.PIPELINE_SETUP_APPEND, 2, 512, 0, 1));
+        Thread.ofPlatform().start(secondWriter);
+        await().during(Duration.ofMillis(300)).until(() -> !secondWriter.isDone());
+        assertThat(listener.describeDataPath().getSaturated()).isTrue();
+
+        firstWriter.close();
+
+        assertThat(secondWriter.get().sendPacket(contents, 512, 700).getReplyList())
+                .containsExactly(SUCCESS, SUCCESS);
+    }
+
+    @Test
+    void refusesDamagedAndOversizedPackets() throws IOException {
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1);
+        byte[] packet = pipeline.encodePacket(contents, 0, 700);
+        packet[packet.length - 1] ^= 1;
+        pipeline.sendBytes(packet);
+        assertThat(pipeline.readAck().getReplyList()).contains(ERROR_CHECKSUM);
+
+        pipeline = openPipeline(PIPELINE_SETUP_STREAMING_RECOVERY, 2, 0, 0, 1);
+        pipeline.sendBytes(HexFormat.of().parseHex("7fffffff0019"));
+        assertThat(pipeline.readAck().getReplyList()).containsExactly(ERROR_INVALID);
+    }
+}
