@@ -29,6 +29,7 @@ import org.keelfs.hdfs.router.RouterSpec;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.rpc.RpcSettings;
+import org.keelfs.hdfs.transfer.FirstMemberSelector;
 import org.keelfs.metadata.admin.ClusterAdminService;
 import org.keelfs.metadata.block.ReportWarmUp;
 import org.keelfs.metadata.checkpoint.CheckpointWarmUp;
@@ -84,7 +85,9 @@ public final class MetadataServerCommand extends NodeCommand {
         List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
                 configuration,
                 AuditedClientService.addAuditLog(
-                        server.getClientService(), configuration, NodeSettings.getDirectory(configuration, name)),
+                        new FirstMemberSelector(server.getClientService()),
+                        configuration,
+                        NodeSettings.getDirectory(configuration, name)),
                 server.getAdminService(),
                 new ClusterAdminService(
                         runtime,

@@ -1,0 +1,148 @@
+package org.keelfs.hdfs.transfer;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.keelfs.metadata.api.AppendResult;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.api.Reply;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts each pipeline of hdfs-native with a member that has just answered a probe. That client recovers from any failure of
+ * a later member, but fails its write if the first one does not answer the setup, and heartbeats show a failure only after a
+ * second or more. Only the order in the reply changes. See journal/0540-rust-clients-and-failing-storage-nodes.md. Thread-safe.
+ */
+public final class FirstMemberSelector implements ClientService {
+    private static final Logger LOG = LoggerFactory.getLogger(FirstMemberSelector.class);
+    private static final String RUST_CLIENT_NAME_PREFIX = "hdfs_native_client-";
+
+    /** A wrong timeout costs only this delay and the locality of the first hop. */
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(200);
+
+    private final ClientService delegate;
+    private final int probeTimeoutMillis;
+    private final Map<NodeLocation, CompletableFuture<Boolean>> runningProbes = new ConcurrentHashMap<>();
+
+    public FirstMemberSelector(ClientService delegate) {
+        this(delegate, PROBE_TIMEOUT);
+    }
+
+    FirstMemberSelector(ClientService delegate, Duration probeTimeout) {
+        this.delegate = delegate;
+        this.probeTimeoutMillis = Math.toIntExact(probeTimeout.toMillis());
+    }
+
+    @Override
+    public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+        delegate.submit(context, request, startsRustPipeline(request) ? new ReorderedReply<>(reply) : reply);
+    }
+
+    private static boolean startsRustPipeline(ClientRequest<?> request) {
+        return (request instanceof ClientRequest.AddBlock addition
+                        && addition.clientName().startsWith(RUST_CLIENT_NAME_PREFIX))
+                || (request instanceof ClientRequest.Append append
+                        && append.clientName().startsWith(RUST_CLIENT_NAME_PREFIX));
+    }
+
+    /** Rotates the pipeline to the first member from {@code index} on that answers. Without one, it is unchanged. */
+    private CompletableFuture<LocatedBlock> rotatePipeline(LocatedBlock block, int index) {
+        if (block.nodes().size() < 2 || index == block.nodes().size()) {
+            return CompletableFuture.completedFuture(block);
+        }
+        return probeNode(block.nodes().get(index)).thenCompose(answered -> {
+            if (!answered) {
+                return rotatePipeline(block, index + 1);
+            }
+            List<NodeLocation> members = new ArrayList<>(block.nodes());
+            Collections.rotate(members, -index);
+            return CompletableFuture.completedFuture(
+                    new LocatedBlock(block.block(), block.offset(), members, block.tokenSource()));
+        });
+    }
+
+    /** Concurrent calls share a probe, which bounds the sockets and threads at one for each node (I14). */
+    private CompletableFuture<Boolean> probeNode(NodeLocation node) {
+        CompletableFuture<Boolean> probe = new CompletableFuture<>();
+        CompletableFuture<Boolean> runningProbe = runningProbes.putIfAbsent(node, probe);
+        if (runningProbe != null) {
+            return runningProbe;
+        }
+        Thread.startVirtualThread(() -> {
+            boolean answered = sendProbe(node);
+            runningProbes.remove(node, probe);
+            probe.complete(answered);
+        });
+        // The socket's timeouts do not cover the resolution of a host name.
+        return probe.completeOnTimeout(false, probeTimeoutMillis, TimeUnit.MILLISECONDS);
+    }
+
+    private boolean sendProbe(NodeLocation node) {
+        try (Socket socket = new Socket()) {
+            // A reset leaves no port in TIME_WAIT.
+            socket.setSoLinger(true, 0);
+            socket.setSoTimeout(probeTimeoutMillis);
+            socket.connect(new InetSocketAddress(node.host(), node.transferPort()), probeTimeoutMillis);
+            socket.getOutputStream().write(WireFormat.encodeProbe().array());
+            return socket.getInputStream().read() >= 0;
+        } catch (IOException e) {
+            LOG.debug("{} does not answer a probe: {}", node.name(), e.toString());
+            return false;
+        }
+    }
+
+    private final class ReorderedReply<R> implements Reply<R> {
+        private final Reply<R> reply;
+
+        ReorderedReply(Reply<R> reply) {
+            this.reply = reply;
+        }
+
+        @Override
+        @SuppressWarnings("unchecked") // Each case keeps the class of the result.
+        public void succeed(R result) {
+            CompletableFuture<?> reordered = switch (result) {
+                case LocatedBlock block -> rotatePipeline(block, 0);
+                case AppendResult(LocatedBlock lastBlock, var status)
+                when lastBlock != null ->
+                    rotatePipeline(lastBlock, 0).thenApply(block -> new AppendResult(block, status));
+                default -> CompletableFuture.completedFuture(result);
+            };
+            var _ = reordered.thenAccept(value -> reply.succeed((R) value));
+        }
+
+        @Override
+        public void fail(ClientException error) {
+            reply.fail(error);
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return reply.isAbandoned();
+        }
+
+        @Override
+        public boolean isBackpressured() {
+            return reply.isBackpressured();
+        }
+
+        @Override
+        public void runWhenWritable(Runnable task) {
+            reply.runWhenWritable(task);
+        }
+    }
+}
