@@ -61,6 +61,14 @@ public final class OutageCommand extends BenchCommand {
                 defaultValue = "/",
                 description = "Where they create a directory for their files, which stay. Default: ${DEFAULT-VALUE}.")
         private String directory;
+
+        @Option(
+                names = "--ingest-writers",
+                paramLabel = "N",
+                defaultValue = "0",
+                description =
+                        "Adds Hadoop clients with that configuration, which write 128 MiB files back to back. Default: ${DEFAULT-VALUE}.")
+        private int ingestWriterCount;
     }
 
     @Option(
@@ -121,6 +129,9 @@ public final class OutageCommand extends BenchCommand {
                                     spec.period(),
                                     timeout,
                                     loadOptions.getInterval()));
+        }
+        if (existingCluster != null && existingCluster.ingestWriterCount < 0) {
+            throw new ConfigurationException("--ingest-writers must be >= 0, got " + existingCluster.ingestWriterCount);
         }
         if (usesClientRouter && (existingCluster != null || options.getSystem() == RunOptions.SystemKind.HDFS)) {
             throw new ConfigurationException("--client-router cannot be combined with --cluster-conf or --system hdfs");
@@ -250,15 +261,37 @@ public final class OutageCommand extends BenchCommand {
                 cluster.directory,
                 runDirectory)) {
             warmUpClients(probeClients, spec, results);
-            ProbeGroup probes = probeClients.startProbes(spec, timeout);
-            probes.startMeasuring(loadOptions.getInterval());
-            Instant start = Instant.now();
-            Progress.print("measuring from Unix time " + start.getEpochSecond());
-            LoadOptions.sleep(cluster.duration);
-            probes.finishMeasuring()
-                    .forEach((index, observations) -> matrix.addWindow(
-                            start.plus(loadOptions.getInterval().multipliedBy(index)), observations));
-            probeClients.verifyOutputs(results);
+            try (BulkIngest ingest = new BulkIngest(settings, cluster.directory, cluster.ingestWriterCount)) {
+                measureWindows(cluster, probeClients.startProbes(spec, timeout), ingest, matrix, results);
+                probeClients.verifyOutputs(results);
+                ingest.verifyOutputs(results);
+            }
         }
+    }
+
+    private void measureWindows(
+            ExistingCluster cluster, ProbeGroup probes, BulkIngest ingest, OutageMatrix matrix, Results results) {
+        Duration interval = loadOptions.getInterval();
+        probes.startMeasuring(interval);
+        ingest.startMeasuring(interval);
+        Instant start = Instant.now();
+        Progress.print("measuring from Unix time " + start.getEpochSecond());
+        LoadOptions.sleep(cluster.duration);
+        ingest.requestStop();
+        Map<Long, Map<ClientKind, Observation>> probeWindows = probes.finishMeasuring();
+        Map<Long, BulkIngest.Window> ingestWindows = ingest.finishMeasuring(timeout);
+        ingestWindows
+                .values()
+                .forEach(window -> results.addViolations(window.failureCount(), "ingest: " + window.problem()));
+        Stream.concat(probeWindows.keySet().stream(), ingestWindows.keySet().stream())
+                .filter(index -> index >= 0)
+                .distinct()
+                .sorted()
+                .forEach(index -> matrix.addWindow(
+                        start.plus(interval.multipliedBy(index)),
+                        probeWindows.getOrDefault(index, Map.of()),
+                        cluster.ingestWriterCount == 0
+                                ? Map.of()
+                                : Map.of("ingest", ingestWindows.getOrDefault(index, BulkIngest.Window.EMPTY))));
     }
 }

@@ -62,11 +62,11 @@ final class OutageMatrix {
     }
 
     /** Adds a row for an interval with unknown faults. */
-    void addWindow(Instant start, Map<ClientKind, Observation> observations) {
+    void addWindow(Instant start, Map<ClientKind, Observation> observations, Map<String, Object> details) {
         addRow(
                 Long.toString(start.getEpochSecond()),
                 observations,
-                Map.of(),
+                details,
                 _ -> Optional.of(new Target(Double.POSITIVE_INFINITY)));
     }
 
