@@ -12,7 +12,7 @@ import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.supervision.StorageSupervisor;
 import org.keelfs.metadata.supervision.StorageSupervisor.StorageProcess;
 
-/** Runs the {@link StorageSupervisor} on a thread of its own while the server is active and out of safe mode. */
+/** Runs the {@link StorageSupervisor} on a thread of its own. It kills only while the server is active and out of safe mode. */
 public record StorageSupervision(MetadataServer server, EventLoop loop, StorageSupervisor supervisor) {
     /** Thread-safe. */
     public static void start(MetadataServer server, ProcessControl control) {
@@ -29,12 +29,13 @@ public record StorageSupervision(MetadataServer server, EventLoop loop, StorageS
             ServerInstance instance = server.getInstance();
             MetadataState state = instance.getState();
             Liveness liveness = instance.getLiveness();
-            boolean serving = instance.isActive()
-                    && instance.hasQuorum()
-                    && !state.safeMode().isOn();
+            boolean observing = !state.safeMode().isOn();
+            boolean serving = observing && instance.isActive() && instance.hasQuorum();
             loop.execute(() -> {
                 supervisor.checkProcesses(
-                        serving ? listProcesses(state.roster(), liveness) : List.of(), state.blocks()::streamPipelines);
+                        observing ? listProcesses(state.roster(), liveness) : List.of(),
+                        state.blocks()::streamPipelines,
+                        serving);
                 scheduleCheck();
             });
         });

@@ -30,6 +30,9 @@ public final class StorageSupervisor {
     public static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
     static final Duration PROBE_TIMEOUT = Duration.ofMillis(1200);
+    /** How long after a probe's start a standby keeps its result, for a failover just before the active's kill. */
+    static final Duration MAX_PROBE_AGE = PROBE_TIMEOUT.plusSeconds(1);
+
     static final Duration RATE_WINDOW = Duration.ofMinutes(1);
     static final int MAX_KILLS_PER_WINDOW = 3;
     /** If a larger share of the nodes is overdue, and more than one, they probably have a common cause. */
@@ -40,6 +43,7 @@ public final class StorageSupervisor {
     private static final class Observation {
         final StorageProcess process;
         int silentCheckCount;
+        long probeCheckNumber;
 
         @Nullable
         CompletableFuture<Boolean> probe;
@@ -60,8 +64,13 @@ public final class StorageSupervisor {
         overdueCheckCount = heartbeatInterval.dividedBy(CHECK_INTERVAL) + 2;
     }
 
-    /** {@code pipelines} returns the node indexes of each open block's members. */
-    public void checkProcesses(List<StorageProcess> processes, Supplier<Stream<int[]>> pipelines) {
+    /**
+     * Observes and probes the processes, and kills those that hang.
+     *
+     * @param pipelines returns the node indexes of each open block's members
+     * @param mayKill false on a standby, which only observes, so that a failover does not restart the detection
+     */
+    public void checkProcesses(List<StorageProcess> processes, Supplier<Stream<int[]>> pipelines, boolean mayKill) {
         checkNumber++;
         killCheckNumbers.removeIf(number -> checkNumber - number >= RATE_WINDOW.dividedBy(CHECK_INTERVAL));
         List<Observation> overdue = observeHeartbeats(processes);
@@ -73,6 +82,12 @@ public final class StorageSupervisor {
             StorageProcess process = observation.process;
             if (observation.probe == null) {
                 observation.probe = control.probeForHang(process.address(), PROBE_TIMEOUT);
+                observation.probeCheckNumber = checkNumber;
+            } else if (!mayKill) {
+                if (observation.probe.isDone()
+                        && checkNumber - observation.probeCheckNumber >= MAX_PROBE_AGE.dividedBy(CHECK_INTERVAL)) {
+                    observation.probe = null;
+                }
             } else if (observation.probe.isDone()) {
                 if (observation.probe.join()
                         && killCheckNumbers.size() < MAX_KILLS_PER_WINDOW

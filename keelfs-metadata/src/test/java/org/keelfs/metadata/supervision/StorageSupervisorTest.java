@@ -20,6 +20,7 @@ class StorageSupervisorTest implements ProcessControl {
     private final List<int[]> pipelines = new ArrayList<>();
     private final List<Integer> killedNodes = new ArrayList<>();
     private boolean probeFindsHang = true;
+    private boolean active = true;
 
     @Test
     void killsHungMemberOnceButNotBeforeItsHeartbeatIsOverdue() {
@@ -31,6 +32,33 @@ class StorageSupervisorTest implements ProcessControl {
         runChecks(Duration.ofSeconds(30));
 
         assertThat(killedNodes).containsExactly(4);
+    }
+
+    @Test
+    void standbyKillsNothingButTakesOverWithItsObservations() {
+        active = false;
+        silentNodes.add(4);
+
+        runChecks(Duration.ofSeconds(2));
+        assertThat(killedNodes).isEmpty();
+        active = true;
+        runChecks(StorageSupervisor.CHECK_INTERVAL);
+
+        assertThat(killedNodes).containsExactly(4);
+    }
+
+    @Test
+    void newActiveIgnoresAnOutdatedProbe() {
+        active = false;
+        silentNodes.add(4);
+        runChecks(Duration.ofSeconds(2));
+
+        probeFindsHang = false;
+        runChecks(StorageSupervisor.MAX_PROBE_AGE);
+        active = true;
+        runChecks(Duration.ofSeconds(30));
+
+        assertThat(killedNodes).isEmpty();
     }
 
     @Test
@@ -97,7 +125,7 @@ class StorageSupervisorTest implements ProcessControl {
                 processes.add(new StorageProcess(
                         index, "storage-" + index, new NodeAddress("host", 1000), index, heartbeatSequences[index]));
             }
-            supervisor.checkProcesses(processes, pipelines::stream);
+            supervisor.checkProcesses(processes, pipelines::stream, active);
         }
     }
 }
