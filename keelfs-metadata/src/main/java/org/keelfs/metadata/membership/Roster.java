@@ -120,6 +120,11 @@ public final class Roster implements DurableState {
         return false;
     }
 
+    /** Returns whether the loss of each of the node's volumes outside {@code volumeIds} is journaled. */
+    public boolean areOtherVolumesLost(int nodeIndex, List<String> volumeIds) {
+        return !hasVolume(getNode(nodeIndex), volume -> !volume.isLost() && !volumeIds.contains(volume.id()));
+    }
+
     public @Nullable RosterVolume findVolume(RosterNode node, String volumeId) {
         return streamVolumes(node)
                 .filter(volume -> volume.id().equals(volumeId))

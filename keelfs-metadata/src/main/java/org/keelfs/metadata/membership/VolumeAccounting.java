@@ -93,12 +93,6 @@ public final class VolumeAccounting {
         return !refreshUnaccountedNodes().get(nodeIndex);
     }
 
-    /** Returns whether every volume of the node is reporting or declared lost, so that none is merely absent. */
-    public boolean isNodeReporting(int nodeIndex) {
-        return !roster.hasVolume(
-                roster.getNode(nodeIndex), volume -> !streamingVolumes.get(volume.index()) && !volume.isLost());
-    }
-
     public boolean hasUnaccountedVolume() {
         return !refreshUnaccountedNodes().isEmpty();
     }

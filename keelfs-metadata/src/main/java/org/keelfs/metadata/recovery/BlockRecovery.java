@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.metadata.block.ClassifiedReplica;
+import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
 
@@ -18,18 +19,17 @@ import org.keelfs.metadata.placement.BlockPlacement;
 public final class BlockRecovery implements AutoCloseable {
     private final EventLoop applyLoop;
     private final OrderSender orderSender;
-    private final MemberStates memberStates;
+    private final Roster roster;
     private final BlockPlacement placement;
     private final Long2ObjectMap<RecoveryAttempt> attemptsByBlockId = new Long2ObjectOpenHashMap<>();
     private final LongSet failedBlockIds = new LongOpenHashSet();
     private final LongSet trustedBlockIds = new LongOpenHashSet();
 
-    public BlockRecovery(
-            EventLoop applyLoop, OrderSender orderSender, MemberStates memberStates, BlockPlacement placement) {
+    public BlockRecovery(EventLoop applyLoop, OrderSender orderSender, Roster roster, BlockPlacement placement) {
         this.placement = placement;
         this.applyLoop = applyLoop;
         this.orderSender = orderSender;
-        this.memberStates = memberStates;
+        this.roster = roster;
     }
 
     /**
@@ -43,7 +43,7 @@ public final class BlockRecovery implements AutoCloseable {
         RecoveryAttempt attempt = new RecoveryAttempt(
                 applyLoop,
                 orderSender,
-                memberStates,
+                roster,
                 placement,
                 request,
                 reportedReplicas,

@@ -19,6 +19,7 @@ import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.metadata.block.ClassifiedReplica;
+import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
@@ -42,7 +43,7 @@ final class RecoveryAttempt {
 
     private final EventLoop applyLoop;
     private final OrderSender orderSender;
-    private final MemberStates memberStates;
+    private final Roster roster;
     private final BlockPlacement placement;
     private final RecoveryRequest request;
     private final List<ClassifiedReplica> reportedReplicas;
@@ -56,7 +57,7 @@ final class RecoveryAttempt {
     RecoveryAttempt(
             EventLoop applyLoop,
             OrderSender orderSender,
-            MemberStates memberStates,
+            Roster roster,
             BlockPlacement placement,
             RecoveryRequest request,
             List<ClassifiedReplica> reportedReplicas,
@@ -64,7 +65,7 @@ final class RecoveryAttempt {
             Consumer<RecoveryOutcome> callback) {
         this.applyLoop = applyLoop;
         this.orderSender = orderSender;
-        this.memberStates = memberStates;
+        this.roster = roster;
         this.placement = placement;
         this.request = request;
         this.reportedReplicas = reportedReplicas;
@@ -102,11 +103,9 @@ final class RecoveryAttempt {
         for (Member member : members) {
             if (fencing && !member.orderOutstanding && !member.hasResponded()) {
                 member.orderOutstanding = true;
-                boolean accountedFor = memberStates.isAccountedFor().test(member.nodeIndex);
                 orderSender.sendOrder(member.nodeIndex, Order.newBuilder().setFence(fence), result -> {
                     member.orderOutstanding = false;
                     member.result = result;
-                    member.accountedForBeforeResult = accountedFor;
                     if (fencing && members.stream().noneMatch(other -> other.orderOutstanding)) {
                         decideIfPossible();
                     }
@@ -175,9 +174,8 @@ final class RecoveryAttempt {
 
     private boolean isReplicaLost(Member member) {
         boolean volumeIsLost = member.result.getOutcome() == Outcome.OUTCOME_VOLUME_UNAVAILABLE
-                && member.accountedForBeforeResult
-                && memberStates.isAccountedFor().test(member.nodeIndex);
-        return volumeIsLost || memberStates.isLost().test(member.nodeIndex);
+                && roster.areOtherVolumesLost(member.nodeIndex, member.result.getSearchedVolumeIdsList());
+        return volumeIsLost || roster.isLost(member.nodeIndex);
     }
 
     private void finalizeReplicas(Stream<Member> longest, long length) {
@@ -254,9 +252,6 @@ final class RecoveryAttempt {
         final int nodeIndex;
         OrderResult result = OrderResult.getDefaultInstance();
         boolean orderOutstanding;
-
-        /** If false, a volume that {@code result} calls unavailable may have been accounted for by returning. */
-        boolean accountedForBeforeResult;
 
         Member(int nodeIndex) {
             this.nodeIndex = nodeIndex;

@@ -46,7 +46,8 @@ final class PendingReplicaAuditor {
             outstandingCount--;
             boolean lacksReplica = switch (result.getOutcome()) {
                 case OUTCOME_NOT_FOUND, OUTCOME_MISMATCH -> true;
-                case OUTCOME_VOLUME_UNAVAILABLE -> cluster.accounting().isNodeReporting(nodeIndex);
+                case OUTCOME_VOLUME_UNAVAILABLE ->
+                    cluster.roster().areOtherVolumesLost(nodeIndex, result.getSearchedVolumeIdsList());
                 default -> false;
             };
             if (lacksReplica && cluster.isCurrent(version)) {

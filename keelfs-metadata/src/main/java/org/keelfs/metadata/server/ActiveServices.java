@@ -19,7 +19,6 @@ import org.keelfs.metadata.order.OrderDispatcher;
 import org.keelfs.metadata.placement.BlockPlacement;
 import org.keelfs.metadata.placement.SpaceReservations;
 import org.keelfs.metadata.recovery.BlockRecovery;
-import org.keelfs.metadata.recovery.MemberStates;
 import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.ReplicaVerifier;
 import org.keelfs.metadata.replication.ClusterView;
@@ -86,8 +85,7 @@ public final class ActiveServices implements AutoCloseable {
                 standing.getNodeHealth(),
                 new SpaceReservations(
                         runtime.getClock(), state.blocks(), state.namespace().getInodes()::getBlockSize));
-        recovery = new BlockRecovery(
-                applyLoop, orders, new MemberStates(state.roster()::isLost, accounting::isNodeReporting), placement);
+        recovery = new BlockRecovery(applyLoop, orders, state.roster(), placement);
         ClusterView view = standing.getClusterView();
         repair = new RepairManager(
                 view,

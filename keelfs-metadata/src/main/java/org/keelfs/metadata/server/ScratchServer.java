@@ -34,7 +34,6 @@ import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.NodeRegistration;
 import org.keelfs.metadata.proto.RosterEdit;
 import org.keelfs.metadata.recovery.BlockRecovery;
-import org.keelfs.metadata.recovery.MemberStates;
 import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.ReplicaVerifier;
 import org.keelfs.metadata.safemode.SafeModeSettings;
@@ -110,7 +109,6 @@ public final class ScratchServer implements AutoCloseable {
                 new SpaceReservations(
                         runtime.getClock(), state.blocks(), state.namespace().getInodes()::getBlockSize));
         OrderSender orders = new DiscardingOrderSender();
-        MemberStates members = new MemberStates(state.roster()::isLost, accounting::isNodeAccounted);
         LiveStorageCluster cluster = new LiveStorageCluster(
                 state.roster(),
                 liveness,
@@ -119,7 +117,7 @@ public final class ScratchServer implements AutoCloseable {
                 state.locations(),
                 placement,
                 health,
-                new BlockRecovery(loop, orders, members, placement),
+                new BlockRecovery(loop, orders, state.roster(), placement),
                 new PrefixCopier(orders),
                 new ReplicaVerifier(orders));
         ClusterSecret secret = new ClusterSecret(

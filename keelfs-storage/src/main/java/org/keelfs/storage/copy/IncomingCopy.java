@@ -175,7 +175,7 @@ final class IncomingCopy {
         }
         VolumeStatus volume = store.getVolumes().stream()
                 .filter(status -> status.state() == VolumeState.HEALTHY
-                        && Long.toHexString(status.volumeId()).equals(targetVolumeId))
+                        && status.formatId().equals(targetVolumeId))
                 .findAny()
                 .orElseThrow(() -> new IOException("volume " + targetVolumeId + " is full or out of service"));
         return store.createCopyOnVolume(

@@ -29,6 +29,7 @@ import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.TrashedReplica;
+import org.keelfs.storage.replica.VolumeStatus;
 import org.keelfs.storage.scrub.ThrottledVerifier;
 
 /** Executes admitted orders on worker threads. Every method and callback runs on the control loop. */
@@ -206,13 +207,28 @@ public final class OrderExecutor {
 
     private void runTask(Executor workers, StoreTask task, Consumer<OrderResult> callback) {
         workers.execute(() -> {
+            List<VolumeStatus> volumesBefore = store.getVolumes();
             try {
                 OrderResult result = task.run();
                 loop.execute(() -> callback.accept(result));
             } catch (IOException e) {
-                loop.execute(() -> callback.accept(describeFailure(e)));
+                OrderResult.Builder result = describeFailure(e).toBuilder();
+                if (result.getOutcome() == Outcome.OUTCOME_VOLUME_UNAVAILABLE) {
+                    result.addAllSearchedVolumeIds(listSearchedVolumes(volumesBefore));
+                }
+                loop.execute(() -> callback.accept(result.build()));
             }
         });
+    }
+
+    /** If every volume served before and after the task, any of them may have caused the refusal, so none is listed. */
+    private List<String> listSearchedVolumes(List<VolumeStatus> volumesBefore) {
+        List<String> servingIds = store.getVolumes().stream()
+                .filter(volume -> volume.state().isServing()
+                        && volumesBefore.get(volume.volumeIndex()).state().isServing())
+                .map(VolumeStatus::formatId)
+                .toList();
+        return servingIds.size() < volumesBefore.size() ? servingIds : List.of();
     }
 
     private static OrderResult describeFailure(IOException failure) {

@@ -19,6 +19,11 @@ public record VolumeStatus(
         long availableBytes,
         int replicaCount,
         String problem) {
+    /** Returns {@code volumeId} as the protocols and the roster have it. */
+    public String formatId() {
+        return Long.toHexString(volumeId);
+    }
+
     /** Returns whether the volume is in service, but a recent disk operation took unusually long. */
     public boolean slow() {
         return state.isServing() && !problem.isEmpty();

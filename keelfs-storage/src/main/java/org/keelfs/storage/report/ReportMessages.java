@@ -17,10 +17,6 @@ final class ReportMessages {
 
     private ReportMessages() {}
 
-    static String formatVolumeId(VolumeStatus volume) {
-        return Long.toHexString(volume.volumeId());
-    }
-
     static ReplicaStatus toStatus(ReplicaState state) {
         return switch (state) {
             case OPEN -> ReplicaStatus.REPLICA_STATUS_UNFINALIZED;
@@ -48,7 +44,7 @@ final class ReportMessages {
             case MISSING, FAILED -> VolumeHealth.VOLUME_HEALTH_FAILED;
         };
         return org.keelfs.core.report.proto.VolumeStatus.newBuilder()
-                .setVolumeId(formatVolumeId(volume))
+                .setVolumeId(volume.formatId())
                 .setHealth(health)
                 .setSlow(volume.slow())
                 .setProblem(

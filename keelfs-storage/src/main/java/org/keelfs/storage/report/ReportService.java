@@ -117,8 +117,8 @@ public final class ReportService {
             throw context.runtime()
                     .halt("replica change " + change.changeNumber() + " follows change " + changeLog.getLastSequence());
         }
-        changeLog.append(
-                ReportMessages.toMessage(change, ReportMessages.formatVolumeId(volumes.get(change.volumeIndex()))));
+        changeLog.append(ReportMessages.toMessage(
+                change, volumes.get(change.volumeIndex()).formatId()));
     }
 
     /** Thread-safe. */

@@ -73,7 +73,7 @@ final class ReportStream {
         for (VolumeStatus volume : volumes) {
             boolean isKnown = resumes
                     && volume.state().isServing()
-                    && welcome.getCompleteVolumeIdsList().contains(ReportMessages.formatVolumeId(volume))
+                    && welcome.getCompleteVolumeIdsList().contains(volume.formatId())
                     && !changeLog.hasGap(volume.volumeIndex())
                     && context.readGate().isValidated(volume.volumeIndex());
             if (!isKnown) {
@@ -265,11 +265,11 @@ final class ReportStream {
 
     private Optional<VolumeStatus> findVolume(String volumeId) {
         return volumes.stream()
-                .filter(volume -> ReportMessages.formatVolumeId(volume).equals(volumeId))
+                .filter(volume -> volume.formatId().equals(volumeId))
                 .findFirst();
     }
 
     private String getVolumeId(int volumeIndex) {
-        return ReportMessages.formatVolumeId(volumes.get(volumeIndex));
+        return volumes.get(volumeIndex).formatId();
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Empty;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaWriter;
@@ -321,6 +323,53 @@ class BlockRecoveryTest {
                 .blockId();
         assertThat(cluster.findHolders(newBlockId)).containsExactlyInAnyOrderElementsOf(file.members());
         cluster.assertOrderCounts(0, 3);
+    }
+
+    @Test
+    void waitsForTheLongestReplicaWhileItsVolumeIsTimedOut() throws IOException {
+        SimulatedDisk disk = keepOnlyFirstReplicaComplete();
+        SimulatedCluster.VOLUMES.forEach(volume -> disk.hangOperations(volume, 1));
+        startRecovery();
+        cluster.runSeconds(10);
+        assertThat(isClosed()).isFalse();
+
+        disk.clearFaults();
+        cluster.runSeconds(60);
+
+        assertClosedWithLength(1400);
+    }
+
+    /** The node's volumes keep reporting, so only its answer to the fence tells that the replica may return. */
+    @Test
+    void waitsForTheLongestReplicaWhileItsFileHasDisappeared() throws IOException {
+        SimulatedDisk disk = keepOnlyFirstReplicaComplete();
+        cluster.getStorageNode(0).crash();
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(2);
+        Path replicaFile = disk.findFiles(SimulatedCluster.DATA_DIRECTORY).stream()
+                .filter(path -> path.getFileName().toString().startsWith(blockId + "_"))
+                .findFirst()
+                .orElseThrow();
+        Path hiddenFile = replicaFile.resolveSibling("hidden");
+        cluster.getStorageNode(0).getRuntime().getDisk().rename(replicaFile, hiddenFile);
+        startRecovery();
+        cluster.runSeconds(5);
+        assertThat(isClosed()).isFalse();
+
+        cluster.getStorageNode(0).getRuntime().getDisk().rename(hiddenFile, replicaFile);
+        cluster.runSeconds(60);
+
+        assertClosedWithLength(1400);
+    }
+
+    /** Leaves 1,400 bytes on storage node 0, and 700 on the restarted others. Returns the disk of node 0. */
+    private SimulatedDisk keepOnlyFirstReplicaComplete() throws IOException {
+        writeReplicas(1400, 700, 700);
+        cluster.getStorageNode(1).crash();
+        cluster.getStorageNode(2).crash();
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(2);
+        return cluster.getStorageNode(0).getDisk();
     }
 
     /** Writes open replicas on storage nodes 0, 1 and 2. */
