@@ -119,6 +119,7 @@ final class RepairQueue implements AutoCloseable {
             return;
         }
         NodeCounts counts = nodeCounter.countNodes();
+        boolean mayDrain = counts.unaccountedNodeCount() == 0 && barrier.haveAllNodesAnswered();
         SliceBudget budget = new SliceBudget(cluster);
         int handledCount = 0;
         int totalBusyCount = 0;
@@ -129,7 +130,7 @@ final class RepairQueue implements AutoCloseable {
             int busyCount = 0;
             for (; unvisitedCount > 0 && busyCount < MAX_BUSY_BLOCK_COUNT && budget.tryTakeBlock(); unvisitedCount--) {
                 int slot = slots.poll(cluster.blocks().getSlotCount());
-                if (slot >= 0 && startWork(cluster.blocks().getBlockIdAt(slot), counts) == Attempt.BUSY) {
+                if (slot >= 0 && startWork(cluster.blocks().getBlockIdAt(slot), counts, mayDrain) == Attempt.BUSY) {
                     slots.add(slot);
                     busyCount++;
                     totalBusyCount++;
@@ -149,8 +150,8 @@ final class RepairQueue implements AutoCloseable {
         }
     }
 
-    private Attempt startWork(long blockId, NodeCounts counts) {
-        // In this order, a incremental report that arrives in between is counted twice rather than not at all.
+    private Attempt startWork(long blockId, NodeCounts counts, boolean mayDrain) {
+        // In this order, an incremental report that arrives in between is counted twice rather than not at all.
         IntList expectedNodes = copies.getTargetNodes(blockId);
         expectedNodes.addAll(IntList.of(evidence.getAwaitedNodes(blockId)));
         if (!assessment.assessBlock(blockId)) {
@@ -158,6 +159,10 @@ final class RepairQueue implements AutoCloseable {
         }
         int unorderedCount = assessment.getDeficit(counts) - expectedNodes.size();
         if (unorderedCount > 0 && assessment.getReplicaCount() > 0) {
+            if (!mayDrain && assessment.getReplicaCount() >= assessment.getTarget()) {
+                // No replica is lost, and an unheard node may hold another. The next scan queues the block again.
+                return Attempt.IMPOSSIBLE;
+            }
             Attempt attempt = copies.startCopy(assessment, expectedNodes, false);
             if (attempt == Attempt.STARTED && unorderedCount > 1) {
                 addBlock(

@@ -17,6 +17,7 @@ public final class ReportBarrier {
     private final long deadlineNanos;
     private boolean requested;
     private boolean passed;
+    private boolean allNodesAnswered;
 
     /** Create it at the promotion. {@code requester} asks every node for the barrier of an epoch. */
     public ReportBarrier(ClusterView cluster, long epoch, LongConsumer requester) {
@@ -31,15 +32,20 @@ public final class ReportBarrier {
      * repair sends no message.
      */
     boolean tryPass() {
-        passed = passed
-                || cluster.nowNanos() - deadlineNanos >= 0
-                || cluster.roster().getNodes().stream()
-                        .noneMatch(node -> cluster.accounting().isBehindBarrier(node, epoch));
-        if (!passed && !requested) {
+        passed = passed || cluster.nowNanos() - deadlineNanos >= 0 || haveAllNodesAnswered();
+        if (!requested && !haveAllNodesAnswered()) {
             requested = true;
             requester.accept(epoch);
         }
         return passed;
+    }
+
+    /** Returns whether every node has answered or is declared lost. Copies without a deadline wait for this. */
+    boolean haveAllNodesAnswered() {
+        allNodesAnswered = allNodesAnswered
+                || cluster.roster().getNodes().stream()
+                        .noneMatch(node -> cluster.accounting().isBehindBarrier(node, epoch));
+        return allNodesAnswered;
     }
 
     /** Returns whether a repair is waiting for the nodes' answers. */

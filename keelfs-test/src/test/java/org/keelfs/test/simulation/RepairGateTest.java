@@ -107,6 +107,23 @@ class RepairGateTest {
     }
 
     @Test
+    void successorDrainsOnlyOnceEveryNodeHasAnswered() throws IOException {
+        long blockId = cluster.writeFile("/file", 2, 0, 1);
+        cluster.simulation.getNetwork().partition(List.of(cluster.getStorageNode(8)), cluster.nodes.serverMachines);
+        cluster.failOver();
+        cluster.runSeconds(10);
+
+        cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, cluster.getStorageNode(0));
+        cluster.runSeconds(30);
+        cluster.assertOrderCounts(0, 0);
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(30);
+
+        cluster.assertOrderCounts(1, 0);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    @Test
     void successorRepairsAsSoonAsEveryNodeHasAnswered() throws IOException {
         long blockId = cluster.writeFile("/file", 2, 0, 1);
         cluster.failOver();
