@@ -84,7 +84,7 @@ public final class Workload implements Closeable {
     public Workload(Configuration clientConfiguration, String rootPath, Path historyFile, long seed)
             throws IOException, InterruptedException {
         configuration = new Configuration(clientConfiguration);
-        configuration.set("fs.permissions.umask-mode", "000");
+        clearUmask(configuration);
         history = new JsonLines<>(historyFile);
         random = new SplittableRandom(seed);
         FileSystem fileSystem = connectClient("setup").getFileSystem();
@@ -257,7 +257,13 @@ public final class Workload implements Closeable {
     private static Configuration createConfiguration(Map<String, String> settings) {
         Configuration created = new Configuration();
         settings.forEach(created::set);
+        clearUmask(created);
         return created;
+    }
+
+    /** The checker expects each new entry to have exactly the requested permission. */
+    private static void clearUmask(Configuration clientConfiguration) {
+        clientConfiguration.set("fs.permissions.umask-mode", "000");
     }
 
     private void startWriterAndReader(String prefix, Configuration clientConfiguration, Duration maxThinkTime)
