@@ -27,7 +27,7 @@ public final class ClientConfiguration {
 
     static final ConfigKey<Duration> DATA_TIMEOUT = ConfigKey.ofPositiveDuration(
             "client.data-timeout",
-            "1500ms",
+            "1250ms",
             "How long a client waits for a silent storage node before it uses another. A write pipeline adds 5 s for each node.");
 
     static final ConfigKey<Duration> RECOVERY_TIMEOUT = ConfigKey.ofPositiveDuration(
