@@ -25,6 +25,7 @@ public final class DataServices {
     private static final int RPC_WORKER_COUNT = 4;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final int MAX_POLL_COUNT = 8;
+    private static final int MAX_TRANSFER_POLL_COUNT = 100;
 
     /** The time for the active server to stop choosing this node, and for the writers that it has sent here to arrive. */
     private static final Duration ARRIVAL_DELAY = Duration.ofMillis(300);
@@ -70,13 +71,17 @@ public final class DataServices {
 
     /**
      * Prepares the process's exit, within 2 s: the node gets no more blocks, short requests finish, and the other writers
-     * and Rust readers are sent to other nodes. No saved data depends on it.
+     * and Rust readers are sent to other nodes. Transfers in progress get up to 10 s more. No saved data depends on it.
      */
     public void drainRequests(StorageNode node, DataTransferServer.Listener dataPort) {
         stopping = true;
         node.sendHeartbeats();
         try {
             Thread.sleep(ARRIVAL_DELAY);
+            // The Rust client fails its write if a transfer to a replacement fails.
+            for (int pollCount = 0; pollCount < MAX_TRANSFER_POLL_COUNT && dataPort.hasTransfers(); pollCount++) {
+                Thread.sleep(POLL_INTERVAL);
+            }
             for (int pollCount = 0;
                     pollCount < 2 * MAX_POLL_COUNT && (getWriteCount() > 0 || dataPort.hasRustReads());
                     pollCount++) {

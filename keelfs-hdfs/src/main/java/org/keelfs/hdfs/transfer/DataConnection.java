@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.transfer;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -57,7 +58,9 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
             case WireFormat.WRITE_BLOCK -> {
                 OpWriteBlockProto request = readRequest(OpWriteBlockProto.parser());
                 if (request.getStage() == BlockConstructionStage.TRANSFER_RBW) {
-                    BlockTransfer.receiveReplica(context, socket, request);
+                    try (var _ = trackTransfer()) {
+                        BlockTransfer.receiveReplica(context, socket, request);
+                    }
                     return false;
                 }
                 PipelineClient client = new PipelineClient(request, peer.getAddress(), socket.getLocalAddress());
@@ -71,8 +74,11 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
                 PeerMonitor.serveProbe(socket, context.disks().getPeakWaitMillis());
             case WireFormat.BLOCK_CHECKSUM ->
                 BlockChecksum.serveRequest(context, socket, readRequest(OpBlockChecksumProto.parser()));
-            case WireFormat.TRANSFER_BLOCK ->
-                BlockTransfer.serveRequest(context, socket, readRequest(OpTransferBlockProto.parser()));
+            case WireFormat.TRANSFER_BLOCK -> {
+                try (var _ = trackTransfer()) {
+                    BlockTransfer.serveRequest(context, socket, readRequest(OpTransferBlockProto.parser()));
+                }
+            }
             default ->
                 throw RefusedRequestException.sendRefusal(
                         socket,
@@ -80,6 +86,11 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
                                 new ProtocolException("Unsupported data transfer operation " + operation)));
         }
         return true;
+    }
+
+    private Closeable trackTransfer() {
+        context.transferSockets().add(socket);
+        return () -> context.transferSockets().remove(socket);
     }
 
     private <Q> Q readRequest(Parser<Q> parser) throws IOException {

@@ -177,6 +177,11 @@ public final class DataTransferServer implements Closeable {
             context.peers().setLocalNodeUnreachable(unreachable);
         }
 
+        /** Returns whether this node sends or receives the replica of a pipeline's replacement member. */
+        public boolean hasTransfers() {
+            return !context.transferSockets().isEmpty();
+        }
+
         /** Returns whether a read is in progress that would fail if this process exited. */
         public boolean hasRustReads() {
             return !context.rustReads().isEmpty();

@@ -19,6 +19,7 @@ record TransferContext(
         RequestLimiter limiter,
         Set<PacketLoop> openPipelines,
         Set<PacketSender> rustReads,
+        Set<DataSocket> transferSockets,
         MissingReplicas missingReplicas,
         TransferCounters counters) {
     TransferContext(
@@ -41,6 +42,7 @@ record TransferContext(
                 peers,
                 new DiskMonitor(replicas, peers, threads),
                 new RequestLimiter(settings),
+                ConcurrentHashMap.newKeySet(),
                 ConcurrentHashMap.newKeySet(),
                 ConcurrentHashMap.newKeySet(),
                 new MissingReplicas(),

@@ -50,7 +50,10 @@ final class WriteTarget implements AutoCloseable {
         this.timeout = context.settings().getDownstreamTimeout(request.getTargetsCount() + 1);
         this.peer = new PeerMonitor.Peer(target.getDatanodeUuid(), address);
         context.peers().recordTarget(peer);
-        this.silenceDetector = () -> probed && context.peers().isSilent(peer, request.getTargetsCount() == 0);
+        // The answer to a transfer follows a whole replica and its sync, so it is late on a fast link too.
+        boolean lastMember = request.getTargetsCount() == 0
+                && request.getStage() != OpWriteBlockProto.BlockConstructionStage.TRANSFER_RBW;
+        this.silenceDetector = () -> probed && context.peers().isSilent(peer, lastMember);
         DataSocket idleSocket = context.idleConnections().takeSocket(address);
         this.possiblyClosed = idleSocket != null;
         this.socket = idleSocket == null ? connectAndSend() : idleSocket;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.UUID;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpTransferBlockProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +88,16 @@ final class PipelineRecoveryTest extends DataTransferTestBase {
 
         assertThat(stores.get(2).findReplica(BLOCK_ID).state()).isEqualTo(ReplicaState.FINALIZED);
         assertThat(stores.get(2).listTrash()).isEmpty();
+    }
+
+    @Test
+    void reportsTransferUntilItEnds() throws IOException {
+        WireClient source = openPipeline(BlockConstructionStage.TRANSFER_RBW, 0, 0, 0);
+        assertThat(listeners.getFirst().hasTransfers()).isTrue();
+
+        source.close();
+
+        await().until(() -> !listeners.getFirst().hasTransfers());
     }
 
     @Test
