@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.keelfs.bench.fleet.OrderCounts;
@@ -99,7 +100,7 @@ public final class LoadOptions {
         return new LoadSpec(
                 name,
                 deployment.getFleet().getSpec(),
-                clientProfile.selectSettings(overrideClientSettings(deployment.getClientSettings())),
+                List.of(clientProfile.selectSettings(overrideClientSettings(deployment.getClientSettings()))),
                 clientCount,
                 Math.clamp(hadoopClientCount, 1, clientCount),
                 checksLocations);

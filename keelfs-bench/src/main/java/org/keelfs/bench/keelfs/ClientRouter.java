@@ -20,8 +20,8 @@ final class ClientRouter implements Closeable {
     private final Map<String, String> clientSettings;
     private final ChildProcess process;
 
-    ClientRouter(LocalCluster cluster) throws IOException {
-        Path directory = cluster.getDirectory().resolve("client-router");
+    ClientRouter(LocalCluster cluster, int machineIndex) throws IOException {
+        Path directory = cluster.getDirectory().resolve("client-router-" + machineIndex);
         OperatorActions.runCommand(
                 cluster, "client-conf", "--output=" + directory, "--router-port=" + port.getFirstPort());
         clientSettings = ClientSettings.readSiteFiles(directory);

@@ -3,6 +3,7 @@ package org.keelfs.bench.keelfs;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Empty;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.bench.deployment.BenchOptions;
@@ -83,9 +85,9 @@ public final class KeelfsDeployment implements Deployment {
     private final PortRange ports;
     private final StorageFleet<KeelfsStorageHost> fleet;
     private final CorePartition cores;
+    private final List<ClientRouter> clientRouters = new ArrayList<>();
     private @Nullable ServerRelays relays;
     private @Nullable StuckThread stuckThread;
-    private @Nullable ClientRouter clientRouter;
     private long restartsUntilCheckpoints;
 
     /**
@@ -203,8 +205,8 @@ public final class KeelfsDeployment implements Deployment {
 
     /** Starts a router on the load's processors, and returns the client settings that use it. */
     public Map<String, String> startClientRouter() throws IOException {
-        clientRouter = new ClientRouter(cluster);
-        return clientRouter.getClientSettings();
+        clientRouters.add(new ClientRouter(cluster, clientRouters.size()));
+        return clientRouters.getLast().getClientSettings();
     }
 
     /** Returns the client RPC port of the active server. */
@@ -402,7 +404,7 @@ public final class KeelfsDeployment implements Deployment {
     public void close() throws IOException {
         try (cores;
                 ServerRelays _ = relays;
-                ClientRouter _ = clientRouter;
+                Closeable _ = () -> IOUtils.close(clientRouters.toArray(Closeable[]::new));
                 ports;
                 cluster) {
             fleet.close();

@@ -3,6 +3,7 @@ package org.keelfs.bench.load;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.HdrHistogram.Histogram;
@@ -30,11 +31,14 @@ public final class HadoopGenerator implements LoadGenerator {
     public void initialize(LoadSpec spec, int firstClient, int endClient) throws IOException {
         AnswerChecker checker = new AnswerChecker(spec);
         // If HDFS's defaults were registered later, every client's copy would parse them again at its first failover.
-        Configuration configuration = new HdfsConfiguration();
-        spec.clientSettings().forEach(configuration::set);
+        List<Configuration> configurations = new ArrayList<>();
+        for (Map<String, String> settings : spec.machineSettings()) {
+            configurations.add(new HdfsConfiguration());
+            settings.forEach(configurations.getLast()::set);
+        }
         SeededHash seeds = new SeededHash(spec.fleet().dataset().seed(), spec.name());
         for (int clientIndex = firstClient; clientIndex < endClient; clientIndex++) {
-            HadoopClient client = new HadoopClient(configuration, checker);
+            HadoopClient client = new HadoopClient(configurations.get(spec.getMachineIndex(clientIndex)), checker);
             ClientFiles files = new ClientFiles(spec.name(), clientIndex);
             clients.add(client);
             clientFiles.add(files);

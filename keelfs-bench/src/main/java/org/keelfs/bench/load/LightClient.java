@@ -99,7 +99,12 @@ final class LightClient {
                         "dfs.client.read.prefetch.size",
                         Long.toString((long) PREFETCH_BLOCK_COUNT * DatasetSpec.DEFAULT_BLOCK_SIZE)));
         files = new ClientFiles(context.spec().name(), clientIndex);
-        rpcClient = new RpcClient(context.eventLoop(), context.retryPolicy());
+        rpcClient = new RpcClient(
+                context.eventLoop(),
+                context.retryPolicy()
+                        .withServers(context.spec()
+                                .machineSettings()
+                                .get(context.spec().getMachineIndex(clientIndex))));
         reads = new OperationQueue(context.concurrency());
         changes = new OperationQueue(context.concurrency());
     }

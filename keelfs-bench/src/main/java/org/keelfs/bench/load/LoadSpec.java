@@ -1,6 +1,7 @@
 package org.keelfs.bench.load;
 
 import java.io.Serializable;
+import java.util.List;
 import java.util.Map;
 import org.keelfs.bench.fleet.FleetSpec;
 
@@ -8,25 +9,38 @@ import org.keelfs.bench.fleet.FleetSpec;
  * The clients of one load.
  *
  * @param name distinguishes this load's paths from those of other loads on the same cluster
- * @param clientSettings the Hadoop configuration, including {@code fs.defaultFS}
+ * @param machineSettings the Hadoop configuration of each client machine; they differ only in a local router's address
  * @param hadoopClientCount how many of the clients are unmodified Hadoop clients; the others are light clients
  * @param checksLocations whether a replica elsewhere than the dataset placed it is a violation
  */
 public record LoadSpec(
         String name,
         FleetSpec fleet,
-        Map<String, String> clientSettings,
+        List<Map<String, String>> machineSettings,
         int clientCount,
         int hadoopClientCount,
         boolean checksLocations)
         implements Serializable {
+    Map<String, String> clientSettings() {
+        return machineSettings.getFirst();
+    }
+
+    int getMachineIndex(int clientIndex) {
+        return clientIndex % machineSettings.size();
+    }
+
+    /** Returns a copy whose clients are spread evenly over machines with {@code newSettings}. */
+    public LoadSpec withMachineSettings(List<Map<String, String>> newSettings) {
+        return new LoadSpec(name, fleet, newSettings, clientCount, hadoopClientCount, checksLocations);
+    }
+
     /** A load of light clients alone leaves the largest directory out, so that a benchmark can delete it meanwhile. */
     boolean sparesLargeDirectory() {
         return hadoopClientCount == 0;
     }
 
     LoadSpec withoutHadoopClients() {
-        return new LoadSpec(name, fleet, clientSettings, clientCount, 0, checksLocations);
+        return new LoadSpec(name, fleet, machineSettings, clientCount, 0, checksLocations);
     }
 
     /** Returns a copy with at most {@code maxClientCount} clients. */
@@ -34,7 +48,7 @@ public record LoadSpec(
         return new LoadSpec(
                 name,
                 fleet,
-                clientSettings,
+                machineSettings,
                 Math.min(clientCount, maxClientCount),
                 Math.min(hadoopClientCount, maxClientCount),
                 checksLocations);

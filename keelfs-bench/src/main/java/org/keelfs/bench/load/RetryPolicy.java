@@ -22,14 +22,11 @@ record RetryPolicy(
         int maxFailoverCount,
         int maxRetryCount) {
     static RetryPolicy fromSettings(Map<String, String> settings) {
-        List<NodeAddress> servers = ClientSettings.getAddresses(settings).stream()
-                .map(NodeAddress::parse)
-                .toList();
         // Hadoop expands variables in the values.
         Configuration configuration = new Configuration(false);
         settings.forEach(configuration::set);
         return new RetryPolicy(
-                servers,
+                parseServers(settings),
                 configuration.getLong("ipc.client.rpc-timeout.ms", 120_000) * 1_000_000,
                 configuration.getLong("ipc.client.connect.timeout", 20_000) * 1_000_000,
                 configuration.getLong("ipc.ping.interval", 60_000) * 1_000_000,
@@ -37,6 +34,25 @@ record RetryPolicy(
                 configuration.getLong("dfs.client.failover.sleep.max.millis", 15_000),
                 configuration.getInt("dfs.client.failover.max.attempts", 15),
                 configuration.getInt("dfs.client.retry.max.attempts", 10));
+    }
+
+    /** Returns a copy with the addresses of {@code settings}. */
+    RetryPolicy withServers(Map<String, String> settings) {
+        return new RetryPolicy(
+                parseServers(settings),
+                timeoutNanos,
+                connectTimeoutNanos,
+                pingIntervalNanos,
+                baseDelayMillis,
+                maxDelayMillis,
+                maxFailoverCount,
+                maxRetryCount);
+    }
+
+    private static List<NodeAddress> parseServers(Map<String, String> settings) {
+        return ClientSettings.getAddresses(settings).stream()
+                .map(NodeAddress::parse)
+                .toList();
     }
 
     /** Returns the delay before a retry that follows {@code earlierCount} others. The first is immediate. */

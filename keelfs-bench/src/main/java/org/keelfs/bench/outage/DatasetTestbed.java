@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +39,9 @@ final class DatasetTestbed implements Testbed {
     private static final double BURST_SHARE = 0.08;
     private static final int MAX_LARGE_OPEN_CLIENT_COUNT = 200;
 
+    /** A client machine's router has one thread, which cannot carry the whole load. */
+    private static final int CLIENT_ROUTER_COUNT = 4;
+
     private final BenchOptions options;
     private final LoadOptions loadOptions;
     private final Path runDirectory;
@@ -45,7 +49,7 @@ final class DatasetTestbed implements Testbed {
     private final Results results;
     private final Deployment deployment;
     private final boolean restartsCold;
-    private final Map<String, String> clientSettings;
+    private final List<Map<String, String>> machineSettings = new ArrayList<>();
     private @Nullable Load load;
     private @Nullable Load largeOpens;
     private CpuUsage cpuUsage = new CpuUsage();
@@ -69,14 +73,18 @@ final class DatasetTestbed implements Testbed {
         this.results = results;
         restartsCold = faults.stream().anyMatch(Fault::isColdRestart);
         deployment = Deployments.startForFaults(options, runDirectory, faults);
-        clientSettings = usesClientRouter && deployment instanceof KeelfsDeployment keelfs
-                ? keelfs.startClientRouter()
-                : deployment.getClientSettings();
+        if (usesClientRouter && deployment instanceof KeelfsDeployment keelfs) {
+            for (int index = 0; index < CLIENT_ROUTER_COUNT; index++) {
+                machineSettings.add(keelfs.startClientRouter());
+            }
+        } else {
+            machineSettings.add(deployment.getClientSettings());
+        }
     }
 
     @Override
     public Map<String, String> getClientSettings() {
-        return loadOptions.overrideClientSettings(clientSettings);
+        return loadOptions.overrideClientSettings(machineSettings.getFirst());
     }
 
     @Override
@@ -212,11 +220,20 @@ final class DatasetTestbed implements Testbed {
                 new EditBacklog(deployment, loadOptions).fill(EditBacklog.MAX_LAYER_COUNT - 1, runDirectory, results);
             }
             long firstEpoch = deployment.getEpoch();
-            load = Load.startHadoopClients(loadOptions.createSpec("hadoop", deployment, true), runDirectory);
+            load = Load.startHadoopClients(createSpec("hadoop"), runDirectory);
             loadOptions.warmUp(load, results);
             results.addViolations(deployment.getEpoch() - firstEpoch, "an election without a fault");
         }
         return load;
+    }
+
+    private LoadSpec createSpec(String name) throws IOException {
+        return loadOptions
+                .createSpec(name, deployment, true)
+                .withMachineSettings(machineSettings.stream()
+                        .map(loadOptions::overrideClientSettings)
+                        .map(loadOptions.getClientProfile()::selectSettings)
+                        .toList());
     }
 
     private List<Load> getLoads() {
@@ -227,7 +244,7 @@ final class DatasetTestbed implements Testbed {
         if (options.getDatasetSpec().getLargeFileCount() == 0) {
             throw new ConfigurationException("the dataset is too small for the fault " + fault + "; raise --blocks");
         }
-        LoadSpec spec = loadOptions.createSpec("large-opens", deployment, true);
+        LoadSpec spec = createSpec("large-opens");
         largeOpens = Load.startLightClients(spec.withMaxClientCount(MAX_LARGE_OPEN_CLIENT_COUNT), runDirectory);
         for (double share : new double[] {0.1, 0.3, 1}) {
             largeOpens.setRate(Mix.LARGE_OPENS, share * LARGE_OPEN_SHARE * loadOptions.getOperationsPerSecond());

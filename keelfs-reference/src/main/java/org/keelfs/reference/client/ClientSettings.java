@@ -34,10 +34,16 @@ public final class ClientSettings {
 
     private ClientSettings() {}
 
-    /** Returns the entries that name the servers, without any timeout or retry setting. */
+    /**
+     * Returns the entries that name the servers, without any timeout or retry setting. A client machine's router is then the
+     * only address, as docs/routers.md prescribes, because Hadoop 3.5 picks one of several at random.
+     */
     public static Map<String, String> selectAddressSettings(Map<String, String> settings) {
         Map<String, String> selected = new HashMap<>(settings);
         selected.keySet().removeIf(key -> ADDRESS_KEY_PREFIXES.stream().noneMatch(key::startsWith));
+        String authority = getDefaultUri(settings).getAuthority();
+        selected.computeIfPresent(
+                "dfs.ha.namenodes." + authority, (_, names) -> names.startsWith("local,") ? "local" : names);
         return selected;
     }
 
