@@ -36,6 +36,9 @@ public final class Router implements AutoCloseable {
     private static final Duration GO_CLIENT_DRAIN_TIME = Duration.ofMillis(6500);
 
     private final EventLoopGroup eventLoops;
+    /** A client that waits behind a busy thread for longer than its timeout returns to the dead router that it has left. */
+    private final EventLoopGroup listenerEventLoops = NettyTransport.createGroup("router-listener", 1);
+
     private final Map<EventLoop, RouterThread> threadsByEventLoop = new HashMap<>();
     private final ConnectionGate gate;
     private final RpcLimits limits;
@@ -56,7 +59,7 @@ public final class Router implements AutoCloseable {
             EventLoop eventLoop = (EventLoop) executor;
             threadsByEventLoop.put(eventLoop, new RouterThread(eventLoop, spec, index, serverThreadOffset + index));
         }
-        listener = Sockets.listen(eventLoops, spec.address(), this::acceptConnection);
+        listener = Sockets.listen(listenerEventLoops, eventLoops, spec.address(), this::acceptConnection);
         // A client that reconnects while a dead process's listener closes can lose its SYN, and then waits for a
         // second.
         DescriptorTable.closeFirstOnExit(listener);
@@ -88,6 +91,7 @@ public final class Router implements AutoCloseable {
 
     @Override
     public void close() {
+        listenerEventLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
         eventLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     }
 

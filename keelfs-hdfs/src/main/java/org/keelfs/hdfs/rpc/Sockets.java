@@ -39,8 +39,18 @@ public final class Sockets {
      */
     public static Channel listen(EventLoopGroup eventLoops, InetSocketAddress address, Consumer<Channel> acceptor)
             throws IOException {
+        return listen(eventLoops, eventLoops, address, acceptor);
+    }
+
+    /** The same, with the listener on a thread of {@code listenerEventLoops}. */
+    public static Channel listen(
+            EventLoopGroup listenerEventLoops,
+            EventLoopGroup eventLoops,
+            InetSocketAddress address,
+            Consumer<Channel> acceptor)
+            throws IOException {
         ChannelFuture binding = new ServerBootstrap()
-                .group(eventLoops)
+                .group(listenerEventLoops, eventLoops)
                 .channel(NettyTransport.SERVER_CHANNEL)
                 .option(ChannelOption.SO_BACKLOG, NettyTransport.ACCEPT_BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
