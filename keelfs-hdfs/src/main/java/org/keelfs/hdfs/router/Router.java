@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,6 +16,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.keelfs.core.net.Port;
 import org.keelfs.core.netty.DescriptorTable;
 import org.keelfs.core.netty.NettyTransport;
 import org.keelfs.hdfs.rpc.ConnectionGate;
@@ -35,6 +38,13 @@ public final class Router implements AutoCloseable {
      */
     private static final Duration GO_CLIENT_DRAIN_TIME = Duration.ofMillis(6500);
 
+    /** Longer than a router takes to start. A service manager reports the start before the port is bound. */
+    private static final Duration MAX_PEER_WAIT = Duration.ofSeconds(10);
+
+    private static final Duration PEER_PROBE_INTERVAL = Duration.ofMillis(100);
+    private static final int PEER_CONNECT_TIMEOUT_MILLIS = 1_000;
+
+    private final RouterSpec spec;
     private final EventLoopGroup eventLoops;
     /** A client that waits behind a busy thread for longer than its timeout returns to the dead router that it has left. */
     private final EventLoopGroup listenerEventLoops = NettyTransport.createGroup("router-listener", 1);
@@ -50,6 +60,7 @@ public final class Router implements AutoCloseable {
      * @throws IOException if the port cannot be bound
      */
     public Router(RouterSpec spec) throws IOException {
+        this.spec = spec;
         gate = new ConnectionGate(spec.address(), spec.configuration());
         limits = RpcSettings.getLimits(spec.configuration());
         eventLoops = NettyTransport.createGroup("router", spec.threadCount());
@@ -72,6 +83,7 @@ public final class Router implements AutoCloseable {
 
     /** Sends the clients to another router, and closes their connections when that fails no call. */
     public void drainClients() throws InterruptedException {
+        waitForPeerRouter();
         listener.close().awaitUninterruptibly();
         if (gate.getConnections().isEmpty()) {
             return;
@@ -93,6 +105,27 @@ public final class Router implements AutoCloseable {
     public void close() {
         listenerEventLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
         eventLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
+    }
+
+    /** Keeps serving while the clients have no other address that accepts connections. */
+    private void waitForPeerRouter() throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + MAX_PEER_WAIT.toNanos();
+        while (!spec.isOnClientMachine()
+                && !gate.getConnections().isEmpty()
+                && System.nanoTime() - deadlineNanos < 0
+                && IntStream.range(0, spec.getServers().size())
+                        .noneMatch(index -> index != spec.ownServerIndex() && isRouterListening(index))) {
+            Thread.sleep(PEER_PROBE_INTERVAL);
+        }
+    }
+
+    private boolean isRouterListening(int serverIndex) {
+        try (Socket socket = new Socket()) {
+            socket.connect(spec.getServers().get(serverIndex).resolve(Port.MAIN), PEER_CONNECT_TIMEOUT_MILLIS);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     private boolean matchesAnyThread(Predicate<RouterThread> condition) {

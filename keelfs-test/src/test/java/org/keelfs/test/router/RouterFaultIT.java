@@ -1,13 +1,19 @@
 package org.keelfs.test.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -90,6 +96,35 @@ class RouterFaultIT {
 
             cluster.waitUntilWritable();
             assertThat(fileSystem.exists(new Path("/target"))).isTrue();
+        }
+    }
+
+    @Test
+    void stoppingRouterServesUntilOtherRouterListens() throws IOException {
+        cluster.kill("router-1");
+        ProcessHandle stoppingRouter = ProcessHandle.of(
+                        cluster.getNode("router-0").findPid().orElseThrow())
+                .orElseThrow();
+        AtomicInteger callId = new AtomicInteger(100);
+        try (Socket socket = connect("router-0")) {
+            Callable<Boolean> isServing = () -> {
+                sendDelete(socket, new Path("/absent"), callId.incrementAndGet(), 0);
+                int frameBytes = new DataInputStream(socket.getInputStream()).readInt();
+                return RpcResponseHeaderProto.parseDelimitedFrom(new ByteArrayInputStream(
+                                        socket.getInputStream().readNBytes(frameBytes)))
+                                .getStatus()
+                        == RpcStatusProto.SUCCESS;
+            };
+            await().until(isServing);
+
+            stoppingRouter.destroy();
+
+            await().during(Duration.ofSeconds(2)).until(isServing);
+        } finally {
+            cluster.restart("router-1");
+            stoppingRouter.onExit().join();
+            cluster.restart("router-0");
+            cluster.waitUntilWritable();
         }
     }
 
