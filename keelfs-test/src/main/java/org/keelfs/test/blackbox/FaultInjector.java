@@ -112,6 +112,7 @@ final class FaultInjector {
         killNodes(
                 () -> {
                     killNodes(() -> {}, drawNodes(NodeKind.METADATA_SERVER, 2));
+                    logPendingOutages();
                     var _ = cluster.getActiveServerName();
                     Thread.sleep(MAX_FAULT_MILLIS);
                 },
@@ -233,6 +234,11 @@ final class FaultInjector {
     private void waitForRecovery() throws IOException, InterruptedException {
         cluster.waitUntilWritable();
         requireAllRunning();
+        logPendingOutages();
+    }
+
+    /** Returns when every launched process listens. */
+    private void logPendingOutages() throws IOException, InterruptedException {
         try {
             for (Future<Fault> outage : pendingOutages) {
                 faultLog.append(outage.get());
