@@ -3,7 +3,9 @@ package org.keelfs.test.blackbox.workload;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -23,7 +25,10 @@ public final class Overload {
     private final LongAdder answeredCount = new LongAdder();
     private final LongAdder failedCount = new LongAdder();
 
-    /** Starts daemon threads that run until the process exits, and returns a summary after {@code duration}. */
+    /** Running threads would slow the start of the others. */
+    private final CompletableFuture<Long> deadlineNanos = new CompletableFuture<>();
+
+    /** Sends calls from daemon threads for {@code duration}, and returns a summary. */
     public String sendCalls(Configuration configuration, Duration duration) throws IOException, InterruptedException {
         try (FileSystem fileSystem = FileSystem.newInstance(configuration)) {
             if (!fileSystem.exists(FILE)) {
@@ -41,12 +46,13 @@ public final class Overload {
                 Thread.ofPlatform().daemon().start(() -> repeatCall(fileSystem, sendsChanges));
             }
         }
-        Thread.sleep(duration);
+        deadlineNanos.complete(System.nanoTime() + duration.toNanos());
+        TimeUnit.NANOSECONDS.sleep(deadlineNanos.join() - System.nanoTime());
         return "%,d calls were answered and %,d failed".formatted(answeredCount.sum(), failedCount.sum());
     }
 
     private void repeatCall(FileSystem fileSystem, boolean sendsChanges) {
-        while (!Thread.currentThread().isInterrupted()) {
+        while (deadlineNanos.join() - System.nanoTime() > 0) {
             try {
                 if (sendsChanges) {
                     fileSystem.setPermission(
