@@ -20,6 +20,7 @@ import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.keelfs.KeelfsDeployment;
 import org.keelfs.bench.load.Load;
 import org.keelfs.bench.load.LoadSummary;
+import org.keelfs.bench.load.Mix;
 import org.keelfs.bench.process.CpuUsage;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.support.Polling;
@@ -88,6 +89,13 @@ public final class ThroughputCommand extends BenchCommand {
     private List<Integer> furtherRates = List.of();
 
     @Option(
+            names = "--ingest-at",
+            paramLabel = "N",
+            split = ",",
+            description = "Rates at which to measure the ingest mix after the other rates, in calls per second.")
+    private List<Integer> ingestRates = List.of();
+
+    @Option(
             names = "--disturb",
             description =
                     "Also measures KeelFS at 40,000 operations per second during checkpoints, the loss of a journal node, the deletion of the largest directory, and the repair of a node's replicas. The repair has the default bandwidth, scaled by --block-size over 128 MiB.")
@@ -139,6 +147,13 @@ public final class ThroughputCommand extends BenchCommand {
                 results.put("overload", measureStep(load, 2.0 * saturated.callsPerSecond(), results));
                 results.put("overloadResidentBytes", deployment.getResidentBytes());
             }
+            List<Step> ingestSteps = new ArrayList<>();
+            for (int rate : ingestRates) {
+                startStep(load, Mix.INGEST, rate);
+                ingestSteps.add(
+                        measureInterval(load, rate, () -> LoadOptions.sleep(loadOptions.getInterval()), results));
+            }
+            results.put("ingestSteps", ingestSteps);
             if (disturbs && deployment instanceof KeelfsDeployment keelfs) {
                 measureDisturbances(keelfs, load, results);
             } else {
@@ -295,13 +310,16 @@ public final class ThroughputCommand extends BenchCommand {
         void run() throws IOException;
     }
 
-    /** Drains the previous step, lets the new rate settle for a second, and measures while {@code action} runs. */
     private Step measureDuring(Load load, double callsPerSecond, Action action, Results results) throws IOException {
-        load.pause();
-        load.setRate(loadOptions.getMix(), callsPerSecond / loadOptions.getMix().getCallsPerOperation());
-
-        LoadOptions.sleep(Duration.ofSeconds(1));
+        startStep(load, loadOptions.getMix(), callsPerSecond);
         return measureInterval(load, callsPerSecond, action, results);
+    }
+
+    /** Drains the previous step, and lets the new rate settle for a second. */
+    private static void startStep(Load load, Mix mix, double callsPerSecond) throws IOException {
+        load.pause();
+        load.setRate(mix, callsPerSecond / mix.getCallsPerOperation());
+        LoadOptions.sleep(Duration.ofSeconds(1));
     }
 
     /** Measures the running load while {@code action} runs. */

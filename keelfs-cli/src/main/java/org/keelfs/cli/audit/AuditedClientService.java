@@ -2,8 +2,10 @@ package org.keelfs.cli.audit;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
@@ -87,6 +89,11 @@ public final class AuditedClientService implements ClientService {
         @Override
         public boolean isAbandoned() {
             return reply.isAbandoned();
+        }
+
+        @Override
+        public @Nullable Executor findCallerThread() {
+            return reply.findCallerThread();
         }
 
         @Override

@@ -2,8 +2,6 @@ package org.keelfs.hdfs.namenode;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
@@ -30,10 +28,6 @@ final class ResultEncoder {
     /** Where clients before Hadoop 3 expect the flag. */
     private static final int ACL_PERMISSION_BIT = 1 << 12;
 
-    @SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
-    private record EncodedNode(NodeLocation location, byte[] info) {}
-
-    private final Map<String, EncodedNode> encodedNodesByName = new ConcurrentHashMap<>();
     private final byte[] poolId;
 
     ResultEncoder(String poolId) {
@@ -175,12 +169,7 @@ final class ResultEncoder {
         output.endMessage(message);
     }
 
-    private byte[] getEncodedNode(NodeLocation location) {
-        EncodedNode node = encodedNodesByName.get(location.name());
-        if (node == null || !node.location().equals(location)) {
-            node = new EncodedNode(location, encodeNode(location).build().toByteArray());
-            encodedNodesByName.put(location.name(), node);
-        }
-        return node.info();
+    private static byte[] getEncodedNode(NodeLocation location) {
+        return location.getEncoding(node -> encodeNode(node).build().toByteArray());
     }
 }

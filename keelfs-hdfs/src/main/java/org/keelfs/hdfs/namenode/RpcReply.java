@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.namenode;
 
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
@@ -32,6 +33,11 @@ record RpcReply<R>(RpcCall call, BiConsumer<MessageWriter, R> encoder) implement
     @Override
     public Runnable prepare(R result) {
         return call.prepareResponse(output -> encoder.accept(output, result));
+    }
+
+    @Override
+    public Executor findCallerThread() {
+        return call.getNetworkThread();
     }
 
     @Override

@@ -2,32 +2,40 @@ package org.keelfs.hdfs.rpc;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
 import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
 
 /** Parses the header that names a call's protocol and method. All calls of a method repeat its bytes. Not thread-safe. */
 public final class MethodHeaderCache {
-    private static final int MAX_HEADER_COUNT = 256;
+    private static final int MAX_HEADER_COUNT = 64;
     private static final int MAX_HEADER_BYTES = 256;
 
-    private final Map<ByteBuf, RequestHeaderProto> headersByEncoding = new HashMap<>();
+    private final byte[][] encodings = new byte[MAX_HEADER_COUNT][];
+    private final int[] encodingLengths = new int[MAX_HEADER_COUNT];
+    private final RequestHeaderProto[] headers = new RequestHeaderProto[MAX_HEADER_COUNT];
+    private final byte[] buffer = new byte[MAX_HEADER_BYTES];
+    private int headerCount;
 
     /** Parses the readable bytes of {@code encoding}, which it neither consumes nor retains. */
     public RequestHeaderProto parseHeader(ByteBuf encoding) throws IOException {
-        RequestHeaderProto header = headersByEncoding.get(encoding);
-        if (header == null) {
-            byte[] bytes = ByteBufUtil.getBytes(encoding);
-            header = RequestHeaderProto.parseFrom(bytes);
-            if (headersByEncoding.size() == MAX_HEADER_COUNT) {
-                headersByEncoding.clear();
-            }
-            if (bytes.length <= MAX_HEADER_BYTES) {
-                headersByEncoding.put(Unpooled.wrappedBuffer(bytes), header);
+        int length = encoding.readableBytes();
+        if (length > MAX_HEADER_BYTES) {
+            return RequestHeaderProto.parseFrom(ByteBufUtil.getBytes(encoding));
+        }
+        encoding.getBytes(encoding.readerIndex(), buffer, 0, length);
+        // Few methods share a length, so a linear search costs less than a hash of the bytes.
+        for (int index = 0; index < headerCount; index++) {
+            if (encodingLengths[index] == length && Arrays.equals(encodings[index], 0, length, buffer, 0, length)) {
+                return headers[index];
             }
         }
+        byte[] bytes = Arrays.copyOf(buffer, length);
+        RequestHeaderProto header = RequestHeaderProto.parseFrom(bytes);
+        headerCount %= MAX_HEADER_COUNT;
+        encodings[headerCount] = bytes;
+        encodingLengths[headerCount] = length;
+        headers[headerCount++] = header;
         return header;
     }
 }

@@ -5,7 +5,6 @@ import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderPr
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.FastThreadLocal;
-import java.util.IdentityHashMap;
 import java.util.function.Consumer;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
@@ -27,11 +26,11 @@ final class ResponseWriter {
         }
     };
 
-    private record Response(ByteBuf frame, boolean failed) {}
+    record Response(ByteBuf frame, boolean failed) {}
 
     private final Channel channel;
     private final RpcConnection connection;
-    private final IdentityHashMap<RpcCall, Response> preparedResponses = new IdentityHashMap<>(2);
+
     private final Runnable flushTask = this::flushResponses;
     private boolean flushScheduled;
     private int unsentCount;
@@ -62,28 +61,25 @@ final class ResponseWriter {
         }
         discardPreparedResponse(call);
         if (channel.isActive()) {
-            preparedResponses.put(call, encodeResponse(call, encoder));
+            call.preparedResponse = encodeResponse(call, encoder);
         }
     }
 
     void writePreparedResponse(RpcCall call) {
-        Response response = channel.isActive() ? preparedResponses.remove(call) : null;
-        if (response != null) {
+        Response response = call.preparedResponse;
+        if (response != null && channel.isActive()) {
+            call.preparedResponse = null;
             sendResponse(call, response);
         }
     }
 
     void discardPreparedResponse(RpcCall call) {
-        Response response = preparedResponses.isEmpty() ? null : preparedResponses.remove(call);
+        Response response = call.preparedResponse;
         if (response != null) {
+            call.preparedResponse = null;
             connection.addResponseBytes(-response.frame().readableBytes());
             response.frame().release();
         }
-    }
-
-    void discardPreparedResponses() {
-        preparedResponses.values().forEach(response -> response.frame().release());
-        preparedResponses.clear();
     }
 
     /** Returns whether a response waits for the client, which has taken none since {@code nanos}. */
@@ -139,10 +135,18 @@ final class ResponseWriter {
 
     private void sendResponse(RpcCall call, Response response) {
         connection.onCallAnswered(call, response.failed());
+        int frameBytes = response.frame().readableBytes();
+        if (unsentCount == 0
+                && channel instanceof UnbufferedChannel unbuffered
+                && unbuffered.trySendFrame(response.frame())) {
+            response.frame().release();
+            connection.addResponseBytes(-frameBytes);
+            return;
+        }
         if (unsentCount++ == 0) {
             progressNanos = System.nanoTime();
         }
-        int frameBytes = response.frame().readableBytes();
+
         channel.write(response.frame()).addListener(_ -> {
             if (--unsentCount > 0) {
                 progressNanos = System.nanoTime();

@@ -1,10 +1,12 @@
 package org.keelfs.hdfs.rpc;
 
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
 
 /** One call in flight. Thread-safe. Complete it exactly once, with {@code respond} or {@code fail}. */
 public final class RpcCall {
@@ -17,6 +19,12 @@ public final class RpcCall {
     private final long startNanos = System.nanoTime();
     private volatile boolean failedAsUnknown;
     private String methodName = "unsupported";
+
+    /** The index in its connection's pending calls, or -1. Network thread only. */
+    int pendingIndex = -1;
+
+    /** Network thread only. */
+    ResponseWriter.@Nullable Response preparedResponse;
 
     RpcCall(RpcConnection connection, RpcRequestHeaderProto header, int requestBytes) {
         this.connection = connection;
@@ -59,7 +67,20 @@ public final class RpcCall {
      */
     public Runnable prepareResponse(Consumer<MessageWriter> encoder) {
         connection.getResponses().prepareResponse(this, encoder);
-        return () -> executeUnlessFailed(() -> connection.getResponses().writePreparedResponse(this));
+        return this::sendPreparedResponse;
+    }
+
+    /** Returns the connection's network thread. It drops tasks once it has shut down. */
+    public Executor getNetworkThread() {
+        return connection;
+    }
+
+    private void sendPreparedResponse() {
+        if (connection.isInEventLoop()) {
+            connection.getResponses().writePreparedResponse(this);
+        } else {
+            connection.execute(this::sendPreparedResponse);
+        }
     }
 
     /** Runs {@code task} on the network thread once there is memory for a response, unless the client leaves first. */

@@ -17,12 +17,11 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcKindProto;
@@ -40,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * <p>It accumulates input itself, because {@link ByteToMessageDecoder} keeps reading the socket
  * while its decoder consumes nothing, which would defeat backpressure.
  */
-final class RpcConnection extends ChannelInboundHandlerAdapter {
+final class RpcConnection extends ChannelInboundHandlerAdapter implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(RpcConnection.class);
     private static final ExtensionRegistryLite NO_EXTENSIONS = ExtensionRegistryLite.getEmptyRegistry();
     private static final int CLIENT_ID_BYTES = 16;
@@ -85,7 +84,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
     /** Calls in flight that wait to be computed again. They go before new calls. */
     private final Queue<Runnable> resumedCalls = new ArrayDeque<>(0);
 
-    private final Set<RpcCall> pendingCalls = Collections.newSetFromMap(new IdentityHashMap<>(2));
+    private final List<RpcCall> pendingCalls = new ArrayList<>(2);
 
     private State state = State.AWAITING_PREAMBLE;
     private String user = "";
@@ -145,8 +144,13 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
         return clientHost;
     }
 
+    boolean isInEventLoop() {
+        return channel.eventLoop().inEventLoop();
+    }
+
     /** Runs {@code task} on the connection's event loop. Thread-safe. */
-    void execute(Runnable task) {
+    @Override
+    public void execute(Runnable task) {
         try {
             channel.eventLoop().execute(task);
         } catch (RejectedExecutionException e) {
@@ -176,7 +180,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
         state = State.CLOSED;
         releaseInput();
         resumedCalls.clear();
-        responses.discardPreparedResponses();
+        pendingCalls.forEach(responses::discardPreparedResponse);
         scheduler.removeConnection(this);
         account.responseMemory.addBytes(-responseBytes);
         account.requestMemory.addBytes(-requestBytes);
@@ -342,6 +346,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
         validateHeader(header);
         RequestHeaderProto target = readMethodHeader(frame, length);
         RpcCall call = new RpcCall(this, header, length);
+        call.pendingIndex = pendingCalls.size();
         pendingCalls.add(call);
         addRequestBytes(length + CALL_OVERHEAD_BYTES);
         RpcProtocol protocol = protocols.get(target.getDeclaringClassProtocolName());
@@ -400,9 +405,20 @@ final class RpcConnection extends ChannelInboundHandlerAdapter {
     /** Accounts for a call whose response has been handed to the channel. */
     void onCallAnswered(RpcCall call, boolean failed) {
         counters.recordCall(call.getMethodName(), user, System.nanoTime() - call.getStartNanos(), failed);
-        pendingCalls.remove(call);
+        removePendingCall(call);
         addRequestBytes(-call.getRequestBytes() - CALL_OVERHEAD_BYTES);
         requestTurn();
+    }
+
+    private void removePendingCall(RpcCall call) {
+        if (call.pendingIndex >= 0) {
+            RpcCall lastCall = pendingCalls.removeLast();
+            if (lastCall != call) {
+                pendingCalls.set(call.pendingIndex, lastCall);
+                lastCall.pendingIndex = call.pendingIndex;
+            }
+            call.pendingIndex = -1;
+        }
     }
 
     void addResponseBytes(long deltaBytes) {

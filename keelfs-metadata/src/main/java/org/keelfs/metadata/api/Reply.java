@@ -1,5 +1,8 @@
 package org.keelfs.metadata.api;
 
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
 /** Receives the outcome of one call. Implementations must not block: they may run on the apply thread. */
 public interface Reply<R> {
     void succeed(R result);
@@ -17,6 +20,11 @@ public interface Reply<R> {
      */
     default Runnable prepare(R result) {
         return () -> succeed(result);
+    }
+
+    /** Returns the event loop that submitted the call, or null if the caller was another kind of thread. */
+    default @Nullable Executor findCallerThread() {
+        return null;
     }
 
     /** Returns whether the client has too many unsent replies, so that no further result should be computed yet (I14). */

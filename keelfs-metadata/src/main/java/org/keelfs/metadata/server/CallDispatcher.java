@@ -34,6 +34,8 @@ final class CallDispatcher implements ClientService {
     /** Scanning every client's held calls at each check would take much of the apply thread away from a replay. */
     private static final int SCANS_PER_TIMEOUT = 20;
 
+    private static final ThreadLocal<ResultBatcher> RESULT_BATCHERS = ThreadLocal.withInitial(ResultBatcher::new);
+
     /** What the server can do with a call now. */
     sealed interface Route {
         record Serve(CommitGate handler) implements Route {}
@@ -73,11 +75,14 @@ final class CallDispatcher implements ClientService {
         CommitGate gate = servingGate;
         QueryResult<R> result = gate == null ? null : gate.tryQuery(context, request);
         QueuedCall<R> call = new QueuedCall<>(context, request, reply, gate, result);
+        Executor callerThread = reply.findCallerThread();
         if (gate == null || result == null) {
             arrivals.add(call);
             scheduleDrain();
+        } else if (callerThread != null) {
+            RESULT_BATCHERS.get().addResult(gate.getConfirmer(), callerThread, call::releaseResult);
         } else {
-            gate.getConfirmer().addResult(call::releaseResult);
+            gate.getConfirmer().addResult(committedId -> replyThread.execute(() -> call.releaseResult(committedId)));
         }
     }
 

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.server;
 
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -17,17 +16,16 @@ final class ResultConfirmer {
     private record Stack(LongConsumer result, @Nullable Stack next) {}
 
     private final Consumer<LongConsumer> roundStarter;
-    private final Executor replyThread;
+
     private final AtomicReference<@Nullable Stack> waiting = new AtomicReference<>();
     private @Nullable Stack inFlight;
     private boolean closed;
 
-    ResultConfirmer(Consumer<LongConsumer> roundStarter, Executor replyThread) {
+    ResultConfirmer(Consumer<LongConsumer> roundStarter) {
         this.roundStarter = roundStarter;
-        this.replyThread = replyThread;
     }
 
-    /** Calls {@code result} on the reply thread with the highest transaction id on which it may depend. */
+    /** Calls {@code result} on any thread with the highest transaction id on which it may depend. It must only queue a task. */
     void addResult(LongConsumer result) {
         if (waiting.getAndUpdate(next -> new Stack(result, next)) == null) {
             startRound();
@@ -62,13 +60,9 @@ final class ResultConfirmer {
         startRound();
     }
 
-    private void deliverResults(@Nullable Stack results, long transactionId) {
-        if (results != null) {
-            replyThread.execute(() -> {
-                for (Stack rest = results; rest != null; rest = rest.next()) {
-                    rest.result().accept(transactionId);
-                }
-            });
+    private static void deliverResults(@Nullable Stack results, long transactionId) {
+        for (Stack rest = results; rest != null; rest = rest.next()) {
+            rest.result().accept(transactionId);
         }
     }
 }

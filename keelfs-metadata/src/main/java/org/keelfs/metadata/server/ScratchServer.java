@@ -125,9 +125,8 @@ public final class ScratchServer implements AutoCloseable {
         BlockTokens tokens = new BlockTokens(secret, runtime.getClock(), configuration);
         namespace = new NamespaceService(
                 configuration, state.namespace(), cluster, tokens, editLog, loop, runtime.getClock());
-        ResultConfirmer confirmer = new ResultConfirmer(
-                action -> loop.execute(() -> action.accept(editLog.getCommittedTransactionId())),
-                runtime.getEventLoop("reply"));
+        ResultConfirmer confirmer =
+                new ResultConfirmer(action -> loop.execute(() -> action.accept(editLog.getCommittedTransactionId())));
         gate = new CommitGate(editLog, namespace, confirmer, () -> {});
         dispatcher = new CallDispatcher(loop, runtime.getEventLoop("reply"), runtime.getClock(), this::chooseRoute);
     }

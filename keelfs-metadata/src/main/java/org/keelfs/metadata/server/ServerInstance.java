@@ -189,7 +189,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         commitGate = new CommitGate(
                 editLog,
                 activeServices.getClientService(),
-                new ResultConfirmer(editLog::confirmResults, context.runtime().getEventLoop("reply")),
+                new ResultConfirmer(editLog::confirmResults),
                 this::handleCommittedChange);
         server.handlePromotion(editLog, activeServices);
     }
