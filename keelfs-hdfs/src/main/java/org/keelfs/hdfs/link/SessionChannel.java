@@ -1,8 +1,6 @@
 package org.keelfs.hdfs.link;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.AbstractChannel;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
@@ -16,19 +14,15 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import org.keelfs.hdfs.rpc.UnbufferedChannel;
 
 /**
  * A router's client as the metadata server sees it. It behaves like that client's socket, so the server's backpressure
  * and cancellation apply unchanged: a response stays in the outbound buffer, and counts toward the server's memory limits,
  * for as long as the router cannot write it. Each write must be one whole frame of Hadoop RPC.
  */
-final class SessionChannel extends AbstractChannel implements UnbufferedChannel {
+final class SessionChannel extends AbstractChannel {
     /** The response bytes that a router can hold for one client without the server accounting for them. */
     private static final int WINDOW_BYTES = 32 << 10;
-
-    /** An array is cheaper to allocate and to parse than a pooled buffer. */
-    private static final int MAX_HEAP_REQUEST_BYTES = 2 << 10;
 
     private static final ChannelMetadata METADATA = new ChannelMetadata(false);
 
@@ -50,14 +44,10 @@ final class SessionChannel extends AbstractChannel implements UnbufferedChannel 
 
     /** Takes a copy of {@code frame}. */
     void receiveRequest(ByteBuf frame) {
+        ByteBuf request = frame.readBytes(frame.readableBytes());
         if (unreadRequests.isEmpty() && config.isAutoRead()) {
-            pipeline()
-                    .fireChannelRead(
-                            frame.readableBytes() <= MAX_HEAP_REQUEST_BYTES
-                                    ? Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame))
-                                    : frame.copy());
+            pipeline().fireChannelRead(request).fireChannelReadComplete();
         } else {
-            ByteBuf request = frame.copy();
             unreadRequests.add(request);
             link.addUnreadRequest(request);
         }
@@ -79,16 +69,6 @@ final class SessionChannel extends AbstractChannel implements UnbufferedChannel 
         awaitingLink = false;
         sendResponse(
                 LinkFrame.DATA_AWAITING_ACK, (ByteBuf) unsafe().outboundBuffer().current());
-    }
-
-    @Override
-    public boolean trySendFrame(ByteBuf frame) {
-        if (unacknowledgedBytes + frame.readableBytes() >= WINDOW_BYTES) {
-            return false;
-        }
-        unacknowledgedBytes += frame.readableBytes();
-        sendResponse(LinkFrame.DATA, frame);
-        return true;
     }
 
     @Override

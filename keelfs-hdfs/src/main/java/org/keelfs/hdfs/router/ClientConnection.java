@@ -11,10 +11,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
-import io.netty.channel.unix.Socket;
-import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -142,31 +139,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
         } else if (header.getExceptionClassName().equals(RETRIABLE_EXCEPTION)) {
             forwarder.handleRefusal(call, ErrorKind.RETRIABLE, header.getErrorMsg());
         } else if (forwarder.acceptResponse(call, frame.readableBytes(), () -> ByteBufUtil.getBytes(frame))) {
-            // The responses to a client's concurrent calls are buffered, so that they share a system call.
-            if (session.callsById.isEmpty()) {
-                sendUnbuffered(frame);
-            }
-            if (frame.isReadable()) {
-                writeFrame(frame.copy(), channel.voidPromise());
-            }
-        }
-    }
-
-    /** Consumes as much of {@code frame} as the socket takes at once, unless earlier responses are still buffered. */
-    private void sendUnbuffered(ByteBuf frame) {
-        ChannelOutboundBuffer buffered = channel.unsafe().outboundBuffer();
-        if (!flushPending
-                && buffered != null
-                && buffered.isEmpty()
-                && frame.hasMemoryAddress()
-                && channel.isActive()
-                && channel instanceof UnixChannel unixChannel
-                && unixChannel.fd() instanceof Socket socket) {
-            try {
-                frame.skipBytes(socket.sendAddress(frame.memoryAddress(), frame.readerIndex(), frame.writerIndex()));
-            } catch (IOException _) {
-                // The buffered write fails too, and closes the connection.
-            }
+            writeFrame(frame.copy(), channel.voidPromise());
         }
     }
 

@@ -136,13 +136,6 @@ final class ResponseWriter {
     private void sendResponse(RpcCall call, Response response) {
         connection.onCallAnswered(call, response.failed());
         int frameBytes = response.frame().readableBytes();
-        if (unsentCount == 0
-                && channel instanceof UnbufferedChannel unbuffered
-                && unbuffered.trySendFrame(response.frame())) {
-            response.frame().release();
-            connection.addResponseBytes(-frameBytes);
-            return;
-        }
         if (unsentCount++ == 0) {
             progressNanos = System.nanoTime();
         }
