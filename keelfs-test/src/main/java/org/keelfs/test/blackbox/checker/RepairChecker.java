@@ -86,9 +86,13 @@ record RepairChecker(
             long sinceMicros = Math.max(startMicros, current.fromMicros());
             int target = current.getTargets(sinceMicros, sinceMicros).getMin();
             Duration statedTime = periodParameters.computeRepairTime(missingBytes, target, runningNodes);
-            long deadlineMicros = sinceMicros + statedTime.toNanos() / 1000;
-            // A block whose only replica is on the node that is down cannot be repaired.
-            boolean hasSource = !listHolders(current, sinceMicros, downNodes).isEmpty();
+            long deadlineMicros = postponeForCorruption(
+                    current,
+                    sinceMicros + statedTime.toNanos() / 1000,
+                    statedTime.minus(periodParameters.absenceTimeout()));
+            // A block whose only replica is on the node that is down, or was just moving there, cannot be repaired.
+            boolean hasSource = !listHolders(current, sinceMicros + ClusterParameters.CLOCK_SKEW_MICROS, downNodes)
+                    .isEmpty();
             if (hasSource && deadlineMicros < endMicros && current.contains(deadlineMicros)) {
                 findings.incrementCount("blocks checked at a repair deadline");
                 if (countMissing(current, sinceMicros, sinceMicros, downNodes) > 0) {
@@ -104,6 +108,15 @@ record RepairChecker(
                 }
             }
         }
+    }
+
+    /** A corrupt replica's {@code repairTime} starts when it is found. */
+    private long postponeForCorruption(CurrentBlock current, long deadlineMicros, Duration repairTime) {
+        return timeline.streamReplicas(current.block())
+                .filter(replica ->
+                        replica.ending() == ReplicaTimeline.Ending.CORRUPT && replica.untilMicros() <= deadlineMicros)
+                .mapToLong(replica -> replica.untilMicros() + repairTime.toNanos() / 1000)
+                .reduce(deadlineMicros, Math::max);
     }
 
     /** Returns how many replicas are missing at {@code timeMicros} from the lowest target since {@code sinceMicros}. */

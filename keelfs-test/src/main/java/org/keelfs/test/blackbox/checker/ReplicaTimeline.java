@@ -17,8 +17,10 @@ final class ReplicaTimeline {
     /** Why a finalized replica ceased to exist. */
     enum Ending {
         NONE,
-        /** It was reopened, got another generation or was found corrupt. */
+        /** It was reopened or got another generation. */
         CHANGED,
+        /** Its node found it corrupt. */
+        CORRUPT,
         REMOVED,
         /** Its disk was replaced. */
         DESTROYED,
@@ -83,7 +85,11 @@ final class ReplicaTimeline {
         if (isFinalized && start != null && start.generation() == event.generation()) {
             return;
         }
-        Ending ending = event.detail().equals("removed") ? Ending.REMOVED : Ending.CHANGED;
+        Ending ending = switch (event.detail()) {
+            case "removed" -> Ending.REMOVED;
+            case "corrupt" -> Ending.CORRUPT;
+            default -> Ending.CHANGED;
+        };
         endReplica(finalized, event.blockId(), event.timeMicros(), ending);
         if (isFinalized) {
             finalized.put(event.blockId(), event);

@@ -139,6 +139,16 @@ class OrderCheckerTest {
                 .containsExactlyElementsOf(Stream.ofNullable(expected).toList());
     }
 
+    @ParameterizedTest
+    @CsvSource({"49, false", "50, true"})
+    void timesRepairOfCorruptReplicaFromItsDetection(int copyTime, boolean isLate) {
+        run.addFault(10, 100, Fault.Kind.KILL, "storage-0");
+        addCopy(31, 3);
+        addReplicaLine(39, 1, GENERATION, "corrupt");
+        addCopy(copyTime, 4);
+        assertThat(run.findViolatedPromises().contains(REPAIR_IS_ON_TIME)).isEqualTo(isLate);
+    }
+
     @Test
     void detectsLateRepairOfRack() {
         run.addFault(10, 100, Fault.Kind.KILL, "storage-0", "storage-3");
