@@ -55,10 +55,11 @@ final class WholeFileChecker {
     }
 
     private void checkQuery(Operation query) {
-        // The Go and Rust clients report some missing files as a general error.
+        // The Go and Rust clients report some missing files as a general error. A 404 of rclone without a JSON
+        // body stands for any error in opening a file that it has just found.
         boolean isNotFound = query.outcome() == Outcome.REJECTED
                 || query.reply().text().contains("FileNotFoundException")
-                || query.reply().text().contains("rclone returned 404");
+                || query.reply().text().contains("rclone returned 404: {");
         if (isNotFound ? mustExist(query) : query.succeeded() && mustBeAbsent(query)) {
             findings.addViolation(Promise.READS_ARE_CURRENT, "an acknowledged change is not visible to " + query);
         }

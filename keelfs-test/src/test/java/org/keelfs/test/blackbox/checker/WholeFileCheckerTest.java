@@ -72,6 +72,16 @@ class WholeFileCheckerTest {
     }
 
     @Test
+    void takesOnlyRclonesFailedLookupForMissingFile() {
+        addFinalRead();
+        run.addCall(
+                "go-1", 3, 4, createQuery(Kind.GET), Reply.ofText(Outcome.UNKNOWN, "rclone returned 404: Not Found"));
+        assertThat(run.findViolatedPromises()).containsExactly(CALLS_FAIL_ONLY_IN_FAULTS);
+        run.addCall("go-1", 5, 6, createQuery(Kind.GET), Reply.ofText(Outcome.UNKNOWN, "rclone returned 404: {}"));
+        assertThat(run.findViolatedPromises()).contains(READS_ARE_CURRENT);
+    }
+
+    @Test
     void detectsDeletionThatRanTwice() {
         run.addCall(3, createQuery(Kind.DELETE), NOT_FOUND);
         assertThat(run.findViolatedPromises()).contains(LINEARIZABLE_NAMESPACE);
