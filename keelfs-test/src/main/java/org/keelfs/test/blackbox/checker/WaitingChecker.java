@@ -4,7 +4,10 @@ import static org.keelfs.test.blackbox.checker.ClusterParameters.CLOCK_SKEW_MICR
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.keelfs.test.blackbox.checker.Findings.Promise;
@@ -27,12 +30,19 @@ final class WaitingChecker {
     private final Findings findings;
     private final NavigableMap<Long, List<Operation>> callsByStart;
 
+    /** When a change got its result. No change was held then, although some may have been queued. */
+    private final NavigableSet<Long> resultTimes;
+
     WaitingChecker(List<Operation> history, List<Fault> faults, Findings findings) {
         this.faults = faults;
         this.findings = findings;
         callsByStart = history.stream()
                 .filter(Operation::usesPinnedClient)
                 .collect(Collectors.groupingBy(Operation::startMicros, TreeMap::new, Collectors.toList()));
+        resultTimes = history.stream()
+                .filter(call -> call.kind().getRole() == Role.NAMESPACE_CHANGE && isEvaluated(call))
+                .map(Operation::endMicros)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /**
@@ -117,7 +127,10 @@ final class WaitingChecker {
                     if (read.endMicros() + CLOCK_SKEW_MICROS < change.endMicros()) {
                         findings.incrementCount("answered while a change of its connection waited: " + read.kind());
                     }
-                    long blockedMicros = Math.min(read.endMicros(), change.endMicros()) - DELIVERY_MICROS;
+                    long releaseMicros = Math.min(
+                            change.endMicros(),
+                            Objects.requireNonNullElse(resultTimes.higher(read.startMicros()), Long.MAX_VALUE));
+                    long blockedMicros = Math.min(read.endMicros(), releaseMicros) - DELIVERY_MICROS;
                     streamReads(read.startMicros(), blockedMicros)
                             .filter(other ->
                                     getAddress(other).equals(getAddress(read)) && other.endMicros() < blockedMicros)
@@ -137,7 +150,10 @@ final class WaitingChecker {
     private Stream<Operation> streamReads(long fromMicros, long untilMicros) {
         return callsByStart.subMap(fromMicros, Math.max(fromMicros, untilMicros)).values().stream()
                 .flatMap(List::stream)
-                .filter(call -> call.kind().getRole() == Role.NAMESPACE_READ
-                        && (call.succeeded() || call.outcome() == Outcome.REJECTED));
+                .filter(call -> call.kind().getRole() == Role.NAMESPACE_READ && isEvaluated(call));
+    }
+
+    private static boolean isEvaluated(Operation call) {
+        return call.succeeded() || call.outcome() == Outcome.REJECTED;
     }
 }

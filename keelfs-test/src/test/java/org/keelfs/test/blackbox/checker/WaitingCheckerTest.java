@@ -50,6 +50,17 @@ class WaitingCheckerTest {
     }
 
     @Test
+    void acceptsSlowReadWhileServerEvaluatesChanges() {
+        Request read = new Request(Kind.RENEW_LEASE, "/n", "", "", 0, 0);
+        run.addCall("waiting-host:1-1", 10, 20, CHANGE, Reply.OK);
+        run.addCall("waiting-host:1-1", 11, 20, read, Reply.OK);
+        run.addCall("pinned-host:1-2", 12, 13, read, Reply.OK);
+        assertThat(run.findViolatedPromises()).containsExactly(WAITS_ARE_BOUNDED);
+        run.addCall(12, CHANGE, Reply.OK);
+        assertThat(run.findViolatedPromises()).isEmpty();
+    }
+
+    @Test
     void detectsHeldChangeThatOutlivesItsConnection() {
         run.addCall("pinned-1", 11, 12, CHANGE, Reply.ofText(Outcome.UNKNOWN, ""));
         run.addCall(25, new Request(Request.Kind.LIST, "/n", "", "", 0, 0), Reply.ofText(Outcome.OK, "d0=7"));
