@@ -15,6 +15,7 @@ replicas in the dead rack it can repeat that. The benchmark also adds up two con
 | None | 7.0 s (one earlier run) |
 | Cached connections expire after one timeout, and the second location is in another rack | 5.5 s (one run): two reads of two timeouts each |
 | Also a timeout of 1.25 s instead of 1.5 s | 1.3, **5.8** and 2.5 s |
+| The same with `--client generated` alone | 2.51, 5.01, 4.52, 2.02, 3.77 s. Four timeouts in a row just miss the target. |
 
 The first two changes were not measured apart. The benchmark has one replica in each rack, so the order of locations should not matter there.
 The run of 5.8 s misses the target and was not traced. It equals five timeouts less one period, which a connection that entered the cache after the
