@@ -1,14 +1,16 @@
 package org.keelfs.metadata.namespace;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
@@ -19,7 +21,7 @@ import org.keelfs.metadata.table.UndoLog;
 
 /**
  * The ACL entries of inodes beyond their modes: the masked access entries, and then all default entries. Inodes share
- * equal lists by id, so a tree that inherits one ACL costs 4 bytes an inode. {@link #getAcl} is thread-safe.
+ * equal lists by id, so a tree that inherits one ACL costs 4 bytes an inode. Optimistic readers may call {@link #getAcl}.
  */
 public final class AclTable {
     /** The heap that explicitly set lists may take. Inherited ones may double it, so that a full table stops no create. */
@@ -37,15 +39,31 @@ public final class AclTable {
     private static final List<AclEntry.Type> TYPES =
             List.of(AclEntry.Type.USER, AclEntry.Type.GROUP, AclEntry.Type.MASK, AclEntry.Type.OTHER);
 
+    /** A distinct list, and the user towards whom it counts. */
+    private static final class SharedList {
+        final List<AclEntry> entries;
+        final String user;
+
+        /** What a new file and a new directory inherit, computed at first use. Apply thread only. */
+        @Nullable
+        InheritedLists inherited;
+
+        SharedList(List<AclEntry> entries, String user) {
+            this.entries = entries;
+            this.user = user;
+        }
+    }
+
+    private record InheritedLists(List<AclEntry> fileEntries, List<AclEntry> directoryEntries) {}
+
     private final InodeTable inodes;
-    private final Map<Integer, List<AclEntry>> aclsById = new ConcurrentHashMap<>();
     private final Object2IntOpenHashMap<List<AclEntry>> idsByAcl = new Object2IntOpenHashMap<>();
-    private final Int2IntOpenHashMap referenceCountsById = new Int2IntOpenHashMap();
-    private final Map<Integer, String> usersById = new HashMap<>();
     private final Object2LongOpenHashMap<String> heapBytesByUser = new Object2LongOpenHashMap<>();
     private final OwnershipTable ownerships;
     private final BitSet usedIds = new BitSet();
     private final UndoLog undoLog;
+    private volatile @Nullable SharedList[] listsById = new SharedList[1];
+    private int[] referenceCountsById = new int[1];
     private long heapBytes;
 
     AclTable(InodeTable inodes, OwnershipTable ownerships, UndoLog undoLog) {
@@ -72,7 +90,8 @@ public final class AclTable {
     }
 
     public List<AclEntry> getAcl(int inode) {
-        return inodes.hasAcl(inode) ? aclsById.getOrDefault(inodes.getAclId(inode), List.of()) : List.of();
+        SharedList list = inodes.hasAcl(inode) ? findList(inodes.getAclId(inode)) : null;
+        return list == null ? List.of() : list.entries;
     }
 
     /** Fails unless {@code acl} is known or can be added for an inode of {@code owner}. */
@@ -102,7 +121,10 @@ public final class AclTable {
 
     void setAcl(int inode, List<AclEntry> acl) {
         int oldId = inodes.getAclId(inode);
-        int newId = acl.isEmpty() ? 0 : idsByAcl.getOrDefault(acl, usedIds.nextClearBit(1));
+        int newId = idsByAcl.getInt(acl);
+        if (newId == 0 && !acl.isEmpty()) {
+            newId = usedIds.nextClearBit(1);
+        }
         if (newId != oldId) {
             List<AclEntry> oldAcl = getAcl(inode);
             addReferences(
@@ -115,15 +137,21 @@ public final class AclTable {
         }
     }
 
-    List<SharedAcl> saveAcls() {
-        return usedIds.stream()
-                .mapToObj(aclId -> SharedAcl.newBuilder()
-                        .setAclId(aclId)
-                        .setUser(usersById.getOrDefault(aclId, ""))
-                        .setReferenceCount(referenceCountsById.get(aclId))
-                        .setAcl(encodeAcl(aclsById.getOrDefault(aclId, List.of())))
-                        .build())
-                .toList();
+    /** Copies two arrays. Any thread can consume the result, which encodes the lists as they are now. */
+    Stream<SharedAcl> captureAcls() {
+        @Nullable SharedList[] lists = listsById.clone();
+        int[] referenceCounts = referenceCountsById.clone();
+        return IntStream.range(1, lists.length)
+                .filter(aclId -> lists[aclId] != null)
+                .mapToObj(aclId -> {
+                    SharedList list = requireNonNull(lists[aclId]);
+                    return SharedAcl.newBuilder()
+                            .setAclId(aclId)
+                            .setUser(list.user)
+                            .setReferenceCount(referenceCounts[aclId])
+                            .setAcl(encodeAcl(list.entries))
+                            .build();
+                });
     }
 
     void loadAcls(List<SharedAcl> acls) {
@@ -131,20 +159,35 @@ public final class AclTable {
                 shared.getAclId(), decodeAcl(shared.getAcl()), shared.getUser(), shared.getReferenceCount()));
     }
 
-    /** Default entries without a mask only restrict a child's mode. */
+    /** An optimistic reader can pass any number as {@code aclId}. */
+    private @Nullable SharedList findList(int aclId) {
+        @Nullable SharedList[] lists = listsById;
+        return aclId > 0 && aclId < lists.length ? lists[aclId] : null;
+    }
+
     private List<AclEntry> getInheritedAcl(int directory, boolean childIsDirectory) {
-        List<AclEntry> defaults =
-                getAcl(directory).stream().filter(AclEntry::defaultScope).toList();
+        SharedList list = findList(inodes.getAclId(directory));
+        if (list == null) {
+            return List.of();
+        }
+        if (list.inherited == null) {
+            list.inherited = computeInheritedLists(list.entries);
+        }
+        return childIsDirectory ? list.inherited.directoryEntries() : list.inherited.fileEntries();
+    }
+
+    /** Default entries without a mask only restrict a child's mode. */
+    private static InheritedLists computeInheritedLists(List<AclEntry> acl) {
+        List<AclEntry> defaults = acl.stream().filter(AclEntry::defaultScope).toList();
         List<AclEntry> inherited = new ArrayList<>();
         if (defaults.stream().anyMatch(entry -> entry.type() == AclEntry.Type.MASK)) {
             defaults.stream()
                     .filter(AclEntry::isMasked)
                     .forEach(entry -> inherited.add(new AclEntry(false, entry.type(), entry.name(), entry.access())));
         }
-        if (childIsDirectory) {
-            inherited.addAll(defaults);
-        }
-        return List.copyOf(inherited);
+        List<AclEntry> fileEntries = List.copyOf(inherited);
+        inherited.addAll(defaults);
+        return new InheritedLists(fileEntries, inherited.equals(acl) ? acl : List.copyOf(inherited));
     }
 
     /** A new list counts towards {@code newUser} for as long as any inode has it. */
@@ -152,21 +195,23 @@ public final class AclTable {
         if (aclId == 0) {
             return;
         }
-        String user = usersById.getOrDefault(aclId, newUser);
+        SharedList list = findList(aclId);
+        String user = list == null ? newUser : list.user;
         undoLog.addAction(() -> addReferences(aclId, acl, user, -delta));
-        int oldCount = referenceCountsById.addTo(aclId, delta);
-        if (oldCount == 0) {
-            aclsById.put(aclId, acl);
+        if (aclId >= referenceCountsById.length) {
+            referenceCountsById = Arrays.copyOf(referenceCountsById, 2 * aclId);
+            listsById = Arrays.copyOf(listsById, 2 * aclId);
+        }
+        referenceCountsById[aclId] += delta;
+        if (list == null) {
+            listsById[aclId] = new SharedList(acl, user);
             idsByAcl.put(acl, aclId);
             usedIds.set(aclId);
-            usersById.put(aclId, user);
             addHeapBytes(user, estimateHeapBytes(acl));
-        } else if (oldCount + delta == 0) {
-            referenceCountsById.remove(aclId);
-            aclsById.remove(aclId);
+        } else if (referenceCountsById[aclId] == 0) {
+            listsById[aclId] = null;
             idsByAcl.removeInt(acl);
             usedIds.clear(aclId);
-            usersById.remove(aclId);
             addHeapBytes(user, -estimateHeapBytes(acl));
         }
     }

@@ -1,20 +1,28 @@
 package org.keelfs.metadata.namespace;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.lease.LeaseTable;
 import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.namespace.proto.DirectoryQuota;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceSection;
+import org.keelfs.metadata.namespace.proto.SharedAcl;
 import org.keelfs.metadata.namespace.proto.StoredOwnership;
 import org.keelfs.metadata.namespace.proto.UpdateXAttrEdit;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
@@ -125,17 +133,40 @@ public final class NamespaceState implements DurableState {
     @Override
     public Supplier<ByteString> captureSection() {
         NamespaceSection.Builder section = NamespaceSection.newBuilder().setFirstFeatureVersion(firstFeatureVersion);
-        for (Ownership ownership : ownerships.getOwnerships()) {
-            section.addOwnerships(
-                    StoredOwnership.newBuilder().setOwner(ownership.owner()).setGroup(ownership.group()));
-        }
-        section.addAllAcls(acls.saveAcls()).addAllQuotas(quotas.saveQuotas());
+        Stream<StoredOwnership> capturedOwnerships = new ArrayList<>(ownerships.getOwnerships())
+                .stream()
+                        .map(ownership -> StoredOwnership.newBuilder()
+                                .setOwner(ownership.owner())
+                                .setGroup(ownership.group())
+                                .build());
+        Stream<SharedAcl> capturedAcls = acls.captureAcls();
+        Stream<DirectoryQuota> capturedQuotas = quotas.captureQuotas();
         section.addAllReservedBlockIds(fileBlocks.getReservedBlocks());
         List<Lease> capturedLeases = leases.getLeases();
         return () -> {
             capturedLeases.sort(Comparator.comparingInt(Lease::getInode));
-            return section.addAllLeases(capturedLeases).build().toByteString();
+            return section.addAllLeases(capturedLeases)
+                    .build()
+                    .toByteString()
+                    .concat(encodeField(NamespaceSection.OWNERSHIPS_FIELD_NUMBER, capturedOwnerships))
+                    .concat(encodeField(NamespaceSection.ACLS_FIELD_NUMBER, capturedAcls))
+                    .concat(encodeField(NamespaceSection.QUOTAS_FIELD_NUMBER, capturedQuotas));
         };
+    }
+
+    /** Encodes a repeated field one message at a time. Holding them all would lengthen a garbage collection pause. */
+    private static ByteString encodeField(int fieldNumber, Stream<? extends MessageLite> messages) {
+        ByteString.Output bytes = ByteString.newOutput();
+        CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+        try {
+            for (Iterator<? extends MessageLite> iterator = messages.iterator(); iterator.hasNext(); ) {
+                output.writeMessage(fieldNumber, iterator.next());
+            }
+            output.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteString();
     }
 
     @Override

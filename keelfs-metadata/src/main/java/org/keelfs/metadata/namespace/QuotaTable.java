@@ -3,6 +3,7 @@ package org.keelfs.metadata.namespace;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Quota;
@@ -20,7 +21,7 @@ public final class QuotaTable {
     private final DirectoryTree tree;
     private final InodeTable inodes;
     private final UndoLog undoLog;
-    private final Int2ObjectMap<Quota> quotasByDirectory = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectOpenHashMap<Quota> quotasByDirectory = new Int2ObjectOpenHashMap<>();
 
     QuotaTable(DirectoryTree tree, UndoLog undoLog) {
         this.undoLog = undoLog;
@@ -101,16 +102,16 @@ public final class QuotaTable {
         }
     }
 
-    List<DirectoryQuota> saveQuotas() {
-        return quotasByDirectory
-                .keySet()
+    /** Copies the map. Any thread can consume the result, which encodes the quotas as they are now. */
+    Stream<DirectoryQuota> captureQuotas() {
+        Int2ObjectMap<Quota> quotas = quotasByDirectory.clone();
+        return quotas.keySet()
                 .intStream()
                 .sorted()
                 .mapToObj(directory -> DirectoryQuota.newBuilder()
                         .setInode(directory)
-                        .setQuota(encodeQuota(getQuota(directory)))
-                        .build())
-                .toList();
+                        .setQuota(encodeQuota(quotas.getOrDefault(directory, Quota.NONE)))
+                        .build());
     }
 
     void loadQuotas(List<DirectoryQuota> quotas) {

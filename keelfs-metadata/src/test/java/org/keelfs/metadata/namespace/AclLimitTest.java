@@ -2,14 +2,18 @@ package org.keelfs.metadata.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.ChangeAcl;
 import org.keelfs.metadata.api.ClientRequest.Delete;
+import org.keelfs.metadata.api.ClientRequest.SetQuota;
 import org.keelfs.metadata.api.ErrorKind;
 
 class AclLimitTest extends NamespaceFixture {
@@ -40,6 +44,26 @@ class AclLimitTest extends NamespaceFixture {
             call(new Delete("/shared/alice/" + index, true));
         }
         call(createAclChange("/shared/alice", -1));
+    }
+
+    @Test
+    void encodesACapturedSectionWithoutLaterChanges() {
+        makeDirectory("/shared", 0777);
+        call(createAclChange("/shared", 1));
+        call(new SetQuota("/shared", 10, SetQuota.UNCHANGED));
+        makeDirectory("/deleted", 0777);
+        call(createAclChange("/deleted", 2));
+        writeFile("/shared/first", 0);
+        ByteString expected = image.namespace().saveSection();
+        Supplier<ByteString> captured = image.namespace().captureSection();
+
+        call(new Delete("/deleted", true));
+        call(new SetQuota("/shared", 20, SetQuota.UNCHANGED));
+        user = "alice";
+        writeFile("/shared/second", 0);
+        makeDirectory("/shared/alice", 0755);
+
+        assertThat(captured.get()).isEqualTo(expected);
     }
 
     private static ChangeAcl createAclChange(String path, int aclNumber) {

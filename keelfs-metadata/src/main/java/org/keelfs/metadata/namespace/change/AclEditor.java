@@ -41,9 +41,22 @@ final class AclEditor {
 
     /** Returns the mode that the default entries among {@code entries} express, if there are any. */
     static OptionalInt findDefaultMode(List<AclEntry> entries) {
-        return entries.isEmpty() || !entries.getLast().defaultScope()
-                ? OptionalInt.empty()
-                : OptionalInt.of(toMode(selectScope(entries, true)));
+        if (entries.isEmpty() || !entries.getLast().defaultScope()) {
+            return OptionalInt.empty();
+        }
+        int mode = 0;
+        // Entries are sorted by type, so a mask replaces the owning group's bits.
+        for (AclEntry entry : entries) {
+            if (entry.defaultScope() && entry.name().isEmpty()) {
+                int shift = switch (entry.type()) {
+                    case USER -> 6;
+                    case GROUP, MASK -> 3;
+                    case OTHER -> 0;
+                };
+                mode = (mode & ~(7 << shift)) | (entry.access() << shift);
+            }
+        }
+        return OptionalInt.of(mode);
     }
 
     void applyChange(Operation operation, List<AclEntry> entries) throws ClientException {
