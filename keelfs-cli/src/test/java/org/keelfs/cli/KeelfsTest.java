@@ -93,6 +93,24 @@ class KeelfsTest {
     }
 
     @Test
+    void checksTheGroupFileIfItExists() throws IOException {
+        Files.copy(Path.of("../conf/racks.example"), directory.resolve("racks"));
+        Path groups = directory.resolve("groups");
+        Path file = Files.writeString(
+                directory.resolve("keelfs.conf"),
+                Files.readString(Path.of("../conf/keelfs.conf.example")) + "security.group-source = " + groups);
+        assertThat(run("settings", "--config", file.toString())).isEqualTo(ExitCode.SUCCESS);
+
+        Files.writeString(groups, "lab:alice,bob\nadmins:bob\n");
+        assertThat(run("settings", "--config", file.toString())).isEqualTo(ExitCode.SUCCESS);
+        assertThat(output.toString()).contains("# bob is in lab, admins");
+
+        Files.writeString(groups, "lab:alice bob\n");
+        assertThat(run("settings", "--config", file.toString())).isEqualTo(ExitCode.USAGE);
+        assertThat(errors.toString()).contains("line 1: invalid user 'alice bob'");
+    }
+
+    @Test
     void configurationPageListsEverySetting() throws IOException {
         run("settings");
 

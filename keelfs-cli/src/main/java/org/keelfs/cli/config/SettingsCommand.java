@@ -1,7 +1,11 @@
 package org.keelfs.cli.config;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -12,6 +16,8 @@ import org.keelfs.cli.support.Text;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.hdfs.namenode.GroupFile;
+import org.keelfs.metadata.namespace.NamespaceSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -19,12 +25,13 @@ import picocli.CommandLine.Mixin;
 @Command(
         name = "settings",
         description =
-                "Lists every setting with its default. Given a cluster, it checks the configuration and rack files and prints what they set.")
+                "Lists every setting with its default. Given a cluster, it checks the configuration, rack and group files and prints what they set.")
 public final class SettingsCommand implements Callable<Integer> {
     record KeyDescription(
             String section, String key, @Nullable String defaultValue, String allowedValues, String description) {}
 
-    record CheckedFiles(Map<String, String> settings, List<RackFile.Entry> storageNodes) {}
+    record CheckedFiles(
+            Map<String, String> settings, List<RackFile.Entry> storageNodes, Map<String, List<String>> groupsByUser) {}
 
     @Mixin
     private ClusterOptions cluster;
@@ -85,14 +92,27 @@ public final class SettingsCommand implements Callable<Integer> {
                     + ": lists no storage node; expected one line NAME HOST:PORT RACK for each");
         }
         SettingConstraints.validatePorts(configuration, storageNodes);
-        return new CheckedFiles(configuration.getEntries(), storageNodes);
+        return new CheckedFiles(configuration.getEntries(), storageNodes, readGroupFile(configuration));
+    }
+
+    /** Only the machines of metadata servers need the file, so a missing one is no error. */
+    private static Map<String, List<String>> readGroupFile(Configuration configuration) {
+        Path file = Path.of(configuration.get(NamespaceSettings.GROUP_SOURCE));
+        try {
+            return file.isAbsolute() && Files.exists(file) ? new TreeMap<>(GroupFile.readMemberships(file)) : Map.of();
+        } catch (IOException e) {
+            throw new ConfigurationException(file + ": cannot read it as a UTF-8 group file: " + e, e);
+        }
     }
 
     private static String formatFiles(CheckedFiles files) {
-        return Stream.concat(
+        return Stream.of(
                         files.settings().entrySet().stream().map(entry -> entry.getKey() + " = " + entry.getValue()),
                         files.storageNodes().stream()
-                                .map(node -> "# " + node.name() + " " + node.address() + " " + node.rack()))
+                                .map(node -> "# " + node.name() + " " + node.address() + " " + node.rack()),
+                        files.groupsByUser().entrySet().stream()
+                                .map(user -> "# " + user.getKey() + " is in " + String.join(", ", user.getValue())))
+                .flatMap(lines -> lines)
                 .map(Text::escape)
                 .collect(Collectors.joining("\n"));
     }

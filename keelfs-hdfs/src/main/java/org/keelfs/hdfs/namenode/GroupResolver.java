@@ -39,6 +39,7 @@ final class GroupResolver {
 
     private final UserDirectory users;
     private final boolean enabled;
+    private final GroupSource source;
     private final Executor lookupThreads = Executors.newFixedThreadPool(
             LOOKUP_THREAD_COUNT,
             Thread.ofPlatform().daemon().name("group-lookup-", 0).factory());
@@ -48,7 +49,7 @@ final class GroupResolver {
     GroupResolver(Configuration configuration) {
         users = new UserDirectory(configuration);
         enabled = !configuration.get(NamespaceSettings.GROUP_SOURCE).equals("none");
-        GroupSource source = createSource(configuration);
+        source = createSource(configuration);
         Duration interval = configuration.get(NamespaceSettings.GROUP_REFRESH_INTERVAL);
         CacheLoader<String, Set<String>> loader = new CacheLoader<>() {
             @Override
@@ -118,6 +119,7 @@ final class GroupResolver {
 
     /** Makes each user's next call read its groups again. */
     void invalidateGroups() {
+        source.invalidateCache();
         groupsByUser.invalidateAll();
         errorsByUser.invalidateAll();
     }
@@ -127,7 +129,7 @@ final class GroupResolver {
         GroupSource source = switch (text) {
             case "none" -> _ -> Set.of();
             case "system" -> GroupSource::readSystemGroups;
-            default -> user -> GroupSource.readFileGroups(Path.of(text), user);
+            default -> new GroupFile(Path.of(text));
         };
         try {
             source.readGroups("root");

@@ -4,12 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -20,6 +16,9 @@ interface GroupSource {
     Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
 
     Set<String> readGroups(String user) throws IOException, InterruptedException;
+
+    /** Discards anything that the source has cached. */
+    default void invalidateCache() {}
 
     /**
      * Asks the name service, so that LDAP and SSSD work without enumeration. An outage looks like an unknown user or a group
@@ -44,35 +43,9 @@ interface GroupSource {
             if (process.exitValue() != 0) {
                 throw new IOException("id exited with status " + process.exitValue() + " or timed out");
             }
-            return splitNames(names, "\0");
+            return Arrays.stream(names.split("\0"))
+                    .filter(name -> !name.isEmpty())
+                    .collect(Collectors.toUnmodifiableSet());
         }
-    }
-
-    /** Reads lines of {@code group:password:id:user,user}. The two middle fields are ignored, and may be omitted. */
-    static Set<String> readFileGroups(Path file, String user) throws IOException {
-        Set<String> groups = new HashSet<>();
-        List<String> lines = Files.readAllLines(file);
-        for (int index = 0; index < lines.size(); index++) {
-            String line = lines.get(index).replace("\uFEFF", "").strip();
-            if (line.isEmpty() || line.startsWith("#")) {
-                continue;
-            }
-            String[] fields = line.split(":", -1);
-            if ((fields.length != 2 && fields.length != 4) || fields[0].isBlank()) {
-                throw new IOException(
-                        file + ", line " + (index + 1) + ": expected group:user,user or group:x:id:user,user");
-            }
-            if (splitNames(fields[fields.length - 1], ",").contains(user)) {
-                groups.add(fields[0].strip());
-            }
-        }
-        return Set.copyOf(groups);
-    }
-
-    private static Set<String> splitNames(String text, String separator) {
-        return Arrays.stream(text.split(separator))
-                .map(String::strip)
-                .filter(name -> !name.isEmpty())
-                .collect(Collectors.toUnmodifiableSet());
     }
 }
