@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Resolved only when EcosystemIT runs, so that the default build does not download these. -->
+<!-- Resolved only when EcosystemIT or HBaseIT runs, so that the default build does not download these. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.keelfs</groupId>
@@ -9,7 +9,7 @@
   <dependencies>
     <dependency>
       <groupId>org.apache.hbase</groupId>
-      <artifactId>hbase-asyncfs</artifactId>
+      <artifactId>hbase-server</artifactId>
       <version>2.6.4-hadoop3</version>
     </dependency>
     <dependency>
@@ -25,6 +25,16 @@
     <dependency>
       <groupId>org.apache.hadoop</groupId>
       <artifactId>hadoop-hdfs-client</artifactId>
+      <version>3.5.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-hdfs</artifactId>
+      <version>3.5.0</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client</artifactId>
       <version>3.5.0</version>
     </dependency>
   </dependencies>
