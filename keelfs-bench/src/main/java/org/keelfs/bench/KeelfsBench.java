@@ -14,6 +14,8 @@ import org.keelfs.bench.scenario.LateRackCommand;
 import org.keelfs.bench.scenario.MassReplicationCommand;
 import org.keelfs.bench.scenario.ReportStormCommand;
 import org.keelfs.bench.scenario.StaleReplicasCommand;
+import org.keelfs.bench.sharing.SharingCommand;
+import org.keelfs.bench.sharing.SharingCostCommand;
 import org.keelfs.bench.stream.StreamCommand;
 import org.keelfs.cli.Keelfs;
 import picocli.CommandLine;
@@ -34,6 +36,8 @@ import picocli.CommandLine.Command;
             FailoverCommand.class,
             ThroughputCommand.class,
             CallsCommand.class,
+            SharingCommand.class,
+            SharingCostCommand.class,
             StreamCommand.class,
             RepairCommand.class,
             ReportStormCommand.class,

@@ -5,7 +5,7 @@ import org.keelfs.core.config.ConfigKey;
 
 /** The settings of the file audit log. */
 public final class AuditSettings {
-    static final ConfigKey<Long> MAX_SIZE = ConfigKey.ofBytes(
+    public static final ConfigKey<Long> MAX_SIZE = ConfigKey.ofBytes(
             "audit.max-size",
             "2GiB",
             0,
