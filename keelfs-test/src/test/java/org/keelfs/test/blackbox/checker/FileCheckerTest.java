@@ -166,6 +166,18 @@ class FileCheckerTest {
     }
 
     @Test
+    void acceptsUnknownBlockLengthOnlyBetweenPowerLossAndRecovery() {
+        Reply failure = Reply.ofText(Outcome.UNKNOWN, "CannotObtainBlockLengthException");
+        run.addCall(30, Request.forFile(Kind.READ, PATH), failure);
+        assertThat(run.findViolatedPromises()).containsExactly(CALLS_FAIL_ONLY_IN_FAULTS);
+        run.addFault(7, 8, Fault.Kind.POWER_LOSS, "storage-0");
+        run.addCall(31, Request.forFile(Kind.RECOVER, PATH), Reply.ofFile(100, List.of()));
+        assertThat(run.findViolatedPromises()).isEmpty();
+        run.addCall(32, Request.forFile(Kind.READ, PATH), failure);
+        assertThat(run.findViolatedPromises()).containsExactly(CALLS_FAIL_ONLY_IN_FAULTS);
+    }
+
+    @Test
     void acceptsLateFailureOfStreamButNotOfNewRead() {
         run.addFault(7, 8, Fault.Kind.KILL, "storage-0");
         run.addCall(30, Request.forFile(Kind.HFLUSH, PATH), Reply.ofText(Outcome.UNKNOWN, ""));
