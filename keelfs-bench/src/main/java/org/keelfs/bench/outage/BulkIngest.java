@@ -182,10 +182,8 @@ final class BulkIngest implements Closeable {
                     () -> fileSystem.create(
                             new Path(path), false, CHUNK_BYTES, (short) 3, (long) CHUNKS_PER_FILE * CHUNK_BYTES));
             int chunkCount = 0;
-            try (Closeable _ = () -> timeCall(0, () -> {
-                output.close();
-                return output;
-            })) {
+            // A failed stream throws the same exception from close again, which try-with-resources cannot suppress.
+            try {
                 for (; chunkCount < CHUNKS_PER_FILE && running; chunkCount++) {
                     labelChunk(chunk, path, chunkCount);
                     timeCall(1, () -> {
@@ -193,6 +191,11 @@ final class BulkIngest implements Closeable {
                         return output;
                     });
                 }
+            } finally {
+                timeCall(0, () -> {
+                    output.close();
+                    return output;
+                });
             }
             chunkCountsByPath.put(path, chunkCount);
         }
