@@ -14,6 +14,8 @@ public final class ReplicaException extends IOException {
         NOT_READY,
         /** No serving volume holds the replica, but a missing or failed volume might. */
         VOLUME_UNAVAILABLE,
+        /** The replica's file has recently disappeared from its volume, and may return. */
+        FILE_MISSING,
         /** The node already holds a replica that the operation must not replace. */
         EXISTS,
         /** The replica's generation stamp, length or state is not the expected one. */

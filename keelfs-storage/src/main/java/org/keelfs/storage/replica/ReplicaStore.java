@@ -7,8 +7,8 @@ import java.util.OptionalLong;
 /**
  * All replicas of one storage node. Thread-safe. The methods declared here block on a disk, so they run
  * on worker threads. A refusal is a {@link ReplicaException}; any other {@link IOException} is a disk
- * error. An operation on an absent replica fails with NOT_FOUND, NOT_READY or VOLUME_UNAVAILABLE, and
- * only the first proves that the node does not have it.
+ * error. An operation on an absent replica fails with NOT_FOUND, NOT_READY, VOLUME_UNAVAILABLE or
+ * FILE_MISSING, and only the first proves that the node does not have it.
  */
 public interface ReplicaStore extends ReplicaInventory {
     /** Creates an empty open replica for a client's pipeline, on a volume of the store's choice. */

@@ -74,7 +74,7 @@ final class ReplicaCatalog {
         } catch (ReplicaException e) {
             if (volumes.stream().anyMatch(volume -> volume.getSuspects().isRecentlyMissing(blockId))) {
                 throw new ReplicaException(
-                        Reason.VOLUME_UNAVAILABLE, "The file of block " + blockId + " has disappeared, and may return");
+                        Reason.FILE_MISSING, "The file of block " + blockId + " has disappeared, and may return");
             }
             throw e;
         }

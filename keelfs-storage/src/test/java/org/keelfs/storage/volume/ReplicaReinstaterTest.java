@@ -93,7 +93,7 @@ final class ReplicaReinstaterTest {
         assertThatIOException().isThrownBy(() -> fixture.readBlock(1));
         fixture.simulation.runFor(Duration.ofSeconds(20));
         assertThat(fixture.store.findReplica(1)).isNull();
-        assertRefused(Reason.VOLUME_UNAVAILABLE, () -> fixture.store.fenceReplica(1, 2));
+        assertRefused(Reason.FILE_MISSING, () -> fixture.store.fenceReplica(1, 2));
 
         fixture.disk.rename(Path.of("/moved"), file);
         fixture.simulation.runFor(Duration.ofSeconds(10));
