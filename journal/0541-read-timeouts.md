@@ -17,6 +17,7 @@ replicas in the dead rack it can repeat that. The benchmark also adds up two con
 | Also a timeout of 1.25 s instead of 1.5 s | 1.3, **5.8** and 2.5 s |
 | The same with `--client generated` alone | 2.51, 5.01, 4.52, 2.02, 3.77 s. Four timeouts in a row just miss the target. |
 
+A sixth run of the last row is void: a signal from outside the benchmark ended its three paused nodes.
 The first two changes were not measured apart. The benchmark has one replica in each rack, so the order of locations should not matter there.
 The run of 5.8 s misses the target and was not traced. It equals five timeouts less one period, which a connection that entered the cache after the
 fault would explain. Disabling the cache would add a connection to every random read.

@@ -42,5 +42,12 @@ build wrote 314 MB/s at 6.8 s per GB. So the published gap was probably not the 
 | 1 | 293, 291, 290 | 280, 256, 284 | 1,792, 1,571, 1,526 | 1,736, 1,631, 1,497 |
 | 4 | 743, 582, 603 | 523, 461, 490 | 7,998, 6,009, 6,236 | 7,876, 6,793, 6,295 |
 
-The kernel's `net.core.wmem_max` was 4 MiB; the window fits 212,992 bytes too. Writes meet the target. `hflush` is level with one client, and
-3% slower on average with four, although it uses less CPU. What remains is that the three members write in turn.
+The same on 16 reserved cores, with the disk still shared:
+
+| Clients | Write, MB/s | HDFS | `hflush` a second | HDFS |
+| --- | --- | --- | --- | --- |
+| 1 | 299, 306, 295 | 246, 272, 266 | 1,615, 2,128, 1,700 | 1,550, 1,614, 1,646 |
+| 4 | 645, 789, 671 | 526, 495, 559 | 7,454, 7,069, 7,177 | 7,540, 8,386, 8,612 |
+
+The kernel's `net.core.wmem_max` was 4 MiB; the window fits 212,992 bytes too. Writes meet the target. **`hflush` with four clients still
+misses it, by 1–17%**, at about the same CPU per call. The likely cause is that the three members write in turn.
