@@ -391,7 +391,9 @@ final class CallForwarder {
     }
 
     private void redirectCall(RoutedCall call, String reason) {
-        refuseCall(call, call.canRedirect() ? ErrorKind.STANDBY : ErrorKind.RETRIABLE, reason);
+        // After a StandbyException from its only address, the Go client would fail every call for 5 s.
+        boolean skipsOnlyAddress = call.retryCountOmitted && (ownServerIndex == NONE || selector.getServerCount() == 1);
+        refuseCall(call, call.canRedirect() && !skipsOnlyAddress ? ErrorKind.STANDBY : ErrorKind.RETRIABLE, reason);
     }
 
     private void refuseCall(RoutedCall call, ErrorKind kind, String message) {

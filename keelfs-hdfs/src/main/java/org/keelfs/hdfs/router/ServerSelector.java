@@ -19,6 +19,10 @@ final class ServerSelector {
         states = new ServiceState[serverCount];
     }
 
+    int getServerCount() {
+        return states.length;
+    }
+
     void setState(int serverIndex, @Nullable ServiceState state) {
         states[serverIndex] = state;
     }

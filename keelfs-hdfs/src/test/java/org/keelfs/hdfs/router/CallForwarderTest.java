@@ -198,6 +198,19 @@ class CallForwarderTest {
     }
 
     @Test
+    void expiresGoCallOnClientMachineWithoutStandbyException() {
+        forwarder = new CallForwarder(() -> nowNanos, recorder, selector, ServerSelector.NONE);
+        forwarder.addSession(session);
+        isolateOwnServer();
+        addCall(1, -1, Kind.QUERY).retryCountOmitted = true;
+        addCall(2, 0, Kind.QUERY);
+
+        advanceTime(CallForwarder.MAX_HOLD);
+
+        assertThat(refusals).extracting(Refusal::kind).containsExactly(ErrorKind.RETRIABLE, ErrorKind.STANDBY);
+    }
+
+    @Test
     void dropsCallsOfClientThatLeft() {
         addCall(1, 0, Kind.CHANGE);
         announceRole(0, Role.CANDIDATE);
