@@ -8,6 +8,9 @@ import org.keelfs.bench.command.DatasetCommand;
 import org.keelfs.bench.command.FailoverCommand;
 import org.keelfs.bench.command.RestartCommand;
 import org.keelfs.bench.command.ThroughputCommand;
+import org.keelfs.bench.distributed.FleetCommand;
+import org.keelfs.bench.distributed.LoadCommand;
+import org.keelfs.bench.keelfs.InstallCommand;
 import org.keelfs.bench.outage.OutageCommand;
 import org.keelfs.bench.repair.RepairCommand;
 import org.keelfs.bench.scenario.LateRackCommand;
@@ -45,6 +48,9 @@ import picocli.CommandLine.Command;
             StaleReplicasCommand.class,
             MassReplicationCommand.class,
             DatasetCommand.class,
+            InstallCommand.class,
+            FleetCommand.class,
+            LoadCommand.class,
         })
 public final class KeelfsBench {
     @CommandLine.Option(

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import org.keelfs.bench.fleet.FleetSpec;
 import org.keelfs.bench.fleet.OrderCounts;
 import org.keelfs.bench.load.Load;
 import org.keelfs.bench.load.LoadSpec;
@@ -93,14 +94,23 @@ public final class LoadOptions {
 
     /** Describes a load on {@code deployment}. Turn {@code checksLocations} off if repair may move replicas. */
     public LoadSpec createSpec(String name, Deployment deployment, boolean checksLocations) throws IOException {
+        return createSpec(
+                name, deployment.getFleet().getSpec(), List.of(deployment.getClientSettings()), checksLocations);
+    }
+
+    /** The same for a cluster that this process does not manage. */
+    public LoadSpec createSpec(
+            String name, FleetSpec fleet, List<Map<String, String>> machineSettings, boolean checksLocations) {
         if (clientCount < 1 || operationsPerSecond < 1 || intervalSeconds < 1) {
             throw new ConfigurationException("--clients, --rate and --interval must be positive, got " + clientCount
                     + ", " + operationsPerSecond + " and " + intervalSeconds);
         }
         return new LoadSpec(
                 name,
-                deployment.getFleet().getSpec(),
-                List.of(clientProfile.selectSettings(overrideClientSettings(deployment.getClientSettings()))),
+                fleet,
+                machineSettings.stream()
+                        .map(settings -> clientProfile.selectSettings(overrideClientSettings(settings)))
+                        .toList(),
                 clientCount,
                 Math.clamp(hadoopClientCount, 1, clientCount),
                 checksLocations);

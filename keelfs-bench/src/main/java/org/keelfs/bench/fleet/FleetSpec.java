@@ -1,6 +1,7 @@
 package org.keelfs.bench.fleet;
 
 import java.io.Serializable;
+import java.util.List;
 import java.util.Map;
 import org.keelfs.bench.dataset.DatasetSpec;
 import org.keelfs.core.net.Port;
@@ -10,11 +11,27 @@ import org.keelfs.core.net.Port;
  *
  * @param firstPort the first port of node 0
  * @param settings the configuration of the system under test
+ * @param hostNames the machines over which the storage hosts are distributed round-robin
  */
-public record FleetSpec(DatasetSpec dataset, String datasetDirectory, int firstPort, Map<String, String> settings)
+public record FleetSpec(
+        DatasetSpec dataset,
+        String datasetDirectory,
+        int firstPort,
+        Map<String, String> settings,
+        List<String> hostNames)
         implements Serializable {
     public static final String HOST = "127.0.0.1";
     public static final int PORTS_PER_NODE = Port.NODE_PORT_COUNT;
+
+    /** A fleet on the loopback address. */
+    public FleetSpec(DatasetSpec dataset, String datasetDirectory, int firstPort, Map<String, String> settings) {
+        this(dataset, datasetDirectory, firstPort, settings, List.of(HOST));
+    }
+
+    /** Returns the machine of a node. The index of a storage host is also that of its first node. */
+    public String getHostName(int nodeIndex) {
+        return hostNames.get(nodeIndex % StorageFleet.getHostCount(dataset.nodeCount()) % hostNames.size());
+    }
 
     public static String getNodeName(int nodeIndex) {
         return "storage-" + nodeIndex;

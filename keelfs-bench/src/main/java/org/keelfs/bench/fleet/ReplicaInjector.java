@@ -29,20 +29,20 @@ public final class ReplicaInjector {
     private final Channel[] channels;
 
     /** Connects to every host. All later calls must come from {@code eventLoop}. */
-    public ReplicaInjector(EventLoop eventLoop, int firstPort, int nodeCount) {
+    public ReplicaInjector(EventLoop eventLoop, FleetSpec spec) {
         Bootstrap bootstrap = new Bootstrap().group(eventLoop).channel(NettyTransport.CHANNEL);
-        channels = new Channel[StorageFleet.getHostCount(nodeCount)];
+        channels = new Channel[StorageFleet.getHostCount(spec.dataset().nodeCount())];
         for (int host = 0; host < channels.length; host++) {
             channels[host] = bootstrap
                     .handler(new ChannelInboundHandlerAdapter())
-                    .connect(FleetSpec.HOST, getPort(firstPort, host))
+                    .connect(spec.getHostName(host), getPort(spec.firstPort(), host))
                     .syncUninterruptibly()
                     .channel();
         }
     }
 
     /** Listens for the host whose lowest node index is {@code hostIndex}. */
-    public static void listen(int firstPort, int hostIndex, Handler handler) {
+    public static void listen(FleetSpec spec, int hostIndex, Handler handler) {
         new ServerBootstrap()
                 .group(NettyTransport.createGroup("replica-injector", 1))
                 .channel(NettyTransport.SERVER_CHANNEL)
@@ -60,7 +60,7 @@ public final class ReplicaInjector {
                         });
                     }
                 })
-                .bind(FleetSpec.HOST, getPort(firstPort, hostIndex))
+                .bind(spec.getHostName(hostIndex), getPort(spec.firstPort(), hostIndex))
                 .syncUninterruptibly();
     }
 

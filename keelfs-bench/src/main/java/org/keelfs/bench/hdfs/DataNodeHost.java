@@ -50,7 +50,7 @@ public final class DataNodeHost implements HdfsStorageHost {
             nodesByIndex.put(index, node);
         }
         ReplicaInjector.listen(
-                spec.firstPort(),
+                spec,
                 nodeIndexes.getFirst(),
                 (index, blockId, stamp, length) -> getNode(index).store().putReplica(blockId, stamp, length));
     }

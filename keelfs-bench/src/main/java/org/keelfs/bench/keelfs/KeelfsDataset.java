@@ -93,18 +93,21 @@ final class KeelfsDataset {
                 cluster.getConfiguration(), cluster.getDirectory().resolve("first-transaction"));
         cluster.kill(journalNames);
         for (String name : journalNames) {
-            HardLinks.linkFiles(
-                    directory.resolve(JOURNAL_FILES), cluster.getNode(name).getDataDirectory(), _ -> true);
+            installOnJournalNode(directory, cluster.getNode(name).getDataDirectory());
         }
         cluster.restart(journalNames);
         for (String name : cluster.getNodeNames(NodeKind.METADATA_SERVER)) {
-            Path dataDirectory = cluster.getNode(name).getDataDirectory();
-            DataDirectory.lockDirectory(
-                            new LocalDisk(),
-                            dataDirectory,
-                            cluster.getConfiguration().get(ClusterSettings.CLUSTER_ID))
-                    .close();
-            HardLinks.linkFiles(directory.resolve(SERVER_FILES), dataDirectory, _ -> true);
+            installOnServer(directory, cluster.getNode(name).getDataDirectory(), cluster.getConfiguration());
         }
+    }
+
+    static void installOnJournalNode(Path directory, Path dataDirectory) throws IOException {
+        HardLinks.linkFiles(directory.resolve(JOURNAL_FILES), dataDirectory, _ -> true);
+    }
+
+    static void installOnServer(Path directory, Path dataDirectory, Configuration configuration) throws IOException {
+        DataDirectory.lockDirectory(new LocalDisk(), dataDirectory, configuration.get(ClusterSettings.CLUSTER_ID))
+                .close();
+        HardLinks.linkFiles(directory.resolve(SERVER_FILES), dataDirectory, _ -> true);
     }
 }

@@ -70,7 +70,7 @@ public final class KeelfsDeployment implements Deployment {
      * with which real nodes would share no processor. A host's first snapshots contain no changes, so with pruned branches all
      * its nodes would return to profiled code at the next report storm (journal/0200).
      */
-    private static final List<String> HOST_OPTIONS = List.of(
+    public static final List<String> HOST_OPTIONS = List.of(
             "-XX:ThreadPriorityPolicy=1",
             "-XX:JavaPriority10_To_OSPriority=-10",
             "-XX:JavaPriority1_To_OSPriority=10",

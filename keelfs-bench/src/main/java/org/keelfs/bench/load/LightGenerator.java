@@ -58,10 +58,7 @@ public final class LightGenerator implements LoadGenerator {
                     new Workload(checker.getDataset(), random.split(), spec.sparesLargeDirectory()),
                     new LoadRecorder(),
                     new ArrayDeque<>(),
-                    new ReplicaInjector(
-                            eventLoop,
-                            spec.fleet().firstPort(),
-                            spec.fleet().dataset().nodeCount())));
+                    new ReplicaInjector(eventLoop, spec.fleet())));
             for (int clientIndex = firstClient + threadIndex; clientIndex < endClient; clientIndex += threadCount) {
                 scheduler.clients.add(new LightClient(scheduler.context, clientIndex));
             }

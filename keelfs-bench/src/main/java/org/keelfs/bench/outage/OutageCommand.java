@@ -57,6 +57,11 @@ public final class OutageCommand extends BenchCommand {
         private Duration duration;
 
         @Option(
+                names = "--synthetic-storage",
+                description = "Uses the short streams that the nodes of 'fleet' can store.")
+        private boolean hasSyntheticStorage;
+
+        @Option(
                 names = "--directory",
                 defaultValue = "/",
                 description = "Where they create a directory for their files, which stay. Default: ${DEFAULT-VALUE}.")
@@ -107,7 +112,7 @@ public final class OutageCommand extends BenchCommand {
     @Option(
             names = "--client-router",
             description =
-                    "Gives these clients, but not the background load, a router on their own machine. The targets of a dead or cut-off metadata machine then apply to all of them.")
+                    "Gives all clients a router on their own machine. The targets of a dead or cut-off metadata machine then apply to all of them.")
     private boolean usesClientRouter;
 
     @CommandLine.ArgGroup(exclusive = false)
@@ -115,7 +120,10 @@ public final class OutageCommand extends BenchCommand {
 
     @Override
     protected void runBenchmark(Path runDirectory, Results results) throws IOException {
-        ProbeSpec spec = ProbeSpec.REAL_STORAGE.withOverrides(sessionCount, period);
+        ProbeSpec defaultSpec = existingCluster != null && existingCluster.hasSyntheticStorage
+                ? ProbeSpec.SYNTHETIC_STORAGE
+                : ProbeSpec.REAL_STORAGE;
+        ProbeSpec spec = defaultSpec.withOverrides(sessionCount, period);
         if (repeatCount < 1
                 || spec.sessionCount() < 1
                 || !spec.period().isPositive()

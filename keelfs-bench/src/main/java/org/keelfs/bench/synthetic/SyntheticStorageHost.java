@@ -55,7 +55,7 @@ public final class SyntheticStorageHost implements KeelfsStorageHost {
         nodeIndexes.parallelStream()
                 .forEach(index ->
                         nodesByIndex.put(index, new Node(shared, index, new SyntheticReplicaStore(inventory, index))));
-        ReplicaInjector.listen(spec.firstPort(), nodeIndexes.getFirst(), this::putReplica);
+        ReplicaInjector.listen(spec, nodeIndexes.getFirst(), this::putReplica);
     }
 
     @Override
@@ -119,7 +119,7 @@ public final class SyntheticStorageHost implements KeelfsStorageHost {
                 return;
             }
             FleetSpec spec = shared.spec();
-            NodeAddress address = new NodeAddress(FleetSpec.HOST, FleetSpec.getPort(spec.firstPort(), index));
+            NodeAddress address = new NodeAddress(spec.getHostName(index), FleetSpec.getPort(spec.firstPort(), index));
             int loopIndex = index / StorageFleet.getHostCount(spec.dataset().nodeCount()) % CONTROL_LOOP_COUNT;
             StorageNode controlPlane = StorageNode.start(
                     shared.runtime(),
