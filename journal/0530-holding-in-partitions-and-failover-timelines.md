@@ -73,3 +73,8 @@ the position in each stream, and whose own kill would need hiding. We did not bu
 
 On separate machines, a router was stopped while the other was still starting, and over 100 Go and Rust calls failed. A stopping router now waits for
 another to listen. Stopping the last router while it has clients therefore takes 10 s longer.
+
+## Go's only address
+
+With no server for 35 s, a local router ended a Go call's hold with `StandbyException`. Go then skipped its only address for 5 s, and 95 calls failed in
+that black-box run. The router now answers `RetriableException`, which fails only the expired call.
