@@ -16,8 +16,11 @@ public final class FeatureVersion {
     /** The formats that docs/formats.md lists for version 2. */
     public static final int V2 = 2;
 
+    /** The formats that docs/formats.md lists for version 3. */
+    public static final int V3 = 3;
+
     /** The newest version that this release supports. */
-    public static final int NEWEST = V2;
+    public static final int NEWEST = V3;
 
     private final AtomicInteger number = new AtomicInteger(V1);
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();

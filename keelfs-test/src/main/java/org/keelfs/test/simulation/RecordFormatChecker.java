@@ -6,7 +6,7 @@ import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.proto.EditRecord;
 
-/** Checks that a cluster which can still be rolled back commits no field that release 0.1.0 lacks. */
+/** Checks that a cluster which can still be rolled back commits no field that its feature version lacks. */
 final class RecordFormatChecker {
     private RecordFormatChecker() {}
 
@@ -16,6 +16,14 @@ final class RecordFormatChecker {
                 version.isAtLeast(FeatureVersion.V2) || !hasVersion2Field(record),
                 "a record at feature version 1 has a field of version 2: %s",
                 record);
+        check(
+                version.isAtLeast(FeatureVersion.V3) || !hasVersion3Field(record),
+                "a record below feature version 3 has a field of version 3: %s",
+                record);
+    }
+
+    private static boolean hasVersion3Field(EditRecord record) {
+        return record.getFeatureVersion() >= FeatureVersion.V3;
     }
 
     private static boolean hasVersion2Field(EditRecord record) {

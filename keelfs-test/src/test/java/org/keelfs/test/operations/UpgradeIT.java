@@ -168,7 +168,7 @@ class UpgradeIT {
         String serverName = getStandbyName();
         startNode(serverName, Release.PREVIOUS);
         startNode("storage-0", Release.PREVIOUS);
-        await().atMost(TIMEOUT).until(() -> readLog(serverName).contains("format version 2, expected 1"));
+        await().atMost(TIMEOUT).until(() -> readLog(serverName).contains("format version 3, expected 1"));
         await().atMost(TIMEOUT).until(() -> readLog("storage-0").contains("supports only feature version 1"));
     }
 

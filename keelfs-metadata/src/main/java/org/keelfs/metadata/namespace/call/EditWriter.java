@@ -39,6 +39,11 @@ public final class EditWriter {
         return editLog.getFeatureVersion().isAtLeast(FeatureVersion.V2);
     }
 
+    /** Returns whether edits may have the fields and types of feature version 3. */
+    public boolean isVersion3() {
+        return editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3);
+    }
+
     /** Fails unless {@link #isVersion2}. {@code features} names what needs it, in the plural. */
     public void requireVersion2(String features) throws ClientException {
         if (!isVersion2()) {
