@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
 /** A file's bytes, with an undo log of the changes since the last sync. A sector is written whole or not at all. */
@@ -12,9 +14,16 @@ final class FileContents implements Inode {
     private static final byte[] EMPTY = new byte[0];
 
     /** The range {@code [start, end)} held {@code oldBytes} followed by zeros. */
-    private record Change(int start, int end, byte[] oldBytes, int oldSize) {}
+    private record Change(int start, int end, byte[] oldBytes, int oldSize) {
+        byte getOldByte(int position) {
+            return position - start < oldBytes.length ? oldBytes[position - start] : 0;
+        }
+    }
 
     private final List<Change> unsyncedChanges = new ArrayList<>();
+
+    /** What the device holds at each position whose cached byte no sync will write. */
+    private final NavigableMap<Integer, Byte> deviceBytesByPosition = new TreeMap<>();
 
     /** Zero from {@code size} on. */
     private byte[] bytes = EMPTY;
@@ -63,6 +72,19 @@ final class FileContents implements Inode {
     }
 
     void sync() {
+        if (!deviceBytesByPosition.isEmpty()) {
+            unsyncedChanges.forEach(change ->
+                    deviceBytesByPosition.subMap(change.start(), change.end()).clear());
+        }
+        unsyncedChanges.clear();
+    }
+
+    void dropDirtyPages() {
+        for (Change change : unsyncedChanges) {
+            for (int position = change.start(); position < change.end(); position++) {
+                deviceBytesByPosition.putIfAbsent(position, change.getOldByte(position));
+            }
+        }
         unsyncedChanges.clear();
     }
 
@@ -85,7 +107,9 @@ final class FileContents implements Inode {
                     rollBack(random.ints(getSectorCount(), 0, changeCount + 1).toArray(), drawSize(random));
             }
         }
-        sync();
+        unsyncedChanges.clear();
+        deviceBytesByPosition.headMap(size).forEach((position, value) -> bytes[position] = value);
+        deviceBytesByPosition.clear();
     }
 
     private int[] createUniformCounts(int count) {
@@ -114,8 +138,7 @@ final class FileContents implements Inode {
             Change change = unsyncedChanges.get(index);
             for (int position = change.start(); position < change.end(); position++) {
                 if (keptChangeCounts[position / SECTOR_BYTES] <= index) {
-                    int offset = position - change.start();
-                    bytes[position] = offset < change.oldBytes().length ? change.oldBytes()[offset] : 0;
+                    bytes[position] = change.getOldByte(position);
                 }
             }
         }

@@ -239,6 +239,14 @@ public final class SimulatedDisk implements Disk {
         firstUnreadablePosition = position;
     }
 
+    /**
+     * Marks the unsynced bytes of {@code file} clean, as Linux does after a failed writeback. They stay readable until a power
+     * loss, but no sync saves them unless they are written again.
+     */
+    public void dropDirtyPages(Path file) {
+        getContents(file).dropDirtyPages();
+    }
+
     /** Flips one bit of the byte at {@code position}. */
     public void corrupt(Path file, long position) {
         getContents(file).flipBit(position, random.nextInt(Byte.SIZE));

@@ -116,6 +116,11 @@ final class DataSocket implements Closeable {
         return input.hasRemaining();
     }
 
+    /** Returns whether a read would not block. */
+    boolean hasAvailableInput() throws IOException {
+        return hasBufferedInput() || channel.socket().getInputStream().available() > 0;
+    }
+
     int readByte() throws IOException {
         if (!input.hasRemaining()) {
             try {

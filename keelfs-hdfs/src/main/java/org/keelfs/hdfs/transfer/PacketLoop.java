@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 final class PacketLoop {
     private static final Logger LOG = LoggerFactory.getLogger(PacketLoop.class);
 
-    /** Packets that arrive back to back share one sync. */
-    private static final int MAX_BATCH_PACKET_COUNT = 16;
+    /** One sync covers all packets that have arrived. Further ones defer it, and so the acks, for at most this long. */
+    private static final long MAX_SYNC_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
     private static final int MIN_STREAMING_PACKET_BYTES = 48 << 10;
 
@@ -39,7 +39,8 @@ final class PacketLoop {
     private final Duration diskTimeout;
     private boolean ackThreadStarted;
     private boolean syncRequired;
-    private int batchPacketCount;
+    private boolean syncDeferred;
+    private long syncDeadlineNanos;
 
     PacketLoop(
             TransferContext context,
@@ -70,7 +71,7 @@ final class PacketLoop {
             try {
                 boolean expectingMore = true;
                 while (expectingMore) {
-                    expectingMore = handlePacket(receiver.receivePacket(), receiver.hasNextPacketStarted());
+                    expectingMore = handlePacket(receiver);
                 }
             } catch (IOException e) {
                 acks.reportLocalFailure(e);
@@ -118,8 +119,10 @@ final class PacketLoop {
      * the last member never shows readers a byte that an earlier one lacks, or has refused because it is fenced. It is
      * synced afterwards, so all members sync at the same time.
      */
-    private boolean handlePacket(Packet packet, boolean nextPacketStarted) throws IOException {
+    private boolean handlePacket(PacketReceiver receiver) throws IOException {
+        Packet packet = receiver.receivePacket();
         runDiskStep(() -> writePacket(packet));
+        boolean nextPacketStarted = receiver.hasNextPacketStarted();
         if (!acks.addPacket(packet)) {
             return false;
         }
@@ -160,13 +163,16 @@ final class PacketLoop {
         if (packet.header().getLastPacketInBlock()) {
             finalizeReplica(packet);
             acks.markStored();
-        } else if (!syncRequired || ++batchPacketCount == MAX_BATCH_PACKET_COUNT || !nextPacketStarted) {
+        } else if (syncRequired && nextPacketStarted && !syncDeferred) {
+            syncDeferred = true;
+            syncDeadlineNanos = System.nanoTime() + MAX_SYNC_DELAY_NANOS;
+        } else if (!syncRequired || !nextPacketStarted || System.nanoTime() - syncDeadlineNanos >= 0) {
             if (syncRequired) {
                 writer.sync();
             }
             acks.markStored();
             syncRequired = false;
-            batchPacketCount = 0;
+            syncDeferred = false;
         }
     }
 

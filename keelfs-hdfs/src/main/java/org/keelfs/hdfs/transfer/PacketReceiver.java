@@ -38,8 +38,8 @@ final class PacketReceiver implements AutoCloseable {
     }
 
     /** Returns whether the sender has begun another packet, which it will finish without waiting for an ack. */
-    boolean hasNextPacketStarted() {
-        return buffer.position() > frameBytes;
+    boolean hasNextPacketStarted() throws IOException {
+        return buffer.position() > frameBytes || socket.hasAvailableInput();
     }
 
     void drainInput() {

@@ -19,6 +19,16 @@ record PipelineClient(OpWriteBlockProto request, InetAddress upstreamAddress, In
         return !request.getHeader().getClientName().startsWith(GO_CLIENT_NAME_PREFIX);
     }
 
+    /**
+     * Returns whether the request has the form that HBase's write-ahead log uses. That client opens a pipeline of one to each
+     * member of a new block, and waits for the acks of all of them.
+     */
+    boolean isFanOutWriter() {
+        return request.getStage() == BlockConstructionStage.PIPELINE_SETUP_CREATE
+                && request.getPipelineSize() == 1
+                && request.getCachingStrategy().getDropBehind();
+    }
+
     /** Returns whether the request replaces a pipeline that has failed. */
     boolean isRecovering() {
         return request.getStage() != BlockConstructionStage.PIPELINE_SETUP_CREATE

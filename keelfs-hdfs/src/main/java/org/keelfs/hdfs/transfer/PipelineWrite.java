@@ -83,9 +83,10 @@ final class PipelineWrite implements AutoCloseable {
             long stamp = creating ? block.getGenerationStamp() : request.getLatestGenerationStamp();
             BlockToken token =
                     context.replicas().verifyWriteToken(request.getHeader().getBaseHeader(), stamp);
-            // Only the first member, to which no member forwarded the request, sees the whole pipeline. A new block has
-            // all the members that the server chose, although HBase's write-ahead log opens a pipeline of one to each.
-            if (!creating && !request.hasSource() && request.getTargetsCount() + 1 < token.minReplicaCount()) {
+            // Only the first member, to which no member forwarded the request, sees the whole pipeline.
+            if (!client.isFanOutWriter()
+                    && !request.hasSource()
+                    && request.getTargetsCount() + 1 < token.minReplicaCount()) {
                 throw new IOException("Block " + block.getBlockId() + " needs " + token.minReplicaCount()
                         + " replicas, but its pipeline has " + (request.getTargetsCount() + 1));
             }

@@ -31,15 +31,12 @@ public record TransferSettings(
             "8m",
             "A read or write whose client neither sends nor receives for this long is ended.");
 
-    /**
-     * Makes {@code hflush} survive a power loss. It is off because every flush then waits for a disk sync on each
-     * member, and streams slow down on hard disks. Turn it on for applications that flush but never call {@code
-     * hsync}. See journal/0052-sync-policy.md.
-     */
+    /** No flag marks the packet that ends a flush, so every ack needs a sync. */
     public static final ConfigKey<Boolean> SYNC_ON_FLUSH = ConfigKey.ofBoolean(
             "transfer.sync-on-flush",
-            false,
-            "Sync every packet before acknowledging it, so that hflush saves data as hsync and close do.");
+            true,
+            "Sync every packet before acknowledging it, so that hflush saves data as hsync and close do. If false, a power"
+                    + " loss can drop flushed bytes.");
 
     public static final List<ConfigKey<?>> KEYS =
             List.of(MAX_CONNECTIONS, MAX_PACKET_BYTES, PIPELINE_TIMEOUT, IDLE_TIMEOUT, SYNC_ON_FLUSH);

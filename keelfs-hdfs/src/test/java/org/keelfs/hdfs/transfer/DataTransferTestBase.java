@@ -4,6 +4,7 @@ import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBl
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.platform.commons.support.ReflectionSupport.invokeMethod;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -182,6 +183,27 @@ abstract class DataTransferTestBase {
                 .listen(new InetSocketAddress(LOOPBACK, 0), new ReplicaAccess(store, tokens, _ -> true));
         addresses.set(0, listener.getAddress());
         return listener;
+    }
+
+    interface CallObserver<T> {
+        void observeCall(T target, String methodName) throws Exception;
+    }
+
+    /** Runs {@code observer} after each call of a reader or writer of {@code type} that node 0's store returns. */
+    <T> void observeFirstNode(Class<T> type, Map<String, String> settings, CallObserver<T> observer)
+            throws IOException {
+        replaceFirstNode(
+                createProxy(ReplicaStore.class, (_, storeMethod, storeArguments) -> {
+                    Object target = invokeMethod(storeMethod, stores.getFirst(), storeArguments);
+                    return !type.isInstance(target)
+                            ? target
+                            : createProxy(type, (_, method, arguments) -> {
+                                Object result = invokeMethod(method, target, arguments);
+                                observer.observeCall(type.cast(target), method.getName());
+                                return result;
+                            });
+                }),
+                settings);
     }
 
     static <T> T createProxy(Class<T> type, InvocationHandler handler) {

@@ -14,12 +14,17 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.storage.replica.ReplicaState;
+import org.keelfs.storage.replica.ReplicaWriter;
 
 /** Pipelines without a failure, and their admission. */
 final class PipelineWriteTest extends DataTransferTestBase {
@@ -97,5 +102,54 @@ final class PipelineWriteTest extends DataTransferTestBase {
         pipeline = openPipeline(PIPELINE_SETUP_STREAMING_RECOVERY, 2, 0, 0, 1);
         pipeline.sendBytes(HexFormat.of().parseHex("7fffffff0019"));
         assertThat(pipeline.readAck().getReplyList()).containsExactly(ERROR_INVALID);
+    }
+
+    /** A flush sets no flag, and can end on a full packet. */
+    @ParameterizedTest
+    @ValueSource(ints = {700, 65_536})
+    void syncsEveryPacketBeforeItsAck(int length) throws IOException {
+        List<Long> syncedLengths = recordSyncs(new CountDownLatch(0));
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 1, 0).sendPacket(contents, 0, length);
+        assertThat(syncedLengths).containsExactly((long) length);
+    }
+
+    @Test
+    void sharesSyncWithPacketThatArrivesDuringWrite() throws IOException {
+        CountDownLatch writePermission = new CountDownLatch(1);
+        List<Long> syncedLengths = recordSyncs(writePermission);
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1);
+        pipeline.sendBytes(pipeline.encodePacket(contents, 0, 512));
+        await().until(() -> {
+            try (var reader = stores.getFirst().openReader(BLOCK_ID, 1)) {
+                return reader.getReplica().length() == 512;
+            }
+        });
+        pipeline.sendBytes(pipeline.encodePacket(contents, 512, 1024));
+        writePermission.countDown();
+
+        assertThat(pipeline.readAck().getSeqno()).isZero();
+        assertThat(syncedLengths).containsExactly(1024L);
+    }
+
+    @Test
+    void refusesNewBlockBelowMinimumReplicaCount() throws IOException {
+        assertThat(connect(0)
+                        .sendRequest(WireFormat.WRITE_BLOCK, createWrite(PIPELINE_SETUP_CREATE, 0, 0, List.of()))
+                        .getMessage())
+                .contains("needs 2 replicas");
+        assertThat(stores.getFirst().findReplica(BLOCK_ID)).isNull();
+    }
+
+    /** Returns node 0's length at each sync. Its writes return only after {@code writePermission}. */
+    private List<Long> recordSyncs(CountDownLatch writePermission) throws IOException {
+        List<Long> syncedLengths = new CopyOnWriteArrayList<>();
+        observeFirstNode(ReplicaWriter.class, Map.of(), (writer, methodName) -> {
+            if (methodName.equals("write")) {
+                writePermission.await();
+            } else if (methodName.equals("sync")) {
+                syncedLengths.add(writer.getLength());
+            }
+        });
+        return syncedLengths;
     }
 }

@@ -21,6 +21,7 @@ final class WireClient implements Closeable {
     WireClient(InetSocketAddress address) throws IOException {
         socket.connect(address);
         socket.setSoTimeout(60_000);
+        socket.setTcpNoDelay(true);
         input = new DataInputStream(socket.getInputStream());
     }
 

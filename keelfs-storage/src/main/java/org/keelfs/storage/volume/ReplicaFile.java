@@ -86,6 +86,23 @@ record ReplicaFile(DiskFile file, ChecksumFormat format) {
         }
     }
 
+    /** Writes the header page, and the data and checksums from {@code startOffset} to {@code endOffset}, again unchanged. */
+    void rewriteRange(long startOffset, long endOffset) throws IOException {
+        ByteBuffer headers = ByteBuffer.allocate((int) Math.min(PAGE_BYTES, file.getSize()));
+        file.readFully(headers, 0);
+        file.write(headers.flip(), 0);
+        ByteBuffer data = ByteBuffer.allocate(getScanBytes());
+        ByteBuffer checksums = ByteBuffer.allocate(format.getChecksumBytes(data.capacity()));
+        long storedEndOffset = Math.min(endOffset, getStoredLength());
+        for (long offset = format.getChunkStart(startOffset); offset < storedEndOffset; offset += data.capacity()) {
+            int byteCount = (int) Math.min(data.capacity(), storedEndOffset - offset);
+            readData(offset, data.clear().limit(byteCount));
+            writeData(offset, data.flip());
+            readChecksums(offset, checksums.clear().limit(format.getChecksumBytes(byteCount)));
+            writeChecksums(offset, checksums.flip());
+        }
+    }
+
     /** Returns the whole number of chunks, in bytes, that a sequential scan reads at a time. */
     int getScanBytes() {
         return Math.max(format.chunkBytes(), (int) format.getChunkStart(SCAN_BYTES));

@@ -91,6 +91,7 @@ final class ReplicaReinstater {
                 || (stamp == expected.generationStamp() && recovery.length() < expected.length())) {
             throw new IOException("the file has stamp " + stamp + " and length " + recovery.length());
         }
+        recovery.saveTail(file);
         ReplicaName name = new ReplicaName(
                 expected.blockId(),
                 stamp,

@@ -14,8 +14,9 @@ import org.keelfs.storage.replica.ChecksumFormat;
  * @param savedHeader the last header whose data reached the disk
  * @param length the longest checksum-valid length, at least the saved length
  * @param tailChecksum the CRC of the partial chunk that ends at {@code length}
+ * @param syncedLength the length of the last sync that is known to have succeeded
  */
-record TailRecovery(ReplicaHeader savedHeader, long length, int tailChecksum) {
+record TailRecovery(ReplicaHeader savedHeader, long length, int tailChecksum, long syncedLength) {
     /** Returns null if the replica was synced but has no valid header. */
     static @Nullable TailRecovery examineFile(DiskFile diskFile, ReplicaName name) throws IOException {
         List<ReplicaHeader> headers = ReplicaHeader.readSlots(diskFile, name.blockId());
@@ -35,9 +36,19 @@ record TailRecovery(ReplicaHeader savedHeader, long length, int tailChecksum) {
         long validLength = findValidLength(file, newer.format().getChunkStart(older.length()));
         ReplicaHeader saved = newer.length() <= older.length() || isComplete(file, newer, validLength) ? newer : older;
         if (saved.finalized() || validLength <= saved.length()) {
-            return new TailRecovery(saved, saved.length(), saved.tailChecksum());
+            return new TailRecovery(saved, saved.length(), saved.tailChecksum(), older.length());
         }
-        return new TailRecovery(saved, validLength, saved.format().computeChecksum(file.readTail(validLength)));
+        return new TailRecovery(
+                saved, validLength, saved.format().computeChecksum(file.readTail(validLength)), older.length());
+    }
+
+    /**
+     * Makes the headers and the recovered bytes durable. After a failed writeback, Linux keeps pages in its cache but marks them
+     * clean, so a sync saves them only if they are written again.
+     */
+    void saveTail(DiskFile diskFile) throws IOException {
+        new ReplicaFile(diskFile, savedHeader.format()).rewriteRange(syncedLength, length);
+        diskFile.sync();
     }
 
     private static boolean isComplete(ReplicaFile file, ReplicaHeader header, long validLength) throws IOException {

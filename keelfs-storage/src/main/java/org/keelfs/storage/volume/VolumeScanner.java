@@ -103,10 +103,10 @@ final class VolumeScanner {
             return new LoadedReplica(name.toReplica(volume.getIndex()), null);
         }
         try (DiskFile file = volume.openFile(name, Disk.OpenMode.WRITE)) {
-            // The next sync overwrites the older header, so the newer one must be durable.
-            file.sync();
             TailRecovery recovery = examineReadableFile(file, name);
             if (recovery != null) {
+                // The next sync overwrites the older header, so the newer one must be durable.
+                recovery.saveTail(file);
                 OpenReplica replica = OpenReplica.fromRecovery(volume, name, recovery);
                 if (!recovery.savedHeader().finalized()) {
                     return new LoadedReplica(replica.toReplica(), replica);

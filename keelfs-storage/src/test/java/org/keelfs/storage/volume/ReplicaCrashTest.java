@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.sim.ProcessEndedError;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ChecksumFormat.Algorithm;
@@ -77,6 +78,27 @@ final class ReplicaCrashTest {
                 .isInstanceOf(ProcessEndedError.class);
         fixture.restartStore();
         assertThat(fixture.readBlock(BLOCK_ID)).hasSize(700);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 700, 524_288})
+    void savesCachedBytesThatFailedWritebackLeftBeforeRestart(int syncedLength) throws IOException {
+        fixture = new StoreFixture(1, 1);
+        contents = StoreFixture.createBytes(1, 600_100);
+        writer = fixture.writeOpen(BLOCK_ID, 1, Arrays.copyOf(contents, syncedLength));
+        if (syncedLength > 0) {
+            writer.sync();
+        }
+        StoreFixture.writeAll(writer, contents);
+        fixture.disk.dropDirtyPages(fixture.findFiles(BLOCK_ID).getFirst());
+
+        fixture.restartStore();
+        fixture.store.fenceReplica(BLOCK_ID, 2);
+        fixture.store.finalizeRecovery(BLOCK_ID, 2, contents.length);
+        fixture.node.losePower();
+        fixture.restartStore();
+
+        assertThat(fixture.readBlock(BLOCK_ID)).isEqualTo(contents);
     }
 
     /** Writes a block to the same directory of each volume, which makes the store create spare files there. */

@@ -4,10 +4,8 @@ import static org.keelfs.test.simulation.Violations.check;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.sim.SimulatedNode;
@@ -21,14 +19,8 @@ final class BlockFacts {
     /** The correct bytes after each writer began. A writer's bytes are a function of its name and the block id. */
     final List<byte[]> contentVersions = new ArrayList<>();
 
-    /** The bytes that must survive every fault: those that a client has synced or that the log has closed. */
+    /** The bytes that must survive every fault: those that a pipeline has acknowledged or that the log has closed. */
     long savedLength;
-
-    /** The bytes that must survive if any pipeline member keeps its unsynced data and is not declared lost. */
-    long flushedLength;
-
-    /** The nodes that have lost power or a disk, or have been declared lost, since the block was created. */
-    final Set<String> unreliableNodes = new HashSet<>();
 
     /** Whether an injected fault has destroyed a replica. */
     boolean damaged;
@@ -74,17 +66,15 @@ final class BlockFacts {
     }
 
     /** Records that the log has closed the block at {@code length}, or dropped it from its file if that is 0. */
-    void endWriter(long length, List<String> members) {
-        long expectedLength = unreliableNodes.containsAll(members) ? savedLength : flushedLength;
+    void endWriter(long length) {
         check(
-                length >= expectedLength || isOutsideFaultModel(),
+                length >= savedLength || isOutsideFaultModel(),
                 "P1: block %d was closed at %d bytes, but %d were acknowledged",
                 blockId,
                 length,
-                expectedLength);
+                savedLength);
         finalLengthsByWriter.put(writer, length);
         savedLength = length;
-        flushedLength = length;
     }
 
     boolean hasEnded(String clientName) {
@@ -92,18 +82,17 @@ final class BlockFacts {
     }
 
     /** Records that a client's pipeline has acknowledged {@code length} bytes, which can be after its writer ended. */
-    void acknowledgeBytes(String clientName, long length, boolean synced) {
+    void acknowledgeBytes(String clientName, long length) {
         Long finalLength = finalLengthsByWriter.get(clientName);
         if (finalLength != null) {
             check(
-                    length <= finalLength || (!unreliableNodes.isEmpty() && !synced) || isOutsideFaultModel(),
+                    length <= finalLength || isOutsideFaultModel(),
                     "P1: block %d acknowledged %d bytes, but was closed at %d",
                     blockId,
                     length,
                     finalLength);
         } else {
-            flushedLength = Math.max(flushedLength, length);
-            savedLength = synced ? Math.max(savedLength, length) : savedLength;
+            savedLength = Math.max(savedLength, length);
         }
     }
 }

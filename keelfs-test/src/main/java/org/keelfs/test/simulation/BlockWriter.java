@@ -99,8 +99,8 @@ final class BlockWriter {
                 .thenCompose(located -> resumeReplicas(located.block()));
     }
 
-    /** Writes up to {@code endOffset}, and flushes or syncs it. */
-    CompletableFuture<Done> writePacket(int endOffset, boolean sync) {
+    /** Writes up to {@code endOffset}, and syncs it. With {@code defersSync}, faults can fall between the two. */
+    CompletableFuture<Done> writePacket(int endOffset, boolean defersSync) {
         int offset = (int) acknowledged.length();
         sentLength = endOffset;
         return runOnMembers((node, writer) -> {
@@ -108,17 +108,19 @@ final class BlockWriter {
                     int chunkEnd = Math.min(endOffset, (int) FORMAT.getChunkStart(offset) + FORMAT.chunkBytes());
                     writeRange(writer, offset, chunkEnd);
                     writeRange(writer, chunkEnd, endOffset);
-                    if (sync) {
-                        writer.sync();
-                        disks.noteSync(node, facts.blockId);
+                    if (!defersSync) {
+                        syncReplica(node, writer);
                     }
                 })
+                .thenCompose(written -> written && defersSync
+                        ? runOnMembers(this::syncReplica)
+                        : CompletableFuture.completedFuture(written))
                 .thenCompose(stored -> stored
                         ? runOnMembers((_, writer) -> writer.markAcknowledged(endOffset))
                         : CompletableFuture.completedFuture(false))
                 .thenCompose(succeeded -> succeeded
-                        ? acknowledgeBytes(endOffset, sync)
-                        : renewPipeline().thenCompose(_ -> writePacket(endOffset, sync)));
+                        ? acknowledgeBytes(endOffset)
+                        : renewPipeline().thenCompose(_ -> writePacket(endOffset, defersSync)));
     }
 
     CompletableFuture<Done> finalizeReplicas() {
@@ -129,23 +131,28 @@ final class BlockWriter {
                     }
                 })
                 .thenCompose(succeeded -> succeeded
-                        ? acknowledgeBytes(acknowledged.length(), true)
+                        ? acknowledgeBytes(acknowledged.length())
                         : renewPipeline().thenCompose(_ -> finalizeReplicas()));
     }
 
-    private CompletableFuture<Done> acknowledgeBytes(long length, boolean synced) {
+    private CompletableFuture<Done> acknowledgeBytes(long length) {
         if (acknowledged.length() == 0 && facts.hasEnded(session.clientName())) {
             // Hadoop's first flush of a block returns only after this call, which the server must now refuse.
             return client.call(new Fsync(session.path(), session.fileId(), session.clientName(), length))
-                    .thenApply(_ -> recordAcknowledgement(length, synced));
+                    .thenApply(_ -> recordAcknowledgement(length));
         }
-        return CompletableFuture.completedFuture(recordAcknowledgement(length, synced));
+        return CompletableFuture.completedFuture(recordAcknowledgement(length));
     }
 
-    private Done recordAcknowledgement(long length, boolean synced) {
+    private Done recordAcknowledgement(long length) {
         acknowledged = new BlockVersion(acknowledged.blockId(), acknowledged.generation(), length);
-        facts.acknowledgeBytes(session.clientName(), length, synced);
+        facts.acknowledgeBytes(session.clientName(), length);
         return Done.INSTANCE;
+    }
+
+    private void syncReplica(SimulatedNode node, ReplicaWriter writer) throws IOException {
+        writer.sync();
+        disks.noteSync(node, facts.blockId);
     }
 
     private void writeRange(ReplicaWriter writer, int start, int end) throws IOException {

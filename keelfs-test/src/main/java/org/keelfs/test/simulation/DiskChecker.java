@@ -78,7 +78,6 @@ final class DiskChecker {
     /** Records that an injected fault has destroyed the node's replica, or may have. */
     void noteDamage(SimulatedNode node, BlockFacts facts) {
         facts.damaged = true;
-        facts.unreliableNodes.add(node.getName());
         facts.neededRepair = true;
         getHolding(new Key(node, facts.blockId)).syncedData = new byte[0];
         changedKeys.add(new Key(node, facts.blockId));
@@ -215,7 +214,7 @@ final class DiskChecker {
             SimulatedNode node = cluster.storageMachines.get(index);
             if (powerLossCounts[index] != node.getPowerLossCount()) {
                 powerLossCounts[index] = node.getPowerLossCount();
-                notePowerLoss(node);
+                rescanDisk(node);
             }
         }
         if (!changedKeys.isEmpty()) {
@@ -225,14 +224,6 @@ final class DiskChecker {
             changedKeys.clear();
             syncedKeys.clear();
         }
-    }
-
-    private void notePowerLoss(SimulatedNode node) {
-        rescanDisk(node);
-        changedKeys.stream()
-                .filter(key -> key.node() == node)
-                .forEach(
-                        key -> reference.getFacts(key.blockId()).unreliableNodes.add(node.getName()));
     }
 
     private void checkChange(Key key) {

@@ -45,7 +45,7 @@ final class FileWriter {
         return openBlock.renewPipeline();
     }
 
-    /** Writes and flushes or syncs a random number of bytes. */
+    /** Writes and flushes a random number of bytes. */
     CompletableFuture<Done> writePacket() {
         BlockWriter block = openBlock;
         if (block == null) {

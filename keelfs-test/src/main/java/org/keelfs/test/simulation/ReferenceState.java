@@ -118,18 +118,12 @@ final class ReferenceState {
             BlockFacts facts = getFacts(edit.getTruncate().getReservedBlockId());
             facts.contentVersions.set(0, truncatedContent);
 
-            facts.endWriter(state.blocks().getLength(facts.blockId), List.of());
+            facts.endWriter(state.blocks().getLength(facts.blockId));
         }
         if (edit.hasSetReplication() || edit.hasTruncate() || edit.hasConcat()) {
             getLiveBlocks()
                     .forEach(facts -> facts.lowestReplication =
                             Math.min(facts.lowestReplication, state.blocks().getReplication(facts.blockId)));
-        }
-        for (int volumeIndex : record.getRoster().getLost().getVolumeIndexesList()) {
-            String nodeName = state.roster()
-                    .getNode(state.roster().getNodeIndexOfVolume(volumeIndex))
-                    .name();
-            getLiveBlocks().forEach(facts -> facts.unreliableNodes.add(nodeName));
         }
         if (record.hasNamespace()) {
             viewsByPath.forEach(this::updateViews);
@@ -162,7 +156,7 @@ final class ReferenceState {
     private void closeOpenBlock(int inode, long length) {
         long blockId = state.namespace().getFileBlocks().getLastBlock(inode);
         if (blockId != BlockTable.NO_BLOCK && state.blocks().isOpen(blockId)) {
-            getFacts(blockId).endWriter(length, getMembers(blockId));
+            getFacts(blockId).endWriter(length);
         }
     }
 

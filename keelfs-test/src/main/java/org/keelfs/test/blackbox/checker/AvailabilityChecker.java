@@ -17,7 +17,6 @@ import org.keelfs.test.blackbox.history.Request.Role;
 final class AvailabilityChecker {
     private static final int MAX_ERROR_LENGTH = 110;
     private static final Set<Kind> REMOVING_KINDS = Set.of(Kind.DELETE, Kind.CREATE, Kind.TRUNCATE);
-    private static final Set<Kind> LENGTH_SETTING_KINDS = Set.of(Kind.HFLUSH, Kind.HSYNC, Kind.CLOSE, Kind.RECOVER);
 
     /** The time from the effect of {@code admin safemode enter} to the end of that command. */
     private static final long COMMAND_MICROS = 2_000_000;
@@ -39,8 +38,7 @@ final class AvailabilityChecker {
                         || (isWholeFile && call.kind().getRole() == Role.FILE_CHANGE && !call.succeeded());
                 if (hasFailed && overlapsRemovalOfBytes(call, history)) {
                     findings.incrementCount("failures while the file's bytes were removed: " + summarizeFailure(call));
-                } else if (hasFailed && awaitsRecoveryOfFlushedBytes(call, history, faults)) {
-                    findings.incrementCount("failed reads between a power loss and the recovery of flushed bytes");
+
                 } else {
                     checkCall(call, hasFailed, sinceMicros, faults, findings);
                 }
@@ -59,24 +57,6 @@ final class AvailabilityChecker {
                                 && (call.succeeded() || call.outcome() == Outcome.UNKNOWN)
                                 && call.startMicros() <= query.endMicros()
                                 && query.startMicros() <= call.effectDeadlineMicros());
-    }
-
-    /** P1 lets a power loss drop flushed bytes. A read then fails, instead of ending early, until the file is recovered. */
-    private static boolean awaitsRecoveryOfFlushedBytes(Operation read, List<Operation> history, List<Fault> faults) {
-        return read.kind() == Kind.READ
-                && read.reply().text().contains("CannotObtainBlockLengthException")
-                && history.stream()
-                        .filter(call -> LENGTH_SETTING_KINDS.contains(call.kind())
-                                && (call.kind() == Kind.HFLUSH
-                                        ? call.startMicros() < read.endMicros()
-                                        : call.succeeded() && call.endMicros() < read.startMicros()))
-                        .reduce((_, later) -> later)
-                        .filter(last -> last.kind() == Kind.HFLUSH)
-                        .filter(flush -> faults.stream()
-                                .anyMatch(fault -> fault.kind() == Fault.Kind.POWER_LOSS
-                                        && fault.affectsStorage()
-                                        && fault.overlaps(flush.startMicros(), read.endMicros())))
-                        .isPresent();
     }
 
     private static void checkCall(

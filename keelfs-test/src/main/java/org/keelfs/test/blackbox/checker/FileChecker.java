@@ -7,7 +7,6 @@ import java.util.OptionalInt;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import org.keelfs.test.blackbox.checker.Findings.Promise;
-import org.keelfs.test.blackbox.history.Fault;
 import org.keelfs.test.blackbox.history.Operation;
 import org.keelfs.test.blackbox.history.Reply;
 import org.keelfs.test.blackbox.history.Reply.Outcome;
@@ -21,21 +20,19 @@ import org.keelfs.test.blackbox.history.Request.Role;
 final class FileChecker {
     private record Observation(long endMicros, int versionIndex) {}
 
-    private final List<Fault> faults;
     private final Findings findings;
     /** {@code changes.get(i)} leads from {@code versions.get(i)} to {@code versions.get(i + 1)}. */
     private final List<Operation> changes = new ArrayList<>();
 
     private final List<FileVersion> versions = new ArrayList<>(List.of(FileVersion.ABSENT));
 
-    private FileChecker(List<Fault> faults, Findings findings) {
-        this.faults = faults;
+    private FileChecker(Findings findings) {
         this.findings = findings;
     }
 
     /** Checks {@code history}, which is sorted by start time. */
-    static void checkFile(List<Operation> history, List<Fault> faults, Findings findings) {
-        FileChecker checker = new FileChecker(faults, findings);
+    static void checkFile(List<Operation> history, Findings findings) {
+        FileChecker checker = new FileChecker(findings);
         for (Operation operation : history) {
             Role role = operation.kind().getRole();
             if (role == Role.FILE_CHANGE || role == Role.FILE_STREAM) {
@@ -56,7 +53,7 @@ final class FileChecker {
         } else if (change.kind() == Kind.RECOVER && !change.succeeded()) {
             findings.addViolation(Promise.RECOVERY_FINISHES, change.toString());
         } else if (change.kind() == Kind.RECOVER
-                && !previous.permitsLength(change.reply().length(), change.endMicros(), faults)) {
+                && !previous.permitsLength(change.reply().length())) {
             findings.addViolation(Promise.SAVED_BYTES_SURVIVE, "recovered " + previous + " as " + change);
         }
         changes.add(change);
@@ -112,7 +109,7 @@ final class FileChecker {
         if (reply.outcome() == Outcome.REJECTED) {
             return !version.exists();
         }
-        return version.permitsLength(reply.length(), read.endMicros(), faults)
+        return version.permitsLength(reply.length())
                 && version.computeChecksums(reply.length()).equals(reply.checksums());
     }
 

@@ -34,7 +34,7 @@ public final class HistoryChecker {
                         if (operations.getFirst().kind() == Request.Kind.PUT) {
                             new WholeFileChecker(operations, findings).checkFile();
                         } else {
-                            FileChecker.checkFile(operations, faults, findings);
+                            FileChecker.checkFile(operations, findings);
                         }
                         blocks.addAll(CurrentBlock.deriveFromHistory(operations));
                     }

@@ -48,11 +48,10 @@ class FileCheckerTest {
     }
 
     @Test
-    void acceptsLossOfFlushedBytesAfterPowerLoss() {
+    void detectsLossOfFlushedBytesAfterPowerLoss() {
         run.addFault(7, 8, Fault.Kind.POWER_LOSS, "storage-0");
-        run.addCall(10, Request.forFile(Kind.RECOVER, PATH), Reply.ofFile(100, List.of()));
-        addRead(11, Kind.FINAL_READ, 0, 100);
-        assertThat(run.findViolatedPromises()).isEmpty();
+        run.addCall(10, Request.forFile(Kind.RECOVER, PATH), Reply.ofFile(199, List.of()));
+        assertThat(run.findViolatedPromises()).containsExactly(SAVED_BYTES_SURVIVE);
     }
 
     @Test
@@ -166,14 +165,12 @@ class FileCheckerTest {
     }
 
     @Test
-    void acceptsUnknownBlockLengthOnlyBetweenPowerLossAndRecovery() {
+    void detectsUnknownBlockLengthLongAfterPowerLoss() {
         Reply failure = Reply.ofText(Outcome.UNKNOWN, "CannotObtainBlockLengthException");
         run.addCall(30, Request.forFile(Kind.READ, PATH), failure);
         assertThat(run.findViolatedPromises()).containsExactly(CALLS_FAIL_ONLY_IN_FAULTS);
         run.addFault(7, 8, Fault.Kind.POWER_LOSS, "storage-0");
-        run.addCall(31, Request.forFile(Kind.RECOVER, PATH), Reply.ofFile(100, List.of()));
-        assertThat(run.findViolatedPromises()).isEmpty();
-        run.addCall(32, Request.forFile(Kind.READ, PATH), failure);
+
         assertThat(run.findViolatedPromises()).containsExactly(CALLS_FAIL_ONLY_IN_FAULTS);
     }
 
