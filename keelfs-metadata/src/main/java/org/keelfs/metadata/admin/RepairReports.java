@@ -91,7 +91,7 @@ public final class RepairReports {
         scanBlocks(request, findAwaitedVolumes(), reply);
     }
 
-    /** Checks the blocks as if every node in maintenance were stopped. */
+    /** Checks the blocks as if every node in maintenance were stopped, and every delete order had run. */
     void checkMaintenance(FsckRequest request, Reply<FsckReport> reply) throws ClientException {
         List<RosterNode> nodes = cluster.roster().getNodes().stream()
                 .filter(node -> node.serviceState() == ServiceState.MAINTENANCE)
@@ -102,7 +102,8 @@ public final class RepairReports {
                     "no storage node is in maintenance; see 'keelfs admin maintenance start'");
         }
         BitSet absentVolumes = findAwaitedVolumes();
-        nodes.forEach(node -> node.volumeIndexes().forEach(absentVolumes::set));
+        Stream.concat(nodes.stream(), streamUnansweredNodes())
+                .forEach(node -> node.volumeIndexes().forEach(absentVolumes::set));
         scanBlocks(request, absentVolumes, reply);
     }
 
@@ -190,6 +191,12 @@ public final class RepairReports {
                 .map(this::getPath)
                 .forEach(report::addDegradedOpenFiles);
         return report.build();
+    }
+
+    private Stream<RosterNode> streamUnansweredNodes() {
+        return cluster.roster().getNodes().stream()
+                .filter(node -> !repair.hasNodeAnswered(node.index())
+                        && !cluster.roster().isLost(node.index()));
     }
 
     private String getPath(long blockId) {

@@ -24,5 +24,5 @@ public interface BlockListener {
      * Called on any thread, after a node has removed a current replica or a new snapshot lacks it. The cause can be a
      * delete order of any server.
      */
-    default void onCurrentReplicaRemoved(long blockId) {}
+    default void onCurrentReplicaRemoved(long blockId, int volumeIndex) {}
 }

@@ -107,7 +107,9 @@ public final class ReplicaUpdater {
         int slot = locations.getMapSlot(replica.blockId());
         if (replaceAndUnlock(slot, map.lock(slot), replica, volumeDigest)) {
             if (replica.status() == ReplicaStatus.REPLICA_STATUS_REMOVED) {
-                blocks.getListeners().forEach(listener -> listener.onCurrentReplicaRemoved(replica.blockId()));
+                blocks.getListeners()
+                        .forEach(
+                                listener -> listener.onCurrentReplicaRemoved(replica.blockId(), replica.volumeIndex()));
             } else {
                 notifyLoss(replica);
             }

@@ -5,6 +5,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.report.proto.NodeReportMessage;
+import org.keelfs.core.report.proto.RunningOrders;
 
 /**
  * Which rostered volumes this server has a complete full report of. A volume is accounted for when it has, or when its
@@ -26,7 +29,7 @@ public final class VolumeAccounting {
     private final BitSet unaccountedNodes = new BitSet();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
-    private final Map<String, Long> barrierEpochsByNodeName = new HashMap<>();
+    private final Map<String, NodeReportMessage> barrierAnswersByNodeName = new HashMap<>();
     private boolean unaccountedNodesOutdated = true;
 
     public VolumeAccounting(Roster roster) {
@@ -71,14 +74,20 @@ public final class VolumeAccounting {
         }
     }
 
-    /** Records that the node's changes are applied up to its answer to the barrier of {@code epoch}. */
-    public void recordBarrier(String nodeName, long epoch) {
-        barrierEpochsByNodeName.put(nodeName, epoch);
+    /** Records that the node's changes are applied up to {@code answer}, its answer to a barrier. */
+    public void recordBarrier(String nodeName, NodeReportMessage answer) {
+        barrierAnswersByNodeName.put(nodeName, answer);
+    }
+
+    /** Returns what the node has answered to the barrier of {@code epoch}, or null if it has not. */
+    public @Nullable RunningOrders findBarrierAnswer(RosterNode node, long epoch) {
+        NodeReportMessage answer = barrierAnswersByNodeName.get(node.name());
+        return answer != null && answer.getBarrierEpoch() == epoch ? answer.getRunningOrders() : null;
     }
 
     /** Returns whether a reported volume of the node may have changes from before that barrier that are not applied. */
     public boolean isBehindBarrier(RosterNode node, long epoch) {
-        boolean answered = barrierEpochsByNodeName.getOrDefault(node.name(), 0L) == epoch;
+        boolean answered = findBarrierAnswer(node, epoch) != null;
         return roster.hasVolume(
                 node,
                 volume -> reportedVolumes.get(volume.index()) && !(answered && streamingVolumes.get(volume.index())));

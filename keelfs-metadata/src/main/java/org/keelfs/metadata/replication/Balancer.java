@@ -134,7 +134,7 @@ public final class Balancer implements AutoCloseable {
         BalancerPolicy policy = state.getPolicy();
         if (!mayStartMoves(policy)
                 || findPauseReason().isPresent()
-                || !queue.getBarrier().tryPass()) {
+                || !queue.getBarrier().haveAllNodesAnswered()) {
             scheduleRound();
             return;
         }

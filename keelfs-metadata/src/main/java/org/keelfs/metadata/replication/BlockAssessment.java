@@ -54,11 +54,12 @@ final class BlockAssessment {
         rackIndexes.clear();
         countedNodes.clear();
         leavingNodes.clear();
+        IntList deletingNodes = evidence.getPendingDeletions().getNodes(blockId);
         cluster.locations().collectCurrentVolumes(blockId, volumeIndexes);
         for (int position = 0; position < volumeIndexes.size(); position++) {
             RosterVolume volume = cluster.roster().getVolume(volumeIndexes.getInt(position));
             RosterNode node = cluster.roster().getNode(volume.nodeIndex());
-            boolean present = isPresent(volume, presumedAbsentVolumes);
+            boolean present = isPresent(volume, presumedAbsentVolumes) && !deletingNodes.contains(node.index());
             hasPresentReplica |= present;
             hasReplicaOnLostVolume |= volume.isLost();
             if (isLeaving(node)) {
@@ -112,9 +113,18 @@ final class BlockAssessment {
         return hasReplicaOnLostVolume;
     }
 
-    /** Returns how many counted replicas are on absent volumes. */
+    /** Returns how many counted replicas are on absent volumes, or pending deletion. */
     int getAbsentCount() {
         return absentCount;
+    }
+
+    /** Returns how many counted replicas an order of an earlier epoch may delete without this server's knowledge. */
+    int countUnansweredNodes(NodeCounts counts) {
+        int unansweredCount = 0;
+        for (int position = 0; position < countedNodes.size(); position++) {
+            unansweredCount += counts.answeredNodes().get(countedNodes.getInt(position)) ? 0 : 1;
+        }
+        return unansweredCount;
     }
 
     /** Returns the target minus the counted replicas, which is negative if there are too many. */
@@ -133,7 +143,11 @@ final class BlockAssessment {
 
     /** Returns the copies that the gate allows, before running copies and awaited incremental reports are subtracted. */
     int getDeficit(NodeCounts counts) {
-        return getShortfall() <= 0 ? 0 : Math.max(getProvenDeficit(counts), getWitnessedDeficit());
+        return getShortfall() <= 0
+                ? 0
+                : Math.min(
+                        Math.max(getProvenDeficit(counts), getWitnessedDeficit()),
+                        getShortfall() - evidence.getUnreportedCopies().countPossibleCopies(this));
     }
 
     /** Returns whether the block has its target on fewer racks than it could, and no unreported replica can change that. */
@@ -141,6 +155,7 @@ final class BlockAssessment {
         return getShortfall() == 0
                 && rackIndexes.size() < Math.min(target, counts.writableRackCount())
                 && counts.unaccountedNodeCount() == 0
+                && !evidence.getUnreportedCopies().hasPossibleTarget()
                 && !counts.rackReturning();
     }
 

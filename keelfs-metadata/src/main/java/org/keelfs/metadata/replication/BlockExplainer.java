@@ -40,7 +40,7 @@ final class BlockExplainer {
         }
         if (cluster.safeMode().isOn()) {
             sentences.add("Safe mode is on, so no order is sent.");
-        } else if (queue.getBarrier().isWaiting()) {
+        } else if (!queue.getBarrier().hasPassed()) {
             sentences.add("This server has just become active, and first waits for every node's latest changes.");
         }
         return sentences;
@@ -61,7 +61,7 @@ final class BlockExplainer {
                     + (block.getAbsentCount() == 0
                             ? "No copy is needed."
                             : block.getAbsentCount()
-                                    + " of them are on absent volumes, and count until those are declared lost.");
+                                    + " of them are being deleted, or on absent volumes and count until those are declared lost.");
         }
         if (block.getDeficit(counts) <= awaitedNodes.size() && !awaitedNodes.isEmpty()) {
             return summary + "Waiting for the report of " + formatNodes(awaitedNodes) + ".";
@@ -73,6 +73,11 @@ final class BlockExplainer {
         }
         if (block.getReplicaCount() == 0) {
             return summary + "Every node is accounted for, so the block is lost unless a lost node returns.";
+        }
+        if (block.getDeficit(counts) == 0) {
+            return summary + "Waiting for "
+                    + formatNodes(evidence.getUnreportedCopies().getPossibleTargets())
+                    + ", to which an earlier active server may have copied it.";
         }
         return summary + "The proven deficit is " + block.getProvenDeficit(counts) + " and the witnessed deficit is "
                 + block.getWitnessedDeficit() + ". " + explainWaitReason();

@@ -139,7 +139,8 @@ final class CopyScheduler {
                 || (needsNewRack && placement.countInSameRack(holders, targetNode) > 0)) {
             return Attempt.IMPOSSIBLE;
         }
-        if (incoming.isFull(targetNode)) {
+        // A successor expects no copy on a node whose return is not journaled; see UnreportedCopies.
+        if (incoming.isFull(targetNode) || cluster.roster().isAbsent(targetNode)) {
             return Attempt.BUSY;
         }
         orderCopy(new Copy(version, sourceNode, targetNode, ""));

@@ -15,6 +15,7 @@ import org.keelfs.metadata.placement.BlockPlacement;
 final class NodeCounter {
     private final ClusterView cluster;
     private final BlockPlacement placement;
+    private final ReportBarrier barrier;
     private final long returnTimeoutNanos;
 
     /** For each rack that was lost and is partly back, the time until which its next node is expected. */
@@ -24,11 +25,14 @@ final class NodeCounter {
     private BitSet racksWithRemainingNode = new BitSet();
     private boolean outdated = true;
 
-    NodeCounter(ClusterView cluster, BlockPlacement placement, Configuration configuration) {
+    NodeCounter(ClusterView cluster, BlockPlacement placement, ReportBarrier barrier, Configuration configuration) {
         this.cluster = cluster;
         this.placement = placement;
+        this.barrier = barrier;
         returnTimeoutNanos =
                 configuration.get(MembershipSettings.ABSENCE_TIMEOUT).toNanos();
+        // Any rack may have begun to return just before the promotion.
+        lostNodes.set(0, cluster.roster().getNodeCount());
     }
 
     /** Records that the roster or a volume's report state has changed. */
@@ -48,7 +52,8 @@ final class NodeCounter {
                 cluster.accounting().getUnaccountedNodeCount(),
                 placement.getWritableNodeCount(),
                 placement.getWritableRackCount(),
-                !returnDeadlinesByRack.isEmpty());
+                !returnDeadlinesByRack.isEmpty(),
+                barrier.getAnsweredNodes());
     }
 
     private void updateReturningRacks() {

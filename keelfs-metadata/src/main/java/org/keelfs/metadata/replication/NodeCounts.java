@@ -1,9 +1,17 @@
 package org.keelfs.metadata.replication;
 
+import java.util.BitSet;
+
 /**
  * The facts about the whole cluster that a block's assessment depends on, in a form that any thread may read.
  *
  * @param unaccountedNodeCount the nodes with a volume that is neither reported nor declared lost
  * @param rackReturning whether some nodes of a lost rack are back, and the others may follow with their replicas
+ * @param answeredNodes see {@link ReportBarrier#getAnsweredNodes}
  */
-record NodeCounts(int unaccountedNodeCount, int writableNodeCount, int writableRackCount, boolean rackReturning) {}
+record NodeCounts(
+        int unaccountedNodeCount,
+        int writableNodeCount,
+        int writableRackCount,
+        boolean rackReturning,
+        BitSet answeredNodes) {}

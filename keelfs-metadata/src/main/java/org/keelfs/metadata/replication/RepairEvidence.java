@@ -50,6 +50,12 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     private final ClusterView cluster;
     private final BlockTable blocks;
     private final MemorySegment witnessedCounts;
+
+    /** For each slot, the replicas that unaccounted nodes may have held when the block's target was lowered. */
+    private final MemorySegment unreportedCounts;
+
+    private final PendingDeletions pendingDeletions;
+    private final UnreportedCopies unreportedCopies;
     private final AtomicBoolean lossWitnessed = new AtomicBoolean();
     private final QueuedSlots queuedSlots;
     private final BlockNodeQueue awaitedNodes;
@@ -64,6 +70,10 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         this.cluster = cluster;
         blocks = cluster.blocks();
         witnessedCounts = memory.reserve(Integer.MAX_VALUE);
+        unreportedCounts = memory.reserve(Integer.MAX_VALUE);
+        pendingDeletions = new PendingDeletions(cluster);
+        unreportedCopies = new UnreportedCopies(cluster, memory);
+        cluster.roster().addListener(unreportedCopies);
         queuedSlots = new QueuedSlots(memory);
         awaitedNodes = new BlockNodeQueue(memory, "awaited-nodes");
         replayedMembers = new BlockNodeQueue(memory, "replayed-members");
@@ -80,6 +90,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     public void onBlockClosed(long blockId, int[] memberNodeIndexes) {
         saveForUndo(blockId);
         removeNodes(blockId);
+        unreportedCopies.recordEdit(blockId, 0);
         boolean witnessing = isWitnessing();
         setWitnessedCount(blockId, witnessing ? blocks.getReplication(blockId) : 0);
         IntPredicate isResolved = witnessing ? createResolvedFilter(blockId) : _ -> false;
@@ -96,17 +107,25 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         if (blocks.isOpen(blockId)) {
             return;
         }
+        int replicaCount = countReplicas(blockId);
+        unreportedCopies.recordEdit(blockId, oldReplication - replicaCount);
+        int unreportedCount = Math.max(
+                oldReplication - Math.max(getWitnessedCount(blockId), replicaCount),
+                Math.min(
+                        getCount(unreportedCounts, blockId),
+                        cluster.accounting().getUnaccountedNodeCount()));
         if (newReplication < oldReplication) {
+            setCount(unreportedCounts, blockId, cluster.accounting().hasUnaccountedVolume() ? unreportedCount : 0);
             setWitnessedCount(blockId, Math.min(getWitnessedCount(blockId), newReplication));
         } else if (isWitnessing()) {
-            int knownCount = Math.max(getWitnessedCount(blockId), countReplicas(blockId));
-            setWitnessedCount(blockId, Math.min(knownCount, oldReplication) + newReplication - oldReplication);
+            setWitnessedCount(blockId, Math.max(0, newReplication - unreportedCount));
         }
     }
 
     @Override
     public void onBlockDeleted(long blockId) {
         saveForUndo(blockId);
+        setCount(unreportedCounts, blockId, 0);
         removeNodes(blockId);
         setWitnessedCount(blockId, 0);
     }
@@ -125,6 +144,10 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         int remainingCount = countReplicas(blockId);
         if (remainingCount < blocks.getReplication(blockId)) {
             RosterNode node = cluster.roster().getNode(cluster.roster().getNodeIndexOfVolume(volumeIndex));
+            unreportedCopies.recordLoss(
+                    blockId,
+                    volumeIndex,
+                    blocks.getReplication(blockId) - remainingCount - (BlockAssessment.isLeaving(node) ? 0 : 1));
             if (node.serviceState() != ServiceState.DECOMMISSIONED) {
                 setWitnessedCount(blockId, Math.max(getWitnessedCount(blockId), remainingCount + 1));
             }
@@ -134,9 +157,10 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
 
     /** A trim proves that the block had its target, possibly on a node that this server has not heard from. */
     @Override
-    public void onCurrentReplicaRemoved(long blockId) {
+    public void onCurrentReplicaRemoved(long blockId, int volumeIndex) {
         int remainingCount = countReplicas(blockId);
         if (cluster.isClosed(blockId) && remainingCount < blocks.getReplication(blockId)) {
+            unreportedCopies.recordLoss(blockId, volumeIndex, blocks.getReplication(blockId) - remainingCount - 1);
             setWitnessedCount(blockId, Math.min(getWitnessedCount(blockId), remainingCount));
             lossWitnessed.setRelease(true);
         }
@@ -154,12 +178,20 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         cluster.locations().removeBlockReportListener(this);
     }
 
+    PendingDeletions getPendingDeletions() {
+        return pendingDeletions;
+    }
+
+    UnreportedCopies getUnreportedCopies() {
+        return unreportedCopies;
+    }
+
     QueuedSlots getQueuedSlots() {
         return queuedSlots;
     }
 
     int getWitnessedCount(long blockId) {
-        return Byte.toUnsignedInt(witnessedCounts.get(ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId)));
+        return getCount(witnessedCounts, blockId);
     }
 
     boolean hasLostReplicaWhileOpen(long blockId) {
@@ -325,11 +357,18 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         replayedMembers.removeBlock(blockId);
     }
 
-    /** Writes only a change, so that pages of blocks with no history are never touched. */
     private void setWitnessedCount(long blockId, int count) {
-        if (getWitnessedCount(blockId) != count) {
-            witnessedCounts.set(
-                    ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId), (byte) Math.min(count, MAX_WITNESSED_COUNT));
+        setCount(witnessedCounts, blockId, count);
+    }
+
+    private static int getCount(MemorySegment counts, long blockId) {
+        return Byte.toUnsignedInt(counts.get(ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId)));
+    }
+
+    /** Writes only a change, so that pages of blocks with no history are never touched. */
+    private static void setCount(MemorySegment counts, long blockId, int count) {
+        if (getCount(counts, blockId) != count) {
+            counts.set(ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId), (byte) Math.min(count, MAX_WITNESSED_COUNT));
         }
     }
 }

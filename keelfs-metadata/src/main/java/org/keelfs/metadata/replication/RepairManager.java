@@ -53,6 +53,7 @@ public final class RepairManager implements AutoCloseable {
     private final RepairEvidence evidence;
     private final BlockPlacement placement;
     private final long bytesPerSecondPerNode;
+    private final ReportBarrier barrier;
     private final NodeCounter nodeCounter;
     private final RepairQueue queue;
     private final ReplicationScanner scanner;
@@ -77,14 +78,14 @@ public final class RepairManager implements AutoCloseable {
             RepairEvidence evidence,
             BlockPlacement placement,
             OrderSender orders,
-            ReportBarrier barrier,
             BalancerState balancerState,
             EditLog editLog) {
         this.cluster = cluster;
         this.evidence = evidence;
         this.placement = placement;
         bytesPerSecondPerNode = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
-        nodeCounter = new NodeCounter(cluster, placement, configuration);
+        barrier = new ReportBarrier(cluster, evidence, orders, editLog.getEpoch());
+        nodeCounter = new NodeCounter(cluster, placement, barrier, configuration);
         queue = new RepairQueue(cluster, evidence, placement, nodeCounter, orders, barrier, configuration);
         scanner = new ReplicationScanner(cluster, evidence);
         pendingReplicaAuditor = new PendingReplicaAuditor(cluster, evidence, orders, queue::enqueueBlock);
@@ -112,6 +113,11 @@ public final class RepairManager implements AutoCloseable {
     /** Returns whether the latest scan predates an event that can affect many blocks. */
     public boolean isScanOutdated() {
         return scanNeeded || neededScanRunning;
+    }
+
+    /** Returns whether this server knows what the orders of earlier epochs have done, and can still do, on the node. */
+    public boolean hasNodeAnswered(int nodeIndex) {
+        return barrier.getAnsweredNodes().get(nodeIndex);
     }
 
     public Balancer getBalancer() {
@@ -178,9 +184,11 @@ public final class RepairManager implements AutoCloseable {
         obsoleteReplicaDeleter.close();
         balancer.close();
         queue.close();
+        barrier.close();
     }
 
     private void handleTick() {
+        scanNeeded |= barrier.collectAnswers();
         if (cluster.safeMode().isOn()) {
             scanNeeded = true;
             delayFirstScan();

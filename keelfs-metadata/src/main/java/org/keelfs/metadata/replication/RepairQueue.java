@@ -114,7 +114,7 @@ final class RepairQueue implements AutoCloseable {
 
     private void runSlice() {
         cluster.applyLoop().assertInEventLoop();
-        if (closed || cluster.safeMode().isOn() || !barrier.tryPass()) {
+        if (closed || cluster.safeMode().isOn() || !barrier.hasPassed()) {
             sliceScheduled = false;
             return;
         }

@@ -44,6 +44,7 @@ final class ReplicaTrimmer {
     private final OrderSender orders;
     private final LongConsumer completionListener;
     private final BlockAssessment assessment;
+    private final PendingDeletions pendingDeletions;
     private final LongSet trimmedBlockIds = new LongOpenHashSet();
     private final Long2IntMap preferredVictimsByBlockId = new Long2IntOpenHashMap();
     private final Int2IntOpenHashMap verificationCounts = new Int2IntOpenHashMap();
@@ -60,6 +61,7 @@ final class ReplicaTrimmer {
         this.orders = orders;
         this.completionListener = completionListener;
         assessment = new BlockAssessment(cluster, evidence);
+        pendingDeletions = evidence.getPendingDeletions();
     }
 
     /** Has a trim of the block delete the replica on {@code nodeIndex}, if the rack rule allows it. */
@@ -168,11 +170,15 @@ final class ReplicaTrimmer {
                 trim.victimsByNode().keySet().toIntArray(),
                 (nodeIndex, onResult) -> {
                     ReplicaVersion victim = trim.victimsByNode().get(nodeIndex);
+                    PendingDeletions.Deletion deletion = pendingDeletions.addDeletion(blockId, nodeIndex, orders);
                     orders.sendOrder(
                             nodeIndex,
                             Order.newBuilder()
                                     .setDelete(DeleteOrder.newBuilder().addReplicas(victim)),
-                            onResult);
+                            result -> {
+                                deletion.handleOutcome(result.getOutcome());
+                                onResult.accept(result);
+                            });
                 },
                 _ -> settleTrim(blockId));
     }

@@ -155,13 +155,15 @@ public final class ReplicationScan {
             underReplicatedBlockCount++;
         }
         int shortfallIfAbsentAreLost = block.getShortfall() + block.getAbsentCount();
+        if (shortfallIfAbsentAreLost + block.countUnansweredNodes(counts) > 0) {
+            block.getLeavingNodes().forEach(neededLeavingNodes::set);
+        }
         if (shortfallIfAbsentAreLost <= 0) {
             return;
         }
         long length = blocks.getLength(block.getBlockId());
         int deficit = priority == null ? 0 : block.getDeficit(counts);
         missingBytes += deficit * length;
-        block.getLeavingNodes().forEach(neededLeavingNodes::set);
         boolean lost = block.getReplicaCount() == 0 && counts.unaccountedNodeCount() == 0;
         if (!lost) {
             heldBlockCount += shortfallIfAbsentAreLost > deficit ? 1 : 0;

@@ -73,7 +73,8 @@ final class ReplicationScanner {
         if (queue != null) {
             queue.removeAll(firstSlot, batchBits);
         }
-        long healthyBits = filter.findHealthySlots(firstSlot, slotCount);
+        long healthyBits =
+                ~evidence.getPendingDeletions().getSlotBits(firstSlot) & filter.findHealthySlots(firstSlot, slotCount);
         counter.getTotals().addHealthyBlocks(Long.bitCount(healthyBits));
         for (long otherBits = ~healthyBits & batchBits; otherBits != 0; otherBits &= otherBits - 1) {
             int slot = firstSlot + Long.numberOfTrailingZeros(otherBits);

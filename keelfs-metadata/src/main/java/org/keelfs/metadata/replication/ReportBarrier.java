@@ -1,55 +1,100 @@
 package org.keelfs.metadata.replication;
 
 import java.time.Duration;
-import java.util.function.LongConsumer;
+import java.util.BitSet;
+import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.report.proto.RunningOrders;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.order.OrderSender;
 
 /**
- * Holds a new active server's repairs until it has seen what its predecessor's repairs did (P3). A standby's report
- * streams can lag, so a finished copy could otherwise be ordered again. Called on the apply thread.
+ * Learns what the orders of earlier epochs have done, and can still do (P3). A node's answer follows its earlier changes,
+ * and lists its running copies and deletions. Called on the apply thread.
  */
-public final class ReportBarrier {
-    /** Longer than TCP's back-off after a partition that the connections survive, and within P5's 10 s. */
+final class ReportBarrier implements AutoCloseable {
+    /** After this long, only the copies that {@link UnreportedCopies} cannot rule out are held. Within P5's 10 s. */
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private final ClusterView cluster;
+    private final RepairEvidence evidence;
+    private final UnreportedCopies unreportedCopies;
+    private final OrderSender orders;
     private final long epoch;
-    private final LongConsumer requester;
     private final long deadlineNanos;
-    private boolean requested;
+    private BitSet answeredNodes = new BitSet();
     private boolean passed;
-    private boolean allNodesAnswered;
 
-    /** Create it at the promotion. {@code requester} asks every node for the barrier of an epoch. */
-    public ReportBarrier(ClusterView cluster, long epoch, LongConsumer requester) {
+    /** Create it at the promotion to {@code epoch}. */
+    ReportBarrier(ClusterView cluster, RepairEvidence evidence, OrderSender orders, long epoch) {
         this.cluster = cluster;
+        this.evidence = evidence;
+        this.orders = orders;
         this.epoch = epoch;
-        this.requester = requester;
         deadlineNanos = cluster.nowNanos() + TIMEOUT.toNanos();
+        unreportedCopies = evidence.getUnreportedCopies();
+        unreportedCopies.beginEpoch();
     }
 
-    /**
-     * Returns whether repairs may start. The nodes are asked at the first call, so that a failover with nothing to
-     * repair sends no message.
-     */
-    boolean tryPass() {
-        passed = passed || cluster.nowNanos() - deadlineNanos >= 0 || haveAllNodesAnswered();
-        if (!requested && !haveAllNodesAnswered()) {
-            requested = true;
-            requester.accept(epoch);
+    /** Takes the new answers, and returns whether that can have changed a block's assessment. */
+    boolean collectAnswers() {
+        BitSet newAnsweredNodes = (BitSet) answeredNodes.clone();
+        boolean hasLaggingNode = false;
+        for (int nodeIndex = answeredNodes.nextClearBit(0);
+                nodeIndex < cluster.roster().getNodeCount();
+                nodeIndex = answeredNodes.nextClearBit(nodeIndex + 1)) {
+            RosterNode node = cluster.roster().getNode(nodeIndex);
+            RunningOrders answer = cluster.accounting().findBarrierAnswer(node, epoch);
+            if (answer != null) {
+                unreportedCopies.recordAnswer(nodeIndex);
+            }
+            if (cluster.accounting().isBehindBarrier(node, epoch)) {
+                hasLaggingNode = true;
+            } else if (answer != null) {
+                trackRunningOrders(nodeIndex, answer);
+                newAnsweredNodes.set(nodeIndex);
+            }
         }
+        boolean hasNewAnswer = !newAnsweredNodes.equals(answeredNodes);
+        answeredNodes = newAnsweredNodes;
+        passed |= !hasLaggingNode || cluster.nowNanos() - deadlineNanos >= 0;
+        return unreportedCopies.removePossibleTargets(this::isResolved) || hasNewAnswer;
+    }
+
+    /** Returns whether repairs may start. */
+    boolean hasPassed() {
         return passed;
     }
 
-    /** Returns whether every node has answered or is declared lost. Copies without a deadline wait for this. */
+    /** Returns whether every node has reported and answered, or is declared lost. Copies without a deadline wait for this. */
     boolean haveAllNodesAnswered() {
-        allNodesAnswered = allNodesAnswered
-                || cluster.roster().getNodes().stream()
-                        .noneMatch(node -> cluster.accounting().isBehindBarrier(node, epoch));
-        return allNodesAnswered;
+        return !unreportedCopies.hasPossibleTarget();
     }
 
-    /** Returns whether a repair is waiting for the nodes' answers. */
-    boolean isWaiting() {
-        return requested && !passed;
+    /** Returns a snapshot of the nodes that have answered. An earlier epoch may delete any replica of another node. */
+    BitSet getAnsweredNodes() {
+        return answeredNodes;
+    }
+
+    @Override
+    public void close() {
+        unreportedCopies.endEpoch();
+        evidence.getPendingDeletions().clear();
+    }
+
+    private boolean isResolved(int nodeIndex) {
+        return answeredNodes.get(nodeIndex)
+                ? cluster.accounting().isNodeAccounted(nodeIndex)
+                : cluster.roster().isLost(nodeIndex)
+                        && !cluster.accounting()
+                                .isBehindBarrier(cluster.roster().getNode(nodeIndex), epoch);
+    }
+
+    private void trackRunningOrders(int nodeIndex, RunningOrders answer) {
+        answer.getCopiedBlockIdsList().forEach(blockId -> evidence.addAwaitedNode(blockId, nodeIndex));
+        answer.getDeletedBlockIdsList().stream()
+                .filter(cluster.blocks()::exists)
+                .forEach(blockId -> evidence.getPendingDeletions()
+                        .addDeletion(blockId, nodeIndex, orders)
+                        .handleOutcome(Outcome.OUTCOME_UNKNOWN));
     }
 }

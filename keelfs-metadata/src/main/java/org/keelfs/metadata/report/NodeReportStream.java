@@ -204,8 +204,7 @@ final class NodeReportStream {
                 }
             }
             case BARRIER_EPOCH ->
-                context.applyLoop()
-                        .execute(() -> context.accounting().recordBarrier(nodeName, message.getBarrierEpoch()));
+                context.applyLoop().execute(() -> context.accounting().recordBarrier(nodeName, message));
             case RECHECK_REQUEST -> recheckReplicas(message.getRecheckRequest());
             case HELLO, MESSAGE_NOT_SET ->
                 throw new ProtocolViolationException("unexpected " + message.getMessageCase());

@@ -23,7 +23,6 @@ import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.ReplicaVerifier;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.replication.RepairManager;
-import org.keelfs.metadata.replication.ReportBarrier;
 import org.keelfs.metadata.report.ReportServer;
 import org.keelfs.metadata.safemode.RollbackDetector;
 import org.keelfs.metadata.upgrade.UpgradeOperations;
@@ -93,9 +92,9 @@ public final class ActiveServices implements AutoCloseable {
                 standing.getRepairEvidence(),
                 placement,
                 orders,
-                new ReportBarrier(view, editLog.getEpoch(), reportServer::requestBarrier),
                 state.balancer(),
                 editLog);
+        editLog.runWhenCommitted(() -> reportServer.requestBarrier(editLog.getEpoch()));
         repairReports =
                 new RepairReports(view, repair, orders, rosterMonitor::evaluateAbsences, state.namespace(), editLog);
         LiveStorageCluster cluster = new LiveStorageCluster(

@@ -87,7 +87,7 @@ public final class BlockServer implements EditLog {
             }
 
             @Override
-            public void onCurrentReplicaRemoved(long blockId) {
+            public void onCurrentReplicaRemoved(long blockId, int volumeIndex) {
                 witnessedLosses.add(blockId);
             }
         });

@@ -2,6 +2,8 @@ package org.keelfs.storage.copy;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -100,6 +102,10 @@ public final class CopyService {
         if (copy != null) {
             copy.cancel();
         }
+    }
+
+    public LongList getIncomingBlockIds() {
+        return new LongArrayList(incomingByBlockId.keySet());
     }
 
     public boolean isReceiving(long blockId) {

@@ -77,11 +77,6 @@ public final class StorageNode implements AutoCloseable {
         orderLog = new OrderLog(runtime.getClock());
         List<NodeAddress> servers = configuration.get(ClusterSettings.METADATA_SERVERS);
         Duration heartbeatInterval = configuration.get(StorageNodeSettings.HEARTBEAT_INTERVAL);
-        reports = new ReportService(
-                new ReportContext(
-                        runtime, controlLoop, identity.name(), store, positionStore::getNamespaceId, readGate),
-                servers,
-                configuration.get(StorageNodeSettings.DIGEST_INTERVAL));
         scrubber = new Scrubber(
                 runtime,
                 controlLoop,
@@ -93,6 +88,18 @@ public final class StorageNode implements AutoCloseable {
         copies = new CopyService(runtime, controlLoop, store, identity.address(), repairBytesPerSecond);
         OrderExecutor orderExecutor = new OrderExecutor(runtime, controlLoop, store, copies, repairBytesPerSecond);
         OrderReceiver orderReceiver = new OrderReceiver(identity.name(), positionStore, orderExecutor, orderLog);
+        reports = new ReportService(
+                new ReportContext(
+                        runtime,
+                        controlLoop,
+                        identity.name(),
+                        store,
+                        positionStore::getNamespaceId,
+                        readGate,
+                        orderReceiver::findRunningOrders,
+                        this::sendHeartbeats),
+                servers,
+                configuration.get(StorageNodeSettings.DIGEST_INTERVAL));
         try {
             orderListener = runtime.getNetwork()
                     .listen(identity.address(), OrderProtocol.PROTOCOL, List.of(controlLoop), orderReceiver::accept);
@@ -140,7 +147,7 @@ public final class StorageNode implements AutoCloseable {
             InventoryLog.attach(runtime.getClock(), controlLoop, store);
         }
         controlLoop.execute(() -> {
-            node.positionStore.start();
+            node.positionStore.start(node.reports::answerBarriers);
             node.reports.start(node::sendHeartbeats);
             node.scrubber.start();
             node.duplicateRemover.start();

@@ -36,6 +36,7 @@ public final class LogPositionStore {
     private SavedLogPosition saved;
     private boolean saving;
     private Cancellable timer = () -> {};
+    private Runnable saveListener = () -> {};
 
     public LogPositionStore(NodeRuntime runtime, EventLoop loop, ReplicaStore store) throws IOException {
         this.loop = loop;
@@ -49,7 +50,9 @@ public final class LogPositionStore {
         current = saved;
     }
 
-    public void start() {
+    /** Starts the periodic saves. {@code listener} runs after each save of the highest epoch. */
+    public void start(Runnable listener) {
+        saveListener = listener;
         timer = loop.scheduleRepeating(SAVE_INTERVAL, this::saveIfChanged);
     }
 
@@ -94,6 +97,11 @@ public final class LogPositionStore {
         return position.getEpoch() >= floor.getEpoch();
     }
 
+    /** Returns whether the highest epoch is durable, and at least {@code epoch}. No order waits for a save then. */
+    boolean hasSavedEpoch(long epoch) {
+        return haveSameEpoch(saved, current) && saved.getEpoch() >= epoch;
+    }
+
     /** Calls {@code action} with true once the highest epoch is durable, or with false if saving fails. Keeps call order. */
     void runWhenEpochSaved(Consumer<Boolean> action) {
         if (haveSameEpoch(saved, current)) {
@@ -136,6 +144,7 @@ public final class LogPositionStore {
         saved = position;
         if (haveSameEpoch(saved, current)) {
             releaseWaiters(true);
+            saveListener.run();
         } else {
             saveIfChanged();
         }

@@ -17,6 +17,7 @@ import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.order.proto.RestoreOrder;
+import org.keelfs.core.report.proto.RunningOrders;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.storage.copy.BandwidthLimiter;
@@ -86,6 +87,13 @@ public final class OrderExecutor {
             case KIND_NOT_SET ->
                 callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "unknown kind of order"));
         }
+    }
+
+    RunningOrders listRunningOrders() {
+        return RunningOrders.newBuilder()
+                .addAllCopiedBlockIds(copies.getIncomingBlockIds())
+                .addAllDeletedBlockIds(deletionCounts.keySet())
+                .build();
     }
 
     void cancelCopy(long blockId) {

@@ -10,12 +10,16 @@ import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.report.proto.LogPosition;
+import org.keelfs.core.report.proto.RunningOrders;
 
 /**
  * Admits orders. Confirmations and deletions pass the same check, so once a node has confirmed a replica, no deletion
  * that was issued earlier, by any server, can still start (I9). Runs on the control loop.
  */
 public final class OrderReceiver {
+    /** Keeps a barrier's answer within the size limit of a report message. */
+    private static final int MAX_RUNNING_ORDERS_BYTES = 512 << 10;
+
     private final String nodeName;
     private final LogPositionStore positionStore;
     private final OrderExecutor executor;
@@ -31,6 +35,14 @@ public final class OrderReceiver {
 
     public ConnectionHandler<Order> accept(Connection<OrderResult> connection) {
         return new OrderConnection(connection);
+    }
+
+    /** Returns the running orders, or empty while an order before {@code epoch} can still start, or they are too many. */
+    public Optional<RunningOrders> findRunningOrders(long epoch) {
+        return positionStore.hasSavedEpoch(epoch)
+                ? Optional.of(executor.listRunningOrders())
+                        .filter(orders -> orders.getSerializedSize() <= MAX_RUNNING_ORDERS_BYTES)
+                : Optional.empty();
     }
 
     /** Returns why the order is refused, or empty after admitting it. */

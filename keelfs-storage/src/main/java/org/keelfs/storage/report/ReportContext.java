@@ -1,6 +1,9 @@
 package org.keelfs.storage.report;
 
+import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import org.keelfs.core.report.proto.RunningOrders;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.storage.replica.ReplicaInventory;
@@ -10,6 +13,8 @@ import org.keelfs.storage.replica.ReplicaInventory;
  *
  * @param loop the loop on which all report classes run
  * @param namespaceId returns the node's namespace id, or 0 if it has none yet
+ * @param runningOrders returns the running orders once no order before the given epoch can start, and otherwise empty
+ * @param heartbeatTrigger sends a heartbeat to every server ahead of the interval
  */
 public record ReportContext(
         NodeRuntime runtime,
@@ -17,4 +22,6 @@ public record ReportContext(
         String nodeName,
         ReplicaInventory inventory,
         LongSupplier namespaceId,
-        ReadGate readGate) {}
+        ReadGate readGate,
+        LongFunction<Optional<RunningOrders>> runningOrders,
+        Runnable heartbeatTrigger) {}

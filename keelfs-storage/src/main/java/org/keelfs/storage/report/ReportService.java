@@ -103,6 +103,11 @@ public final class ReportService {
         dialers.get(serverIndex).setEnabled(admitted && !closed);
     }
 
+    /** Answers the barriers whose epoch has been saved. */
+    public void answerBarriers() {
+        dialers.forEach(dialer -> dialer.runOnStream(ReportStream::answerBarrier));
+    }
+
     public void close() {
         closed = true;
         timers.forEach(Cancellable::cancel);
@@ -167,6 +172,7 @@ public final class ReportService {
     }
 
     private void handleTick() {
+        answerBarriers();
         dialers.forEach(ReportDialer::checkProgress);
         changeLog.trimThrough(dialers.stream()
                 .mapToLong(ReportDialer::getAppliedSequence)

@@ -51,6 +51,7 @@ final class ReportStream {
     private long sentChunkCount;
     private long appliedChunkCount;
     private long barrierEpoch;
+    private boolean barrierPending;
 
     ReportStream(
             ReportContext context,
@@ -158,6 +159,20 @@ final class ReportStream {
         }
     }
 
+    /** Queues the answer to the pending barrier, once its epoch is saved. */
+    void answerBarrier() {
+        if (barrierPending) {
+            context.runningOrders().apply(barrierEpoch).ifPresent(orders -> {
+                barrierPending = false;
+                queueMarker(
+                        changeLog.getLastSequence(),
+                        NodeReportMessage.newBuilder()
+                                .setBarrierEpoch(barrierEpoch)
+                                .setRunningOrders(orders));
+            });
+        }
+    }
+
     void queueRecheck(RecheckRequest request) {
         if (hasWireVersion2 && markers.isEmpty()) {
             queueMarker(
@@ -254,8 +269,12 @@ final class ReportStream {
     private void queueBarrier(long epoch) {
         if (epoch != barrierEpoch) {
             barrierEpoch = epoch;
-            queueMarker(
-                    changeLog.getLastSequence(), NodeReportMessage.newBuilder().setBarrierEpoch(epoch));
+            barrierPending = true;
+            answerBarrier();
+            if (barrierPending) {
+                // The reply carries the new epoch.
+                context.heartbeatTrigger().run();
+            }
         }
     }
 

@@ -66,13 +66,18 @@ class NeedlessCopyTest {
         assertThat(cluster.getStatus().getCopyOrderCount()).isLessThanOrEqualTo(4L * firstRack.length);
     }
 
-    @Test
-    void ordersNoCopyWhileALostRackReturnsNodeByNode() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ordersNoCopyWhileALostRackReturnsNodeByNode(boolean failsOver) throws IOException {
         List<Long> blockIds = loseAndRepairFirstRack();
 
         for (SimulatedNode node : firstRack) {
             cluster.nodes.startNode(node);
             cluster.runSeconds(20);
+            if (failsOver) {
+                cluster.failOver();
+                cluster.runSeconds(20);
+            }
         }
 
         cluster.assertOrderCounts(blockIds.size(), blockIds.size());

@@ -224,6 +224,21 @@ class RepairGateTest {
     }
 
     @Test
+    void copiesNothingForALoweredAndRestoredTargetWhileARackIsUnreported() throws IOException {
+        cluster.writeFile("/file", 3, 0, 1, 2);
+        restartServersWithoutFirstRack();
+        cluster.runSeconds(10);
+        cluster.call(new ClientRequest.SetReplication("/file", 2));
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+        cluster.runSeconds(10);
+        cluster.assertOrderCounts(0, 0);
+
+        cluster.call(new ClientRequest.SetReplication("/file", 4));
+        cluster.runSeconds(10);
+        cluster.assertOrderCounts(1, 0);
+    }
+
+    @Test
     void doesNotRepeatOldRepairsWhenItReplaysTheLog() throws IOException {
         OpenFile file = cluster.createFile("/short", 3, 1, 2);
         long blockId = cluster.finishFile(file, file.members(), BLOCK_LENGTH);

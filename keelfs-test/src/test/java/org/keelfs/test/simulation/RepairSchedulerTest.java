@@ -138,9 +138,9 @@ class RepairSchedulerTest {
         cluster.killAndDeclareLost(cluster.getStorageNode(0), cluster.getStorageNode(1));
         cluster.runSeconds(10);
 
-        assertThat(cluster.getOrders(Order.KindCase.COPY).subList(0, 4))
-                .filteredOn(order -> order.getCopy().getSourceName().equals("storage-2"))
-                .isNotEmpty()
+        assertThat(cluster.getOrders(Order.KindCase.COPY))
+                .filteredOn(order -> order.getSequenceNumber() <= 4)
+                .hasSize(4)
                 .allMatch(order ->
                         endangeredBlockIds.contains(order.getCopy().getReplica().getBlockId()));
         cluster.assertOrderCounts(30, 0);

@@ -5,6 +5,7 @@ import static org.keelfs.metadata.admin.proto.NodeActionRequest.Action.START_DEC
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 import static org.keelfs.test.simulation.ScriptedCluster.WRITER;
 
+import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,6 +115,26 @@ class ServiceStateTest {
         cluster.runSeconds(10);
         assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DECOMMISSIONED);
         cluster.assertReplicas(written.blockId(), 2, BLOCK_LENGTH);
+    }
+
+    @Test
+    void declaredLossEndsWhenTheBlockReturns() throws IOException {
+        cluster.writeFile("/file", 1, 0);
+        cluster.killAndDeclareLost(firstNode);
+        cluster.runSeconds(1);
+        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        assertThat(cluster.getStatus().getBlockCount()).isZero();
+        cluster.nodes.startNode(firstNode);
+        cluster.runSeconds(5);
+        cluster.restartServers();
+        cluster.runSeconds(5);
+
+        cluster.killAndDeclareLost(firstNode);
+        cluster.applyNodeAction(START_DECOMMISSION, firstNode);
+        cluster.runSeconds(5);
+
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.LOST);
+        assertThat(cluster.getStatus().getUnreportedBlocks()).isEqualTo(1);
     }
 
     @Test

@@ -1,0 +1,178 @@
+package org.keelfs.metadata.replication;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
+import org.keelfs.core.BlockId;
+import org.keelfs.metadata.membership.RosterListener;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.RosterVolume;
+import org.keelfs.metadata.table.TableMemory;
+
+/**
+ * Bounds the copies that earlier active servers may have made on the nodes that this one has not heard from since its
+ * promotion (I8). Such a node can hold a copy only for a shortfall that arose while it could be a copy's target.
+ *
+ * <p>A logical clock orders the two. A new <b>period</b> begins at each promotion and demotion, and when a standby
+ * applies a node's absence. Each block stores the period of its latest loss, close or change of target, and its shortfall
+ * before that period. Period 0 stands for an unknown time.
+ *
+ * <p>The queries and {@link #recordLoss} are thread-safe; the rest runs on the apply thread.
+ */
+final class UnreportedCopies implements RosterListener {
+    private static final int SHORTFALL_BITS = 10;
+    private static final int MAX_SHORTFALL = (1 << SHORTFALL_BITS) - 1;
+
+    /** A node to which no earlier server has ordered a copy from {@code endPeriod} on. */
+    private record PossibleTarget(int nodeIndex, int endPeriod) {}
+
+    private final ClusterView cluster;
+
+    /** For each slot: {@code period << SHORTFALL_BITS | shortfall before that period}. */
+    private final MemorySegment histories;
+
+    private final Int2IntMap absencePeriodsByNode = new Int2IntOpenHashMap();
+    private final Map<Integer, Integer> lossPeriodsByVolume = new ConcurrentHashMap<>();
+    private final Set<Integer> answeredNodes = ConcurrentHashMap.newKeySet();
+    private volatile List<PossibleTarget> possibleTargets = List.of();
+    private volatile int period;
+    private volatile boolean hasAbsentNode;
+    private volatile boolean active;
+
+    UnreportedCopies(ClusterView cluster, TableMemory memory) {
+        this.cluster = cluster;
+        histories = memory.reserve((long) Integer.MAX_VALUE * Integer.BYTES);
+    }
+
+    @Override
+    public void onRosterChanged() {
+        int nextPeriod = period + 1;
+        for (RosterNode node : cluster.roster().getNodes()) {
+            if (!cluster.roster().isAbsent(node.index())) {
+                absencePeriodsByNode.remove(node.index());
+            } else if (!absencePeriodsByNode.containsKey(node.index())) {
+                absencePeriodsByNode.put(node.index(), nextPeriod);
+                if (!active) {
+                    period = nextPeriod;
+                }
+            }
+        }
+        hasAbsentNode = !absencePeriodsByNode.isEmpty();
+    }
+
+    @Override
+    public void onVolumeLost(RosterVolume volume) {
+        lossPeriodsByVolume.put(volume.index(), period);
+    }
+
+    /** Makes every node a possible target. */
+    void beginEpoch() {
+        int nextPeriod = period + 1;
+        possibleTargets = cluster.roster().getNodes().stream()
+                .map(node ->
+                        new PossibleTarget(node.index(), absencePeriodsByNode.getOrDefault(node.index(), nextPeriod)))
+                .toList();
+        period = nextPeriod;
+        active = true;
+    }
+
+    void endEpoch() {
+        int nextPeriod = period + 1;
+        answeredNodes.clear();
+        period = nextPeriod;
+        active = false;
+    }
+
+    /** Records that the node's further reports describe changes after the promotion. */
+    void recordAnswer(int nodeIndex) {
+        answeredNodes.add(nodeIndex);
+    }
+
+    /** Removes the possible targets that meet {@code nodeFilter}, and returns whether there were any. */
+    boolean removePossibleTargets(IntPredicate nodeFilter) {
+        int oldCount = possibleTargets.size();
+        possibleTargets = possibleTargets.stream()
+                .filter(target -> !nodeFilter.test(target.nodeIndex()))
+                .toList();
+        return possibleTargets.size() < oldCount;
+    }
+
+    boolean hasPossibleTarget() {
+        return !possibleTargets.isEmpty();
+    }
+
+    IntList getPossibleTargets() {
+        return IntArrayList.toList(possibleTargets.stream().mapToInt(PossibleTarget::nodeIndex));
+    }
+
+    /** Records that the record being applied closes the block, or changes its target. */
+    void recordEdit(long blockId, int earlierShortfall) {
+        recordEvent(blockId, period, earlierShortfall);
+    }
+
+    /** Records that the block has lost its replica on {@code volumeIndex}. */
+    void recordLoss(long blockId, int volumeIndex, int earlierShortfall) {
+        RosterVolume volume = cluster.roster().getVolume(volumeIndex);
+        int reportPeriod = answeredNodes.contains(volume.nodeIndex()) ? period : 0;
+        recordEvent(
+                blockId,
+                volume.isLost() ? lossPeriodsByVolume.getOrDefault(volumeIndex, 0) : reportPeriod,
+                earlierShortfall);
+    }
+
+    /** Returns how many of the assessed block's missing replicas may exist as unreported copies. */
+    int countPossibleCopies(BlockAssessment block) {
+        List<PossibleTarget> targets = possibleTargets;
+        if (targets.isEmpty()) {
+            return 0;
+        }
+        int history = getHistory(block.getBlockId());
+        int earlierTargetCount = 0;
+        int laterTargetCount = 0;
+        for (int index = 0; index < targets.size() && laterTargetCount < block.getShortfall(); index++) {
+            PossibleTarget target = targets.get(index);
+            if (block.getCountedNodes().contains(target.nodeIndex())
+                    || block.getLeavingNodes().contains(target.nodeIndex())) {
+                continue;
+            }
+            if (target.endPeriod() > history >>> SHORTFALL_BITS) {
+                laterTargetCount++;
+            } else {
+                earlierTargetCount++;
+            }
+        }
+        return Math.min(block.getShortfall(), laterTargetCount + Math.min(earlierTargetCount, history & MAX_SHORTFALL));
+    }
+
+    /** Touches no page unless some node's end period precedes the event, because an older history then means the same. */
+    private void recordEvent(long blockId, int eventPeriod, int earlierShortfall) {
+        if (active ? !hasPossibleTarget() : !hasAbsentNode) {
+            return;
+        }
+        int history = getHistory(blockId);
+        if (eventPeriod > history >>> SHORTFALL_BITS) {
+            setHistory(blockId, eventPeriod, earlierShortfall);
+        } else if (eventPeriod < history >>> SHORTFALL_BITS) {
+            setHistory(blockId, history >>> SHORTFALL_BITS, (history & MAX_SHORTFALL) + 1);
+        }
+    }
+
+    private int getHistory(long blockId) {
+        return histories.getAtIndex(ValueLayout.JAVA_INT, BlockId.getSlot(blockId));
+    }
+
+    private void setHistory(long blockId, int eventPeriod, int earlierShortfall) {
+        histories.setAtIndex(
+                ValueLayout.JAVA_INT,
+                BlockId.getSlot(blockId),
+                eventPeriod << SHORTFALL_BITS | Math.clamp(earlierShortfall, 0, MAX_SHORTFALL));
+    }
+}

@@ -1,0 +1,86 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.metadata.admin.proto.NodeActionRequest.Action.START_DECOMMISSION;
+import static org.keelfs.metadata.admin.proto.NodeActionRequest.Action.START_MAINTENANCE;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.FsckRequest;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus.State;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.sim.SimulatedNode;
+
+/** No node is released on account of a replica whose delete order has yet to run. */
+class PendingDeletionTest {
+    private static final int FILE_COUNT = 10;
+
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 5, Map.of());
+    private final SimulatedNode victim = cluster.getStorageNode(0);
+    private final SimulatedNode survivor = cluster.getStorageNode(1);
+    private final List<Long> blockIds = new ArrayList<>();
+
+    @BeforeEach
+    void orderDeletionsOnAPausedNode() throws IOException {
+        for (int index = 0; index < FILE_COUNT; index++) {
+            blockIds.add(cluster.writeFile("/file-" + index, 2, 0, 1));
+        }
+        cluster.runSeconds(1);
+        victim.pause();
+        setReplication(1);
+        cluster.runSeconds(1);
+        assertThat(cluster.getStatus().getDeleteOrderCount()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void survivorDrainsUntilTheDeletedReplicasAreReplaced(boolean failsOver) {
+        if (failsOver) {
+            cluster.failOver();
+        }
+        cluster.applyNodeAction(START_DECOMMISSION, survivor);
+        cluster.runSeconds(2);
+        assertThat(cluster.getNodeState(survivor)).isEqualTo(State.DRAINING);
+
+        victim.resume();
+        cluster.runSeconds(15);
+        assertThat(cluster.getNodeState(survivor)).isEqualTo(State.DECOMMISSIONED);
+        survivor.crash();
+        assertThat(blockIds).allMatch(blockId -> cluster.findHolders(blockId).size() == 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void survivorInMaintenanceIsNotRedundant(boolean failsOver) {
+        if (failsOver) {
+            cluster.failOver();
+        }
+        cluster.applyNodeAction(START_MAINTENANCE, survivor);
+
+        assertThat(cluster.callAdmin(RepairOperations.FSCK_MAINTENANCE, FsckRequest.getDefaultInstance())
+                        .getWaitingBlocks())
+                .isPositive();
+    }
+
+    @Test
+    void restoredTargetIsNotMetByAReplicaThatIsBeingDeleted() {
+        setReplication(2);
+
+        assertThat(cluster.callAdmin(RepairOperations.FSCK, FsckRequest.getDefaultInstance())
+                        .getHeldBlocks())
+                .isPositive();
+    }
+
+    private void setReplication(int replication) {
+        for (int index = 0; index < FILE_COUNT; index++) {
+            cluster.call(new ClientRequest.SetReplication("/file-" + index, replication));
+        }
+    }
+}

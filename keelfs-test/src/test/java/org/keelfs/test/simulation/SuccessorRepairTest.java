@@ -1,0 +1,107 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.order.OrderSettings;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
+
+/** A new active server repeats no copy of its predecessor (P3), and delays no other repair. */
+class SuccessorRepairTest {
+    private final ScriptedCluster cluster =
+            new ScriptedCluster(1, 9, Map.of(OrderSettings.REPAIR_BANDWIDTH.name(), "100kB"));
+    private final SimulatedNode active = cluster.awaitActiveServer();
+    private final SimulatedNode standby =
+            cluster.nodes.serverMachines.get(1 - cluster.nodes.serverMachines.indexOf(active));
+
+    @Test
+    void awaitsTheRunningCopiesOfAHungPredecessor() throws IOException {
+        for (int index = 0; index < 4; index++) {
+            OpenFile file = cluster.createFile("/file-" + index, 1, 0);
+            cluster.finishFile(file, file.members(), 256 << 10);
+        }
+        for (int index = 0; index < 4; index++) {
+            cluster.call(new ClientRequest.SetReplication("/file-" + index, 2));
+        }
+        cluster.simulation.runUntil(() -> cluster.orders.size() == 4);
+        active.pause();
+        cluster.runSeconds(60);
+
+        cluster.assertOrderCounts(4, 0);
+        assertThat(cluster.getStatus().getUnderReplicatedBlocks()).isZero();
+    }
+
+    @Test
+    void awaitsACopyThatIsWritingItsLastPiece() throws IOException {
+        long blockId = cluster.writeFile("/file", 2, 0, 1);
+        cluster.nodes
+                .storageMachines
+                .subList(2, 9)
+                .forEach(node -> node.setWorkerDelay(Duration.ofSeconds(8), Duration.ofSeconds(9)));
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+        cluster.runSeconds(1);
+        cluster.nodes.storageMachines.forEach(node -> node.setWorkerDelay(Duration.ZERO, Duration.ofMillis(1)));
+        cluster.failOver();
+        cluster.runSeconds(30);
+
+        cluster.assertOrderCounts(1, 0);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void awaitsAnUnreachableTargetUntilItReturnsOrIsLost(boolean targetReturns) throws IOException {
+        long blockId = cluster.writeFile("/file", 2, 0, 1);
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+        cluster.simulation.runUntil(() -> !cluster.orders.isEmpty());
+        SimulatedNode target = cluster.orders.getFirst().node();
+        cluster.simulation.getNetwork().partition(List.of(target), List.of(standby));
+        cluster.runSeconds(1);
+        cluster.failOver();
+        cluster.runSeconds(60);
+        cluster.assertOrderCounts(1, 0);
+        assertThat(cluster.explainBlock(blockId)).contains("Waiting for " + target.getName());
+
+        if (targetReturns) {
+            cluster.simulation.getNetwork().heal();
+        } else {
+            cluster.killAndDeclareLost(target);
+        }
+        cluster.runSeconds(20);
+        cluster.assertOrderCounts(targetReturns ? 1 : 2, 0);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    @Test
+    void repairsALossAfterItsPromotionWhileANodeIsUnreachable() throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.getStorageNode(8).crash();
+        cluster.failOver();
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(10);
+
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    @Test
+    void drainsWhileANodeThatDiedAfterThePromotionIsAbsent() throws IOException {
+        cluster.writeFile("/file", 2, 0, 1);
+        cluster.getStorageNode(8).crash();
+        cluster.runSeconds(1);
+        cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, cluster.getStorageNode(0));
+        cluster.runSeconds(10);
+
+        assertThat(cluster.getNodeState(cluster.getStorageNode(0))).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
+    }
+}
