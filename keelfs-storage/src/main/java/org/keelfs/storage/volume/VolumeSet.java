@@ -57,10 +57,12 @@ final class VolumeSet implements Closeable {
         timers.add(loop.scheduleRepeating(
                 Collections.max(List.of(tickInterval, MIN_TICK_INTERVAL)),
                 () -> volumes.forEach(volume -> volume.getMonitor().handleTick())));
+        VolumeNamespaces namespaces = new VolumeNamespaces();
         runOnStartingVolumes(volume -> {
             long volumeId = context.readVolumeId(volume);
             if (volumeId != 0) {
                 inventory.setVolumeId(volume.getIndex(), volumeId);
+namespaces.addVolume(volume.getDisk(), volume.getLayout());
             }
         });
         runOnStartingVolumes(this::lockVolume);
