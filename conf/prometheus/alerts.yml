@@ -26,6 +26,11 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "The journal is newly formatted, but the storage nodes hold another namespace. Start the journal nodes on their original directories, or restore a backup."}
+      - alert: KeelfsForeignJournal
+        expr: keelfs_blocked{condition="foreign_journal"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "A metadata server's directory and the journal nodes belong to different file systems. 'keelfs admin status' names the remedy."}
       - alert: KeelfsUnloadableCheckpoints
         expr: keelfs_blocked{condition="unloadable_checkpoints"} == 1
         for: 30s

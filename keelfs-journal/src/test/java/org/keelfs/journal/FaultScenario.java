@@ -40,6 +40,12 @@ final class FaultScenario {
         random = simulation.createRandom();
     }
 
+    /** Makes the first active server assign a namespace id, which the faults may then interrupt. */
+    FaultScenario assignNamespaceId() {
+        cluster.history.setNamespaceId(1);
+        return this;
+    }
+
     /** Runs the scenario, and returns the simulation's trace hash. */
     long run() {
         network.setDelay(Duration.ofNanos(50_000), Duration.ofMillis(1L << random.nextInt(6)));

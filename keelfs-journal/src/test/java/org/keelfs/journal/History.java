@@ -14,8 +14,19 @@ final class History {
     private final Set<Long> promotedEpochs = new HashSet<>();
     private long acknowledgedId;
 
+    private long namespaceId;
+
     History() {
         records.put(0L, ByteString.EMPTY);
+    }
+
+    /** Returns the id that a server passes to the journal when it is promoted. It is 0 by default, as before feature version 3. */
+    long getNamespaceId() {
+        return namespaceId;
+    }
+
+    void setNamespaceId(long namespaceId) {
+        this.namespaceId = namespaceId;
     }
 
     /** Checks that {@code record} is committed at {@code transactionId}, right after the one at {@code previousId}. */

@@ -146,6 +146,7 @@ final class ModelServer implements JournalListener {
         history.observePromotion(epoch);
         active = true;
         hasQuorum = true;
+        journal.setNamespaceId(history.getNamespaceId());
     }
 
     @Override

@@ -31,6 +31,7 @@ class RandomFaultTest {
     private static Stream<String> runSeed(long seed) {
         try {
             new FaultScenario(seed).run();
+            new FaultScenario(seed).assignNamespaceId().run();
             return Stream.empty();
         } catch (AssertionError | RuntimeException e) {
             e.printStackTrace();

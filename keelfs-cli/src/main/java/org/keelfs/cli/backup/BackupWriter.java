@@ -98,6 +98,7 @@ final class BackupWriter implements AutoCloseable {
     private BackupManifest downloadLog(BackupDirectory backup, long checkpointId, Position end) throws IOException {
         BackupManifest.Builder manifest = BackupManifest.newBuilder()
                 .setClusterId(clusterId)
+                .setNamespaceId(awaitAnswer(log.findNamespaceId()))
                 .setCreatedMillis(runtime.getClock().wallTimeMillis())
                 .setCheckpointTransactionId(checkpointId)
                 .setLogBase(end)

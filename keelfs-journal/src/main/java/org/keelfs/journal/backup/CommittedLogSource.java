@@ -43,6 +43,11 @@ public final class CommittedLogSource implements AutoCloseable {
                 eventLoop);
     }
 
+    /** Returns the namespace id of the reachable nodes, or 0 if they have none. */
+    public CompletableFuture<Long> findNamespaceId() {
+        return connected.thenApplyAsync(_ -> links.getNamespaceId(), eventLoop);
+    }
+
     /** Returns the next batches up to {@code end}, or none if no node has {@code fromTransactionId}. */
     public CompletableFuture<List<Batch>> read(long fromTransactionId, Position end) {
         CompletableFuture<List<Batch>> result = new CompletableFuture<>();

@@ -23,6 +23,7 @@ final class CheckpointChannel implements ConnectionHandler<CheckpointReply> {
     private final Map<Long, Consumer<CheckpointReply>> pendingCalls = new LinkedHashMap<>();
     private @Nullable Connection<CheckpointRequest> connection;
     private long lastRequestId;
+    private long namespaceId;
     private int silentSeconds;
     private boolean answered;
     private boolean closed;
@@ -31,6 +32,11 @@ final class CheckpointChannel implements ConnectionHandler<CheckpointReply> {
         this.network = network;
         this.eventLoop = eventLoop;
         this.address = address;
+    }
+
+    /** Sets the namespace id that the node must have to serve later calls. With 0 it may have any. */
+    void setNamespaceId(long namespaceId) {
+        this.namespaceId = namespaceId;
     }
 
     /** Sends {@code request}. A broken connection or a timeout produces a reply with an error. */
@@ -43,7 +49,8 @@ final class CheckpointChannel implements ConnectionHandler<CheckpointReply> {
             connection = network.connect(address, CheckpointProtocol.PROTOCOL, eventLoop, this);
         }
         pendingCalls.put(++lastRequestId, callback);
-        connection.send(request.setRequestId(lastRequestId).build());
+        connection.send(
+                request.setRequestId(lastRequestId).setNamespaceId(namespaceId).build());
     }
 
     /** Returns whether the node has answered on this connection, and has not let a call wait for long since. */

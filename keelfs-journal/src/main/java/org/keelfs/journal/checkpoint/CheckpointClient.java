@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -54,11 +56,11 @@ public final class CheckpointClient implements AutoCloseable {
                 Duration.ofSeconds(1), () -> channels.forEach(CheckpointChannel::checkTimeout));
     }
 
-    /** Returns the checkpoints that a majority of nodes list, newest first. It retries until a majority answers. */
+    /** Returns the checkpoints that a majority of nodes list, newest first. It retries until a majority answers with one namespace id. */
     public CompletableFuture<List<Checkpoint>> list() {
         CompletableFuture<List<Checkpoint>> result = new CompletableFuture<>();
         eventLoop.execute(() -> {
-            List<CheckpointReply> replies = new ArrayList<>();
+            Map<CheckpointChannel, CheckpointReply> replies = new LinkedHashMap<>();
             channels.forEach(channel -> listUntilAnswered(channel, replies, result));
         });
         return result;
@@ -108,7 +110,9 @@ public final class CheckpointClient implements AutoCloseable {
     }
 
     private void listUntilAnswered(
-            CheckpointChannel channel, List<CheckpointReply> replies, CompletableFuture<List<Checkpoint>> result) {
+            CheckpointChannel channel,
+            Map<CheckpointChannel, CheckpointReply> replies,
+            CompletableFuture<List<Checkpoint>> result) {
         if (closed) {
             result.completeExceptionally(new IOException("the checkpoint client is closed"));
         }
@@ -116,13 +120,18 @@ public final class CheckpointClient implements AutoCloseable {
             return;
         }
         channel.call(CheckpointRequest.newBuilder().setListAfter(0), reply -> {
-            if (!reply.getError().isEmpty()) {
-                eventLoop.schedule(RETRY_DELAY, () -> listUntilAnswered(channel, replies, result));
-                return;
+            if (reply.getError().isEmpty()) {
+                replies.put(channel, reply);
             }
-            replies.add(reply);
-            if (replies.size() > channels.size() / 2) {
-                result.complete(mergeListings(replies));
+            List<CheckpointReply> matchingReplies = replies.values().stream()
+                    .filter(other -> other.getNamespaceId() == reply.getNamespaceId())
+                    .toList();
+            if (matchingReplies.size() > channels.size() / 2) {
+                channels.forEach(other -> other.setNamespaceId(reply.getNamespaceId()));
+                result.complete(mergeListings(matchingReplies));
+            } else {
+                // Also after an answer, because the node may not have stored the namespace id yet.
+                eventLoop.schedule(RETRY_DELAY, () -> listUntilAnswered(channel, replies, result));
             }
         });
     }

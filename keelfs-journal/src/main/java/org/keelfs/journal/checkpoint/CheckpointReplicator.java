@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
@@ -16,7 +16,9 @@ import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.runtime.Throttle;
 import org.keelfs.journal.JournalSettings;
 import org.keelfs.journal.proto.CheckpointReply;
+import org.keelfs.journal.proto.JournalIdentity;
 import org.keelfs.journal.proto.StoredCheckpoint;
+import org.keelfs.journal.protocol.JournalIdentities;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +34,7 @@ final class CheckpointReplicator {
     private final Executor worker;
     private final CheckpointDirectory store;
     private final CheckpointClient peers;
-    private final LongSupplier restoreEpoch;
+    private final Supplier<JournalIdentity> identity;
     private final long bytesPerSecond;
     private final Cancellable ticker;
     private final AtomicBoolean busy = new AtomicBoolean();
@@ -41,13 +43,16 @@ final class CheckpointReplicator {
     private String verifiedKey = "";
 
     CheckpointReplicator(
-            NodeRuntime runtime, Configuration configuration, CheckpointDirectory store, LongSupplier restoreEpoch) {
+            NodeRuntime runtime,
+            Configuration configuration,
+            CheckpointDirectory store,
+            Supplier<JournalIdentity> identity) {
         this.runtime = runtime;
         this.eventLoop = runtime.getEventLoop(CheckpointClient.EVENT_LOOP_NAME);
         this.worker = runtime.getWorkerPool("checkpoint-replication", 1);
         this.store = store;
         this.peers = new CheckpointClient(runtime, configuration);
-        this.restoreEpoch = restoreEpoch;
+        this.identity = identity;
         this.bytesPerSecond = configuration.get(JournalSettings.CHECKPOINT_BANDWIDTH);
         this.ticker = eventLoop.scheduleRepeating(Duration.ofSeconds(1), this::tick);
     }
@@ -65,7 +70,9 @@ final class CheckpointReplicator {
     }
 
     private void handleListing(CheckpointReply reply) {
-        if (reply.getCheckpointsCount() > 0 && reply.getRestoreEpoch() == restoreEpoch.getAsLong()) {
+        if (reply.getCheckpointsCount() > 0
+                && JournalIdentities.of(reply.getNamespaceId(), reply.getRestoreEpoch())
+                        .equals(identity.get())) {
             peerCheckpoint.accumulateAndGet(
                     reply.getCheckpointsList().getLast(),
                     (known, listed) -> listed.getTransactionId() > known.getTransactionId() ? listed : known);

@@ -3,7 +3,7 @@ package org.keelfs.journal.checkpoint;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
@@ -12,13 +12,15 @@ import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.proto.CheckpointReply;
 import org.keelfs.journal.proto.CheckpointRequest;
+import org.keelfs.journal.proto.JournalIdentity;
+import org.keelfs.journal.protocol.JournalIdentities;
 
 /** Serves a journal node's {@link CheckpointDirectory}, and keeps it complete. */
 public final class CheckpointService implements AutoCloseable {
     private static final int DISK_THREAD_COUNT = 4;
 
     private final CheckpointDirectory store;
-    private final LongSupplier restoreEpoch;
+    private final Supplier<JournalIdentity> identity;
     private final Executor diskPool;
     private final Listener listener;
     private final CheckpointReplicator replicator;
@@ -28,10 +30,10 @@ public final class CheckpointService implements AutoCloseable {
             Configuration configuration,
             NodeAddress address,
             CheckpointDirectory store,
-            LongSupplier restoreEpoch)
+            Supplier<JournalIdentity> identity)
             throws IOException {
         this.store = store;
-        this.restoreEpoch = restoreEpoch;
+        this.identity = identity;
         this.diskPool = runtime.getBackgroundPool("checkpoint-disk", DISK_THREAD_COUNT);
         this.listener = runtime.getNetwork()
                 .listen(
@@ -39,7 +41,7 @@ public final class CheckpointService implements AutoCloseable {
                         CheckpointProtocol.PROTOCOL,
                         List.of(runtime.getEventLoop(CheckpointClient.EVENT_LOOP_NAME)),
                         RequestHandler::new);
-        this.replicator = new CheckpointReplicator(runtime, configuration, store, restoreEpoch);
+        this.replicator = new CheckpointReplicator(runtime, configuration, store, identity);
     }
 
     @Override
@@ -75,10 +77,18 @@ public final class CheckpointService implements AutoCloseable {
         }
 
         private void execute(CheckpointRequest request, CheckpointReply.Builder reply) throws IOException {
+            JournalIdentity own = identity.get();
+            if (!request.hasListAfter()
+                    && request.getNamespaceId() != 0
+                    && request.getNamespaceId() != own.getNamespaceId()) {
+                throw new IOException("the request has " + JournalIdentities.formatNamespaceId(request.getNamespaceId())
+                        + ", but this node has " + JournalIdentities.formatNamespaceId(own.getNamespaceId()));
+            }
             switch (request.getKindCase()) {
                 case LIST_AFTER ->
                     reply.addAllCheckpoints(store.listAfter(request.getListAfter()))
-                            .setRestoreEpoch(restoreEpoch.getAsLong());
+                            .setRestoreEpoch(own.getRestoreEpoch())
+                            .setNamespaceId(own.getNamespaceId());
                 case GET_CHUNK -> reply.setChunk(store.getChunk(request.getGetChunk()));
                 case BEGIN -> reply.addAllMissingKeys(store.begin(pin, request.getBegin()));
                 case PUT_CHUNK -> store.putChunk(request.getPutChunk());

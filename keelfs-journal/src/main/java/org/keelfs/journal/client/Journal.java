@@ -32,6 +32,9 @@ public interface Journal extends AutoCloseable {
     /** Sets the committed feature version, which later heartbeats pass to the journal nodes. */
     void setFeatureVersion(int version);
 
+    /** Sets the committed namespace id, by which the journal tells its own directories from those of another file system. */
+    void setNamespaceId(long namespaceId);
+
     /**
      * Appends a non-empty record, which the caller applies itself, and returns its transaction id. The records of one
      * event loop iteration are sent as one batch. Allowed from {@link JournalListener#onPromoted} until {@link

@@ -91,6 +91,11 @@ public final class JournalClient implements Journal {
     }
 
     @Override
+    public void setNamespaceId(long namespaceId) {
+        journalLoop.execute(() -> roles.setNamespaceId(namespaceId));
+    }
+
+    @Override
     public void setHealth(ServerHealth health) {
         journalLoop.execute(() -> roles.setHealth(health));
     }
@@ -163,7 +168,8 @@ public final class JournalClient implements Journal {
                 getActiveServerIndex(),
                 appender == null ? Math.max(reported.committedTransactionId(), appliedId) : getCommittedTransactionId(),
                 getAppliedTransactionId(),
-                reported.nodes());
+                reported.nodes(),
+                reported.identityConflict());
     }
 
     @Override

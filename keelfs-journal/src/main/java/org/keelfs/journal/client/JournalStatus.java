@@ -1,6 +1,7 @@
 package org.keelfs.journal.client;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
@@ -8,13 +9,15 @@ import java.util.OptionalInt;
  *
  * @param epoch the active's own epoch, otherwise the highest that a journal node has reported
  * @param committedTransactionId the highest transaction known to be committed
+ * @param identityConflict why the server ignores a majority of the nodes, although they answer
  */
 public record JournalStatus(
         long epoch,
         OptionalInt activeServerIndex,
         long committedTransactionId,
         long appliedTransactionId,
-        List<NodeStatus> nodes) {
+        List<NodeStatus> nodes,
+        Optional<String> identityConflict) {
 
     /** Whether a journal node takes part in quorums. */
     public enum NodeState {

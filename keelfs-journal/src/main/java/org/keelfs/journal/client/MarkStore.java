@@ -43,7 +43,11 @@ final class MarkStore {
     void load(Runnable callback) {
         worker.execute(() -> {
             try {
-                file.load().ifPresent(stored -> eventLoop.execute(() -> marks.merge(stored)));
+                file.load()
+                        .ifPresent(stored -> eventLoop.execute(() -> {
+                            marks.setIdentity(stored.getIdentity());
+                            marks.merge(stored);
+                        }));
             } catch (IOException e) {
                 LOG.error("Cannot load the journal's high-water marks from {}: {}", directory, e.toString());
             }

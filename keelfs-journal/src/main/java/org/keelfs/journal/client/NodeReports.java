@@ -1,9 +1,11 @@
 package org.keelfs.journal.client;
 
+import java.util.Optional;
 import java.util.OptionalInt;
 import org.keelfs.journal.client.JournalStatus.NodeState;
 import org.keelfs.journal.client.JournalStatus.NodeStatus;
 import org.keelfs.journal.proto.NodeReport;
+import org.keelfs.journal.protocol.JournalIdentities;
 import org.keelfs.journal.protocol.NodeLink;
 import org.keelfs.journal.protocol.NodeLinks;
 
@@ -17,6 +19,16 @@ final class NodeReports {
                 .mapToInt(link -> link.getReport().getWriterIndex())
                 .filter(index -> index != serverIndex && countNodesWithWriter(links, index) >= links.getMajority())
                 .findFirst();
+    }
+
+    /** Describes why a server ignores a majority of the nodes: its directory names a namespace, and theirs do not. */
+    static Optional<String> findIdentityConflict(NodeLinks links) {
+        return links.findMajorityIdentity()
+                .filter(majority -> majority.getNamespaceId() != links.getNamespaceId())
+                .map(majority ->
+                        "This server's directory has " + JournalIdentities.formatNamespaceId(links.getNamespaceId())
+                                + ", but a majority of the journal nodes have "
+                                + JournalIdentities.formatNamespaceId(majority.getNamespaceId()));
     }
 
     static NodeStatus describeNode(NodeLink link) {

@@ -110,9 +110,9 @@ final class QuorumWriter {
                 && !(watermark.isFailing() && uncommittedTickCount > Ticks.PER_LINK_TIMEOUT);
     }
 
-    /** Returns whether a node has promised a higher epoch. */
+    /** Returns whether a node has promised a higher epoch, or the nodes hold another journal. */
     boolean isSuperseded() {
-        return superseded || links.getHighestPromisedEpoch() > epoch;
+        return superseded || links.isJournalReplaced() || links.getHighestPromisedEpoch() > epoch;
     }
 
     /**

@@ -54,6 +54,7 @@ final class RoleMachine {
     private final HandoverPolicy handover;
     private Role role = new Inactive();
     private int featureVersion = FeatureVersion.V1;
+    private long committedNamespaceId;
     private Readiness readiness = Readiness.NOT_ELIGIBLE;
     private boolean caughtUp;
     private long tickCount;
@@ -111,6 +112,13 @@ final class RoleMachine {
 
     void setFeatureVersion(int version) {
         featureVersion = version;
+    }
+
+    void setNamespaceId(long namespaceId) {
+        if (committedNamespaceId != namespaceId) {
+            committedNamespaceId = namespaceId;
+            links.sendHeartbeats();
+        }
     }
 
     void setHealth(ServerHealth localHealth) {
@@ -181,7 +189,7 @@ final class RoleMachine {
         Resign.Builder resign = Resign.newBuilder().setEpoch(writer.getEpoch()).setCommitted(writer.getCommitted());
         successorIndex.ifPresent(resign::setSuccessorIndex);
         LogRequest request = LogRequest.newBuilder().setResign(resign).build();
-        links.getAll().forEach(link -> link.send(request));
+        links.getAll().stream().filter(NodeLink::hasSameNamespace).forEach(link -> link.send(request));
     }
 
     private void publishStatus() {
@@ -201,7 +209,8 @@ final class RoleMachine {
                         .max()
                         .orElseThrow(),
                 tailer.getAppliedTransactionId(),
-                nodes);
+                nodes,
+                NodeReports.findIdentityConflict(links));
     }
 
     private void advanceRole() {
@@ -268,6 +277,10 @@ final class RoleMachine {
 
         @Override
         public void advance() {
+            if (links.isJournalReplaced()) {
+                requireReload("a majority of the journal nodes now holds another journal");
+                return;
+            }
             // What only a minority knows to be committed is adopted in the election.
             long appliedId = tailer.getAppliedTransactionId();
             int votingCount = links.count(NodeLink::isVoting);
@@ -482,6 +495,7 @@ final class RoleMachine {
             role.completeHeartbeat(heartbeat
                     .setServerIndex(serverIndex)
                     .setFeatureVersion(featureVersion)
+                    .setCommittedNamespaceId(committedNamespaceId)
                     .setProcessId(processId)
                     .setRank(getRank())
                     .setWatermark(watermark.getCurrent()));
@@ -507,7 +521,10 @@ final class RoleMachine {
                     && links.count(other -> other.getReport().hasOriginalAddress()) >= links.getMajority()) {
                 throw runtime.halt(LogProtocol.describeDuplicate("metadata-" + serverIndex, link.getReport()));
             }
-            watermark.completeFrom(links);
+            if (links.isIdentityConfirmed()) {
+                watermark.setIdentity(links.getIdentity());
+                watermark.completeFrom(links);
+            }
             health.onReport(link);
             role.onReport(link);
             publishStatus();

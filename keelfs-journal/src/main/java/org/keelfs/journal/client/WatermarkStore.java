@@ -9,6 +9,7 @@ import org.keelfs.core.disk.DiskFile;
 import org.keelfs.core.disk.RecordFile;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.journal.proto.JournalIdentity;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.proto.Watermark;
 import org.keelfs.journal.protocol.NodeLink;
@@ -40,6 +41,7 @@ final class WatermarkStore {
     private boolean saving;
     private int savingTickCount;
     private boolean lastSaveFailed;
+    private boolean identityVerified;
     private boolean closed;
     /** Confined to the worker. */
     private boolean initialized;
@@ -72,7 +74,19 @@ final class WatermarkStore {
     }
 
     Watermark getDurable() {
-        return durable;
+        return durable.getIdentity().equals(current.getIdentity()) ? durable : Watermark.getDefaultInstance();
+    }
+
+    /** Sets the journal that a majority has confirmed. The first call discards a stored watermark of any other. */
+    void setIdentity(JournalIdentity identity) {
+        if (!identity.equals(current.getIdentity())) {
+            if (!identityVerified && current.getComplete()) {
+                LOG.warn("{} belongs to another journal than the journal nodes hold; it is rebuilt from them", file);
+            }
+            Watermark.Builder watermark = identityVerified ? current.toBuilder() : Watermark.newBuilder();
+            update((identity.getNamespaceId() == 0 ? watermark : watermark.setIdentity(identity)).build());
+        }
+        identityVerified = true;
     }
 
     /** Returns whether the disk fails or hangs, so that this server can only work with every journal node. */

@@ -16,6 +16,7 @@ import org.keelfs.journal.JournalSettings;
 import org.keelfs.journal.checkpoint.CheckpointDirectory;
 import org.keelfs.journal.checkpoint.CheckpointService;
 import org.keelfs.journal.log.SegmentedLog;
+import org.keelfs.journal.proto.JournalIdentity;
 import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.StoredNodeState;
 import org.keelfs.journal.protocol.LogProtocol;
@@ -38,11 +39,12 @@ public final class JournalNode implements AutoCloseable {
     private final ReadService reads;
     private final LogService logService;
     private final PeerCatchUp catchUp;
+    private final NamespaceVerifier namespaceVerifier;
     private final CheckpointService checkpointService;
     private final Listener listener;
     private final Cancellable ticker;
     private volatile JournalNodeStatus status;
-    private volatile long restoreEpoch;
+    private volatile JournalIdentity identity;
     private long tickCount;
 
     private JournalNode(NodeRuntime runtime, Configuration configuration, NodeDirectory directory, Closeable lock)
@@ -76,9 +78,10 @@ public final class JournalNode implements AutoCloseable {
         catchUp =
                 new PeerCatchUp(runtime, eventLoop, configuration, replica, marks, checkpoints::getNewestTransactionId);
         status = createStatus();
-        restoreEpoch = state.getRestoreEpoch();
+        identity = replica.getIdentity();
+        namespaceVerifier = new NamespaceVerifier(runtime, directory.getPath(), replica, catchUp.getLinks());
         LOG.info("Starting journal-{} at {}: {}", state.getNodeIndex(), address, status);
-        checkpointService = new CheckpointService(runtime, configuration, address, checkpoints, () -> restoreEpoch);
+        checkpointService = new CheckpointService(runtime, configuration, address, checkpoints, () -> identity);
         try {
             listener =
                     runtime.getNetwork().listen(address, LogProtocol.PROTOCOL, List.of(eventLoop), logService::accept);
@@ -154,13 +157,14 @@ public final class JournalNode implements AutoCloseable {
 
     private void tick() {
         logService.tick();
+        namespaceVerifier.tick();
         verifyIdentity();
         if (++tickCount % TICKS_PER_STATE_SAVE == 0) {
             replica.trim(checkpoints.getTrimTransactionId());
             replica.saveState();
         }
         status = createStatus();
-        restoreEpoch = replica.getRestoreEpoch();
+        identity = replica.getIdentity();
     }
 
     private void verifyIdentity() {
@@ -194,6 +198,11 @@ public final class JournalNode implements AutoCloseable {
         @Override
         public void onCommitAdvanced() {
             reads.serveWaitingReads();
+        }
+
+        @Override
+        public void onIdentityChanged() {
+            logService.broadcastReport();
         }
 
         @Override

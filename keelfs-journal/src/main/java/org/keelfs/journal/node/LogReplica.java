@@ -8,9 +8,11 @@ import org.keelfs.journal.log.SegmentedLog;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.proto.HighWaterMark;
+import org.keelfs.journal.proto.JournalIdentity;
 import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.proto.StoredNodeState;
+import org.keelfs.journal.protocol.JournalIdentities;
 import org.keelfs.journal.protocol.MarkTable;
 import org.keelfs.journal.protocol.Positions;
 import org.slf4j.Logger;
@@ -27,6 +29,8 @@ final class LogReplica {
     interface Observer {
         void onCommitAdvanced();
 
+        void onIdentityChanged();
+
         /**
          * Promises and acknowledgements that were sent on the open connections can no longer be relied on. The connections
          * must close, because a candidate assumes that a node which lacks its vote twice on one had none in between.
@@ -42,6 +46,7 @@ final class LogReplica {
     private final Observer observer;
     private StoredNodeState savedState;
     private long durablePromisedEpoch;
+    private long durableNamespaceId;
     private boolean durablyRecovering;
     /** The highest position that is committed in the cluster, which this log may not have reached. */
     private Position clusterCommitted;
@@ -67,6 +72,8 @@ final class LogReplica {
         this.durablyRecovering = storedState.getRecovering();
         this.clusterCommitted = storedState.getCommitted();
         renewProcessId();
+        durableNamespaceId = storedState.getNamespaceId();
+        marks.setIdentity(getIdentity());
         marks.merge(storedState.getMarks());
         log.setDamageListener(this::handleDamage);
         if (log.getLast().getTransactionId() < clusterCommitted.getTransactionId()) {
@@ -99,6 +106,28 @@ final class LogReplica {
 
     long getRestoreEpoch() {
         return state.getRestoreEpoch();
+    }
+
+    /** Returns the namespace id once it is durable, and 0 before. */
+    long getNamespaceId() {
+        return durableNamespaceId;
+    }
+
+    JournalIdentity getIdentity() {
+        return JournalIdentities.of(durableNamespaceId, getRestoreEpoch());
+    }
+
+    /** Records that this log belongs to {@code namespaceId}, unless the node has an id already. */
+    void adoptNamespaceId(long namespaceId) {
+        if (state.getNamespaceId() == 0 && namespaceId != 0) {
+            state.setNamespaceId(namespaceId);
+            saveState();
+            flush(() -> {
+                durableNamespaceId = namespaceId;
+                marks.setIdentity(getIdentity());
+                observer.onIdentityChanged();
+            });
+        }
     }
 
     /** Returns the highest durable position that is known to be committed. */
@@ -139,6 +168,7 @@ final class LogReplica {
                 .setVoting(isVoting())
                 .setAdmitted(admitted)
                 .setProcessId(processId)
+                .setNamespaceId(durableNamespaceId)
                 .setMarks(marks.getMarks())
                 .setRestoreEpoch(getRestoreEpoch());
     }
@@ -148,6 +178,9 @@ final class LogReplica {
      * candidate counts a node without a vote against the minority that may have lost data.
      */
     void verifyDisk(Heartbeat heartbeat) {
+        if (heartbeat.getMarks().getIdentity().getNamespaceId() != durableNamespaceId) {
+            return;
+        }
         if (heartbeat.getRestoreEpoch() > getRestoreEpoch()) {
             joinRestoredJournal(heartbeat.getRestoreEpoch());
         }
@@ -276,10 +309,13 @@ final class LogReplica {
 
     private void joinRestoredJournal(long restoreEpoch) {
         if (!log.getLast().equals(Positions.ORIGIN)) {
-            throw runtime.halt("The journal was restored from a backup at epoch " + restoreEpoch
-                    + ", and this node's directory is older. Move the directory away and start the node again.");
+            throw runtime.halt(
+                    "The journal was restored from a backup at epoch " + restoreEpoch
+                            + ", and this node's directory is older. Move the directory away and start the node again."
+                            + " To return to this directory instead, first stop every metadata server and every restored journal node.");
         }
         state.setRestoreEpoch(restoreEpoch);
+        marks.setIdentity(getIdentity());
         startRecovery("the journal was restored from a backup");
     }
 

@@ -133,6 +133,9 @@ final class LogService {
             releaseWriter(session);
         } else if (heartbeat.getClaimedEpoch() > 0) {
             writerMonitor.setWriter(session);
+            if (replica.isAdmitted() && session.isAppender()) {
+                replica.adoptNamespaceId(heartbeat.getCommittedNamespaceId());
+            }
         }
         NodeReport.Builder report = createReport(session);
         if (heartbeat.hasSendNanos()) {
@@ -176,6 +179,7 @@ final class LogService {
             sendAppendReply(session, append, false);
             return;
         }
+        session.recordAppend();
         replica.promise(append.getEpoch());
         boolean connected = replica.accept(append.getBatchesList());
         if (append.getAdmit() && !replica.isAdmitted()) {
@@ -216,7 +220,7 @@ final class LogService {
         }
     }
 
-    private void broadcastReport() {
+    void broadcastReport() {
         sessions.stream()
                 .filter(Session::isMetadataServer)
                 .forEach(session -> session.send(LogReply.newBuilder().setReport(createReport(session))));

@@ -35,6 +35,10 @@ final class NodeDirectory {
         this.stateFile = new MirroredFile<>(disk, path, "state", StoredNodeState.parser());
     }
 
+    Path getPath() {
+        return path;
+    }
+
     Path getLogDirectory() {
         return path.resolve("log");
     }

@@ -89,6 +89,7 @@ public final class NodeRestorer {
                             .setCommitted(end)
                             .setPromisedEpoch(epoch)
                             .setRestoreEpoch(epoch)
+                            .setNamespaceId(manifest.getNamespaceId())
                             .build());
         }
     }

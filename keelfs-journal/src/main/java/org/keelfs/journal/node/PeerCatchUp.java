@@ -45,6 +45,7 @@ final class PeerCatchUp implements LinkObserver {
         this.newestCheckpointId = newestCheckpointId;
         this.links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, this);
         this.reader = new LogReader(links);
+        links.disableIdentityDiscovery();
     }
 
     void start() {

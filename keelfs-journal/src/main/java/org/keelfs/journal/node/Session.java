@@ -12,6 +12,7 @@ final class Session {
     private Heartbeat heartbeat = Heartbeat.getDefaultInstance();
     private int silentTickCount;
     private long grantedEpoch;
+    private boolean appender;
     private boolean closed;
 
     Session(Connection<LogReply> connection) {
@@ -37,6 +38,15 @@ final class Session {
 
     void recordMessage() {
         silentTickCount = 0;
+    }
+
+    void recordAppend() {
+        appender = true;
+    }
+
+    /** Returns whether the node has accepted a round on this connection. A server sends none to another namespace's node. */
+    boolean isAppender() {
+        return appender;
     }
 
     int getSilentTickCount() {

@@ -5,6 +5,7 @@ import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.proto.Watermark;
+import org.keelfs.journal.protocol.JournalIdentities;
 import org.keelfs.journal.protocol.Positions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +31,10 @@ final class WatermarkCollector {
     void onHeartbeat(Heartbeat heartbeat) {
         Watermark watermark = heartbeat.getWatermark();
         int serverIndex = heartbeat.getServerIndex();
-        if (watermark.getComplete() && serverIndex >= 0 && awaitedServers.get(serverIndex)) {
+        if (watermark.getComplete()
+                && watermark.getIdentity().equals(JournalIdentities.toStoredForm(replica.getIdentity()))
+                && serverIndex >= 0
+                && awaitedServers.get(serverIndex)) {
             awaitedServers.clear(serverIndex);
             watermarkPosition = Positions.max(watermarkPosition, watermark.getPosition());
             watermarkEpoch = Math.max(watermarkEpoch, watermark.getEpoch());

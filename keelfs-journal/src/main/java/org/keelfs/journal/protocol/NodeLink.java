@@ -3,6 +3,7 @@ package org.keelfs.journal.protocol;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -56,19 +57,28 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
         return index;
     }
 
-    /** Returns the last report of the current connection, or an empty one. */
+    /** Returns the last report of the current connection, or an empty one if there is none with the links' namespace id. */
     public NodeReport getReport() {
-        return report;
+        return hasSameNamespace() ? report : NodeReport.getDefaultInstance();
+    }
+
+    /** Returns the last report of a node that answers in time, whatever its namespace id. */
+    public Optional<NodeReport> findUnfilteredReport() {
+        return isResponsive() ? Optional.of(report) : Optional.empty();
+    }
+
+    public boolean hasSameNamespace() {
+        return report.getNamespaceId() == links.getNamespaceId();
     }
 
     /** Returns the node's commit position, which read replies advance between reports. */
     public Position getCommitted() {
-        return committed;
+        return hasSameNamespace() ? committed : Positions.ORIGIN;
     }
 
-    /** Returns whether the node answers in time, does not predate a restore, and is not a copy of another. */
+    /** Returns whether the node answers in time, has this namespace, does not predate a restore, and is not a copy of another. */
     public boolean isReachable() {
-        return isResponsive() && !refused && report.getRestoreEpoch() == links.getRestoreEpoch();
+        return isResponsive() && hasSameNamespace() && !refused && report.getRestoreEpoch() == links.getRestoreEpoch();
     }
 
     public int getSilentTickCount() {
@@ -95,9 +105,12 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
     /** Finds out whether another node refuses the process behind this link. */
     void updateRefusal() {
         Long processId = report.getProcessId();
-        refused = links.count(other -> other.report.getReplacedProcessIdsList().contains(processId)
-                        || (other.isResponsive()
-                                && other.report.getDuplicateProcessIdsList().contains(processId)))
+        refused = links.count(
+                        other -> other.getReport().getReplacedProcessIdsList().contains(processId)
+                                || (other.isResponsive()
+                                        && other.getReport()
+                                                .getDuplicateProcessIdsList()
+                                                .contains(processId)))
                 > 0;
     }
 
@@ -107,7 +120,7 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
     }
 
     /** Reads from a reachable node. If it stops being reachable or its disk hangs, the result is {@code UNAVAILABLE}. */
-    void read(Read read, Consumer<ReadReply> callback) {
+    public void read(Read read, Consumer<ReadReply> callback) {
         pendingReads.put(++lastRequestId, callback);
         send(LogRequest.newBuilder()
                 .setRead(read.toBuilder().setRequestId(lastRequestId))
@@ -130,7 +143,7 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
         if (readWaitTickCount > (long) Ticks.PER_LINK_TIMEOUT << readTimeoutCount) {
             readTimeoutCount++;
             failReads();
-        } else if (!isReachable()) {
+        } else if (hasSameNamespace() ? !isReachable() : !isResponsive()) {
             failReads();
         }
     }
@@ -189,7 +202,9 @@ public final class NodeLink implements ConnectionHandler<LogReply> {
         hasReport = true;
         committed = newReport.getCommitted();
         links.absorbReport(newReport);
-        observer.onReport(this);
+        if (hasSameNamespace()) {
+            observer.onReport(this);
+        }
     }
 
     private void handleReadReply(ReadReply reply) {

@@ -2,7 +2,9 @@ package org.keelfs.journal.protocol;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.ClusterSettings;
@@ -12,6 +14,7 @@ import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.journal.proto.Heartbeat;
+import org.keelfs.journal.proto.JournalIdentity;
 import org.keelfs.journal.proto.NodeReport;
 
 /** The links to all journal nodes, their heartbeats, and the exchange of marks. Confined to one event loop. */
@@ -25,6 +28,9 @@ public final class NodeLinks {
     private boolean closed;
     private long restoreEpoch;
     private long lowestVoterRestoreEpoch = Long.MAX_VALUE;
+    private boolean followsMajority = true;
+    private boolean identityConfirmed;
+    private boolean journalReplaced;
 
     public NodeLinks(
             Network network, EventLoop eventLoop, Configuration configuration, MarkTable marks, LinkObserver observer) {
@@ -39,6 +45,11 @@ public final class NodeLinks {
                     observer,
                     handler -> network.connect(address, LogProtocol.PROTOCOL, eventLoop, handler)));
         }
+    }
+
+    /** Leaves the identity of the mark table to the caller. By default the links take the one that a majority reports. */
+    public void disableIdentityDiscovery() {
+        followsMajority = false;
     }
 
     public void start() {
@@ -92,13 +103,71 @@ public final class NodeLinks {
         return lowestVoterRestoreEpoch < restoreEpoch;
     }
 
+    /** Returns whether a majority has confirmed {@link #getIdentity}. */
+    public boolean isIdentityConfirmed() {
+        return identityConfirmed;
+    }
+
+    /** Returns whether a majority has since reported another namespace, or the journal from before a restore. */
+    public boolean isJournalReplaced() {
+        return journalReplaced;
+    }
+
+    /** Returns the identity in its stored form. */
+    public JournalIdentity getIdentity() {
+        return marks.getMarks().getIdentity();
+    }
+
+    /** Returns the namespace id, or 0. Nodes that report another value are unreachable. */
+    public long getNamespaceId() {
+        return getIdentity().getNamespaceId();
+    }
+
+    /** Returns the namespace id and restore epoch on which a majority of the nodes agree now. */
+    public Optional<JournalIdentity> findMajorityIdentity() {
+        List<JournalIdentity> identities = links.stream()
+                .flatMap(link -> link.findUnfilteredReport().stream())
+                .map(report -> JournalIdentities.of(report.getNamespaceId(), report.getRestoreEpoch()))
+                .toList();
+        return identities.stream()
+                .filter(identity -> Collections.frequency(identities, identity) >= getMajority())
+                .findFirst();
+    }
+
     void absorbReport(NodeReport report) {
+        if (followsMajority) {
+            findMajorityIdentity().ifPresent(this::followMajority);
+        }
+        if (report.getNamespaceId() != getNamespaceId()) {
+            return;
+        }
         restoreEpoch = Math.max(restoreEpoch, report.getRestoreEpoch());
         if (report.getVoting()) {
             lowestVoterRestoreEpoch = Math.min(lowestVoterRestoreEpoch, restoreEpoch);
         }
         marks.merge(report.getMarks());
         links.forEach(NodeLink::updateRefusal);
+    }
+
+    private void followMajority(JournalIdentity majority) {
+        JournalIdentity own = getIdentity();
+        if (JournalIdentities.toStoredForm(majority).equals(own)) {
+            identityConfirmed = true;
+        } else if (JournalIdentities.hasPrecedence(majority, own)) {
+            boolean sameNamespace = own.getNamespaceId() == majority.getNamespaceId();
+            boolean continuesJournal =
+                    (sameNamespace || own.getNamespaceId() == 0) && majority.getRestoreEpoch() >= restoreEpoch;
+            if (identityConfirmed && !continuesJournal) {
+                journalReplaced = true;
+                return;
+            }
+            if (!identityConfirmed && !sameNamespace) {
+                restoreEpoch = 0;
+                lowestVoterRestoreEpoch = Long.MAX_VALUE;
+            }
+            marks.setIdentity(majority);
+            identityConfirmed = true;
+        }
     }
 
     private void tick() {

@@ -13,8 +13,10 @@ public final class Blockers {
     private static final String UNLOADABLE_CHECKPOINTS = "unloadable_checkpoints";
     private static final String UNVERIFIED_JOURNAL = "unverified_journal";
     private static final String FOREIGN_NAMESPACE = "foreign_namespace";
+    private static final String FOREIGN_JOURNAL = "foreign_journal";
 
-    public static final List<String> NAMES = List.of(UNLOADABLE_CHECKPOINTS, UNVERIFIED_JOURNAL, FOREIGN_NAMESPACE);
+    public static final List<String> NAMES =
+            List.of(UNLOADABLE_CHECKPOINTS, UNVERIFIED_JOURNAL, FOREIGN_NAMESPACE, FOREIGN_JOURNAL);
 
     private Blockers() {}
 
@@ -24,6 +26,7 @@ public final class Blockers {
         return Stream.of(
                         loadFailure.map(Blockers::describeLoadFailure),
                         findUnverifiedJournal(journal),
+                        journal.identityConflict().map(Blockers::describeForeignJournal),
                         findForeignNamespace(safeMode))
                 .flatMap(Optional::stream)
                 .toList();
@@ -40,6 +43,13 @@ public final class Blockers {
                 "No checkpoint can be loaded, and the edit log does not reach back to its first record (" + failure
                         + ").",
                 "If another server is active, keep it running and run 'keelfs admin checkpoint'. Otherwise start every journal node; if none has an intact copy, use 'keelfs backup restore'.");
+    }
+
+    private static Blocker describeForeignJournal(String conflict) {
+        return createBlocker(
+                FOREIGN_JOURNAL,
+                conflict + ".",
+                "Start the journal nodes on their original directories, or use 'keelfs backup restore'. If the new journal is intended, start this server with an empty directory.");
     }
 
     private static Optional<Blocker> findUnverifiedJournal(JournalStatus journal) {

@@ -192,6 +192,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
                 new ResultConfirmer(editLog::confirmResults),
                 this::handleCommittedChange);
         server.handlePromotion(editLog, activeServices);
+        publishFeatureVersion();
     }
 
     @Override
@@ -318,7 +319,11 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
 
     private void publishFeatureVersion() {
         int version = state.features().getVersion().getNumber();
-        awaitCommit().thenRun(() -> journal.setFeatureVersion(version));
+        long namespaceId = version >= FeatureVersion.V3 ? state.roster().getNamespaceId() : 0;
+        awaitCommit().thenRun(() -> {
+            journal.setFeatureVersion(version);
+            journal.setNamespaceId(namespaceId);
+        });
     }
 
     /** Safe mode answers the retry of a change that committed earlier, which is not a write of this process. */

@@ -33,12 +33,12 @@ public final class VolumeFormatter {
         Disk disk = runtime.getDisk();
         String clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
         List<Path> emptyDirectories = new ArrayList<>();
-VolumeNamespaces namespaces = new VolumeNamespaces();
+        VolumeNamespaces namespaces = new VolumeNamespaces();
         for (Path directory : directories) {
             VolumeLayout layout = new VolumeLayout(directory);
             if (disk.exists(layout.getIdentityFile())) {
                 readIdentity(disk, layout, clusterId);
-namespaces.addVolume(disk, layout);
+                namespaces.addVolume(disk, layout);
             } else {
                 requireEmpty(disk, layout);
                 emptyDirectories.add(directory);

@@ -1,15 +1,16 @@
 package org.keelfs.storage.volume;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.RecordFile;
 import org.keelfs.storage.order.proto.SavedLogPosition;
-import java.util.stream.Collectors;
-import java.util.Map;
-import org.keelfs.core.disk.Disk;
-import org.keelfs.core.config.ConfigurationException;
-import java.io.IOException;
 import org.keelfs.storage.proto.NodeStateCopy;
-import java.util.LinkedHashMap;
+
 /**
  * Checks that a node's volumes belong to one file system. Block ids and stamps repeat in every namespace, so the replicas
  * of another would pass as current. Thread-safe.

@@ -62,7 +62,7 @@ final class VolumeSet implements Closeable {
             long volumeId = context.readVolumeId(volume);
             if (volumeId != 0) {
                 inventory.setVolumeId(volume.getIndex(), volumeId);
-namespaces.addVolume(volume.getDisk(), volume.getLayout());
+                namespaces.addVolume(volume.getDisk(), volume.getLayout());
             }
         });
         runOnStartingVolumes(this::lockVolume);

@@ -1,14 +1,16 @@
 package org.keelfs.storage.volume;
 
-import org.keelfs.storage.order.proto.SavedLogPosition;
-import org.keelfs.core.runtime.NodeRuntime;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.keelfs.core.config.ConfigurationException;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.storage.order.proto.SavedLogPosition;
+
 /** A volume of an earlier file system with the same cluster id is added to a node. */
 class VolumeNamespacesTest {
     @ParameterizedTest
@@ -29,12 +31,16 @@ class VolumeNamespacesTest {
         assertThat(fixture.disk.getChangeCount()).isEqualTo(changeCount);
     }
 
-    private static void saveNamespaceId(StoreFixture fixture, int volumeIndex, long namespaceId, int saveCount) throws IOException {
+    private static void saveNamespaceId(StoreFixture fixture, int volumeIndex, long namespaceId, int saveCount)
+            throws IOException {
         fixture.node.crash();
         DiskReplicaStore store = DiskReplicaStore.open(
                 fixture.node.start(), StoreFixture.CONFIGURATION, List.of(fixture.directories.get(volumeIndex)));
         for (int saveIndex = 0; saveIndex < saveCount; saveIndex++) {
-            store.saveNodeState(SavedLogPosition.newBuilder().setNamespaceId(namespaceId).build().toByteArray());
+            store.saveNodeState(SavedLogPosition.newBuilder()
+                    .setNamespaceId(namespaceId)
+                    .build()
+                    .toByteArray());
         }
     }
 }

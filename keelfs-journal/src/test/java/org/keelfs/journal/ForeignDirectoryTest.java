@@ -1,0 +1,177 @@
+package org.keelfs.journal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.journal.backup.BackupDirectory;
+import org.keelfs.journal.node.NodeRestorer;
+import org.keelfs.journal.proto.BackupManifest;
+import org.keelfs.sim.SimulatedNode;
+
+/** A node starts on a directory of an earlier file system with the same cluster id. An id of 0 is one before version 3. */
+class ForeignDirectoryTest {
+    private static final long NAMESPACE_ID = 1;
+
+    private final SimulatedJournal cluster = startCluster(NAMESPACE_ID);
+    private final SimulatedNode thirdNode = cluster.journalMachines.get(2);
+    private final List<String> haltReasons = new ArrayList<>();
+
+    @ParameterizedTest
+    @CsvSource({"2, 100", "2, 2", "0, 100", "0, 2"})
+    void journalNodeExitsAndTheMajorityKeepsItsLog(long foreignNamespaceId, int recordsPerEpoch) {
+        SimulatedJournal earlier = createEarlierCluster(foreignNamespaceId, recordsPerEpoch);
+        long lastId = cluster.writeRecords(20);
+        thirdNode.setHaltHandler((reason, _) -> haltReasons.add(reason));
+
+        replaceDisk(thirdNode, earlier.journalMachines.get(2));
+
+        assertThat(haltReasons).singleElement().asString().contains("another file system", "empty one");
+        assertThat(cluster.findFiles(2, "")).isEqualTo(earlier.findFiles(2, ""));
+        assertThat(cluster.getNodeStatus(2).lastTransactionId())
+                .isEqualTo(earlier.getNodeStatus(2).lastTransactionId());
+        assertThat(cluster.getNodeStatus(0).checkpointTransactionId()).isZero();
+        assertThat(cluster.writeRecords(1)).isEqualTo(lastId + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2})
+    void serversIgnoreForeignJournalNodeThatReachesNoPeer(long foreignNamespaceId) {
+        SimulatedJournal earlier = createEarlierCluster(foreignNamespaceId, 100);
+        long lastId = cluster.writeRecords(20);
+        cluster.simulation.getNetwork().partition(List.of(thirdNode), cluster.journalMachines.subList(0, 2));
+        cluster.serverMachines.forEach(SimulatedNode::crash);
+
+        replaceDisk(thirdNode, earlier.journalMachines.get(2));
+        cluster.simulation.awaitResult(cluster.awaitActiveServer().writeCheckpoint());
+
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+        assertThat(cluster.findFiles(2, "")).isEqualTo(earlier.findFiles(2, ""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2})
+    void standbyDiscardsItsMarksAndWatermark(long foreignNamespaceId) {
+        SimulatedJournal earlier = createEarlierCluster(foreignNamespaceId, 100);
+        long lastId = cluster.writeRecords(20);
+
+        replaceDisk(cluster.serverMachines.get(1), earlier.serverMachines.get(1));
+        assertThat(cluster.writeRecords(1)).isEqualTo(lastId + 1);
+
+        // Without the third node, an election needs the watermark of each server.
+        cluster.simulation.getNodes().forEach(SimulatedNode::losePower);
+        cluster.simulation.getNetwork().isolate(thirdNode);
+        cluster.startStoppedNodes();
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId + 1);
+    }
+
+    @Test
+    void ownDiskFromBeforeTheNamespaceIdIsAdmitted() {
+        SimulatedJournal upgraded = startCluster(0);
+        upgraded.writeRecords(20);
+        upgraded.runPastTimeouts();
+        upgraded.journalMachines.get(2).crash();
+        upgraded.history.setNamespaceId(NAMESPACE_ID);
+        upgraded.getServer(0).getJournal().setNamespaceId(NAMESPACE_ID);
+        long lastId = upgraded.writeRecords(20);
+        upgraded.runPastTimeouts();
+
+        upgraded.journalMachines.get(0).crash();
+        upgraded.startJournalNode(2);
+
+        assertThat(upgraded.writeRecords(1)).isGreaterThan(lastId);
+    }
+
+    @Test
+    void serversDoNotAbandonTheirNamespaceForFormattedJournalNodes() {
+        cluster.writeRecords(20);
+        cluster.runPastTimeouts();
+        cluster.simulation.getNodes().forEach(SimulatedNode::crash);
+        for (int index = 0; index < 3; index++) {
+            cluster.journalMachines.get(index).getDisk().erase();
+            cluster.formatJournalNode(index);
+        }
+
+        cluster.startStoppedNodes();
+        cluster.runPastTimeouts();
+
+        assertThat(cluster.findActiveServer()).isEmpty();
+        assertThat(cluster.getServer(0).getJournal().getStatus().identityConflict())
+                .isPresent();
+        assertThat(cluster.getNodeStatus(0).voting()).isTrue();
+    }
+
+    @Test
+    void originalJournalElectsServerThatHasRunOnRestoredOne() throws IOException {
+        long lastId = cluster.writeRecords(20);
+        cluster.runPastTimeouts();
+        cluster.simulation.getNodes().forEach(SimulatedNode::crash);
+        SimulatedJournal restored = new SimulatedJournal(1, 3, 2);
+        for (int index = 0; index < 3; index++) {
+            restoreEmptyBackup(restored, index);
+        }
+        restored.startStoppedNodes();
+        restored.writeRecords(1);
+        restored.runPastTimeouts();
+        for (int index = 0; index < 2; index++) {
+            cluster.serverMachines
+                    .get(index)
+                    .getDisk()
+                    .restore(restored.serverMachines.get(index).getDisk().createSnapshot());
+        }
+
+        cluster.startStoppedNodes();
+
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+    private static void restoreEmptyBackup(SimulatedJournal journal, int nodeIndex) throws IOException {
+        SimulatedNode machine = journal.journalMachines.get(nodeIndex);
+        machine.getDisk().erase();
+        Path backupPath = Path.of("/backup");
+        BackupDirectory backup = new BackupDirectory(machine.getDisk(), backupPath);
+        backup.create();
+        backup.writeManifest(BackupManifest.newBuilder()
+                .setClusterId("test")
+                .setNamespaceId(NAMESPACE_ID)
+                .build());
+        new NodeRestorer(machine.start(), journal.configuration, backupPath, 1_800_000_000)
+                .restore(nodeIndex, SimulatedJournal.DIRECTORY, ByteString.EMPTY);
+        machine.crash();
+    }
+
+    private void replaceDisk(SimulatedNode machine, SimulatedNode source) {
+        machine.crash();
+        machine.getDisk().restore(source.getDisk().createSnapshot());
+        cluster.startStoppedNodes();
+        cluster.runPastTimeouts();
+    }
+
+    private static SimulatedJournal createEarlierCluster(long namespaceId, int recordsPerEpoch) {
+        SimulatedJournal earlier = startCluster(namespaceId);
+        for (int epochIndex = 0; epochIndex < 2; epochIndex++) {
+            earlier.serverMachines.forEach(SimulatedNode::crash);
+            earlier.serverMachines.get(1).getDisk().erase();
+            earlier.startStoppedNodes();
+            earlier.writeRecords(recordsPerEpoch);
+            earlier.simulation.awaitResult(earlier.awaitActiveServer().writeCheckpoint());
+            earlier.runPastTimeouts();
+        }
+        return earlier;
+    }
+
+    private static SimulatedJournal startCluster(long namespaceId) {
+        SimulatedJournal journal = new SimulatedJournal(namespaceId, 3, 2);
+        journal.history.setNamespaceId(namespaceId);
+        journal.startStoppedNodes();
+        journal.runPastTimeouts();
+        return journal;
+    }
+}
