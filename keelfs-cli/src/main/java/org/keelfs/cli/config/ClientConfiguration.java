@@ -16,6 +16,7 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.hdfs.namenode.NameNodeSettings;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.namespace.NamespaceSettings;
 
 /** The Hadoop configuration with which any client reaches a cluster and follows its failovers. */
 public final class ClientConfiguration {
@@ -59,6 +60,10 @@ public final class ClientConfiguration {
 
     /** About ten minutes of retries. */
     private static final String MAX_ATTEMPTS = "12000";
+
+    /** A plain {@code -expunge} deletes by the client's clock and this age, 100 years. So it leaves the expiry to the server. */
+    private static final String EXPUNGE_AGE_MINUTES =
+            Long.toString(Duration.ofDays(36_500).toMinutes());
 
     private static final String RPC_TIMEOUT_KEY = "ipc.client.rpc-timeout.ms";
     private static final String RPC_TIMEOUT_VARIABLE = "keelfs.java.rpc-timeout.ms";
@@ -115,7 +120,9 @@ public final class ClientConfiguration {
                 "ipc.ping.interval",
                 formatMillis(configuration.get(RPC_TIMEOUT).plusMillis(1).dividedBy(2)),
                 "ipc.client.connect.timeout",
-                timeoutMillis);
+                timeoutMillis,
+                "fs.trash.interval",
+                configuration.get(NamespaceSettings.TRASH_RETENTION).isZero() ? "0" : EXPUNGE_AGE_MINUTES);
     }
 
     private static Map<String, String> createHdfsProperties(Configuration configuration) {

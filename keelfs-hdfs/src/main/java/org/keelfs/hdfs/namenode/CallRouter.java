@@ -1,6 +1,10 @@
 package org.keelfs.hdfs.namenode;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
@@ -12,6 +16,7 @@ import org.keelfs.hdfs.rpc.MessageWriter;
 import org.keelfs.hdfs.rpc.RpcCall;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.CallOrigin;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.Done;
@@ -32,11 +37,11 @@ record CallRouter(RpcProtocol protocol, ClientService service) {
             Parser<Q> parser,
             Function<Q, ClientRequest<R>> decoder,
             BiConsumer<MessageWriter, R> encoder) {
-        protocol.addMethod(
-                name,
-                parser,
-                (call, request) ->
-                        service.submit(createContext(call), decoder.apply(request), new RpcReply<>(call, encoder)));
+        protocol.addMethod(name, parser, (call, request) -> {
+            ClientRequest<R> decoded = decoder.apply(request);
+            int requestHash = decoded instanceof ClientRequest.Change ? hashRequest(call.getUser(), name, request) : 0;
+            service.submit(createContext(call, requestHash), decoded, new RpcReply<>(call, encoder));
+        });
     }
 
     /** Adds a method whose response has no fields. */
@@ -50,16 +55,32 @@ record CallRouter(RpcProtocol protocol, ClientService service) {
         protocol.addMethod(name, Empty.parser(), (call, request) -> call.respond(() -> response));
     }
 
-    private static CallContext createContext(RpcCall call) {
+    /** The result is stored in the retry cache, so every release must compute the same. It is never 0. */
+    private static int hashRequest(String user, String methodName, MessageLite request) {
+        int hash = Hashing.murmur3_32_fixed()
+                .newHasher()
+                .putString(methodName + " " + user + " ", UTF_8)
+                .putBytes(request.toByteArray())
+                .hash()
+                .asInt();
+        return hash == 0 ? 1 : hash;
+    }
+
+    private static CallContext createContext(RpcCall call, int requestHash) {
         RpcRequestHeaderProto header = call.getHeader();
         ByteString clientId = header.getClientId();
         ByteBuffer clientIdBuffer = clientId.asReadOnlyByteBuffer();
+        // A router overwrites the state id, which KeelFS does not otherwise use.
+        int connectionId = header.getRetryCount() < 0 ? (int) header.getStateId() : 0;
+        int routerId = header.getRetryCount() < 0 ? 0 : (int) header.getStateId();
         return new CallContext(
                 call.getUser(),
                 clientIdBuffer.getLong(),
                 clientIdBuffer.getLong(),
                 header.getCallId(),
                 header.getRetryCount(),
-                call.getClientHost());
+                call.getClientHost(),
+                Set.of(),
+                new CallOrigin(requestHash, connectionId, call.getSessionId(), routerId));
     }
 }

@@ -105,6 +105,12 @@ final class CallForwarder {
 
     /** Takes a call, for whose request the caller has reserved memory. */
     void addCall(RoutedCall call) {
+        RoutedCall padded = call.session.paddedCall;
+        call.session.paddedCall = null;
+        if (padded != null && call.session.callsById.containsValue(padded)) {
+            // No other response can pass the started one. A client with several threads is not dfsadmin, and retries.
+            refuseCall(padded, ErrorKind.RETRIABLE, RpcCall.UNKNOWN_OUTCOME + "It is in progress");
+        }
         RoutedCall earlier = call.session.callsById.get(call.callId);
         if (earlier != null && earlier.detached && call.retryCount == earlier.retryCount + 1) {
             call.session.account.release(call.request.length);
@@ -113,6 +119,9 @@ final class CallForwarder {
         }
         if (earlier != null) {
             removeCall(earlier);
+        }
+        if (call.session.firstCallId < 0) {
+            call.session.firstCallId = call.callId;
         }
         call.arrivalNanos = nanoClock.getAsLong();
         call.session.callsById.put(call.callId, call);
@@ -127,7 +136,8 @@ final class CallForwarder {
     /**
      * A Java client pings when it has heard nothing for a part of its timeout. A retryable error for one call restarts that
      * timeout for the whole connection. The call itself continues, and its retry is attached to it, so a short timeout
-     * detects a dead router without ever repeating the work of a slow call.
+     * detects a dead router without ever repeating the work of a slow call. {@code dfsadmin} and {@code haadmin} retry nothing,
+     * so their timeout is restarted with a few bytes of the response.
      */
     void handlePing(Session session) {
         RoutedCall newest = null;
@@ -143,6 +153,12 @@ final class CallForwarder {
                     newest,
                     ErrorKind.RETRIABLE,
                     "It is in progress" + (newest.refusalMessage == null ? "" : ". " + newest.refusalMessage));
+        } else if (session.callsById.size() == 1) {
+            RoutedCall call = session.callsById.get(session.callsById.firstIntKey());
+            if (call.kind == RoutedCall.Kind.ADMIN || call.kind == RoutedCall.Kind.SERVER_STATUS) {
+                session.paddedCall = call;
+                session.client.sendPadding();
+            }
         }
     }
 
@@ -175,7 +191,8 @@ final class CallForwarder {
                 call.firstRefusalNanos = nanoClock.getAsLong();
             }
             call.refusalMessage = message;
-            if (getSafeModePhase() == SafeModePhase.INDEFINITE) {
+            if (getSafeModePhase() == SafeModePhase.INDEFINITE
+                    || (call.retryCount >= 0 && message.startsWith(AttemptNumbers.FENCED_MESSAGE_PREFIX))) {
                 refuseCall(call, kind, message);
             }
         }
@@ -202,6 +219,14 @@ final class CallForwarder {
     /** From now on, sends clients to another router as soon as that is safe. */
     void startDraining() {
         draining = true;
+    }
+
+    /** Ends the connections of a stopping router. */
+    void closeSessions() {
+        List.copyOf(sessionsById.values()).forEach(session -> {
+            findRedirectableCalls(session).forEach(this::refuseDrainedCall);
+            session.client.closeWhenWritten();
+        });
     }
 
     /** Refuses the calls that have waited too long, and repeats some that were refused. */
@@ -241,18 +266,26 @@ final class CallForwarder {
      * flight. So the connection is closed together with the refusals, once all of the client's threads wait for them.
      */
     private void drainSession(Session session) {
-        List<RoutedCall> calls = session.callsById.values().stream()
-                .filter(call -> !call.isInFlight() && call.canRedirect())
-                .toList();
+        List<RoutedCall> calls = findRedirectableCalls(session);
         long nowNanos = nanoClock.getAsLong();
         if (!calls.isEmpty()
                 && (nowNanos - calls.getLast().arrivalNanos >= CHECK_INTERVAL.toNanos()
                         || nowNanos - calls.getFirst().arrivalNanos >= MAX_DRAIN_HOLD.toNanos())) {
-            calls.forEach(call -> refuseCall(call, ErrorKind.STANDBY, "This router is stopping"));
+            calls.forEach(this::refuseDrainedCall);
             if (session.callsById.isEmpty()) {
                 session.client.closeWhenWritten();
             }
         }
+    }
+
+    private static List<RoutedCall> findRedirectableCalls(Session session) {
+        return session.callsById.values().stream()
+                .filter(call -> !call.isInFlight() && call.canRedirect())
+                .toList();
+    }
+
+    private void refuseDrainedCall(RoutedCall call) {
+        refuseCall(call, ErrorKind.STANDBY, "This router is stopping");
     }
 
     private void followActiveServer() {

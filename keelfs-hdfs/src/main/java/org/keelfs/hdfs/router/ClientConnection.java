@@ -12,6 +12,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -45,6 +47,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     /** Shorter than the time after which a server closes a session that reads nothing. */
     private static final Duration READ_STALL_THRESHOLD = Duration.ofSeconds(1);
 
+    /** How many calls of a Rust client may cross the end of its connection. */
+    private static final int MAX_CROSSING_CALL_COUNT = 64;
+
+    /** Closing a socket with unread input resets it, so the input is discarded for this long after the output has ended. */
+    private static final Duration CLOSE_DELAY = Duration.ofMillis(500);
+
     private final Channel channel;
     private final RouterThread thread;
     private final RpcLimits limits;
@@ -56,6 +64,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     private boolean frameReserved;
 
     private boolean flushPending;
+    /** The id of the next call while the client looks like hdfs-native, and otherwise -1. */
+    private int nextRustCallId;
+
+    /** The response whose start keeps a waiting {@code dfsadmin} from timing out. */
+    private @Nullable PaddedResponse paddedResponse;
+
+    private boolean closing;
     private int awaitedWriteCount;
     private long awaitedWriteStartNanos;
 
@@ -97,9 +112,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
     @Override
     public void sendError(RoutedCall call, ErrorKind kind, String message) {
+        sendError(call.callId, call.retryCount, kind, message);
+    }
+
+    private void sendError(int callId, int retryCount, ErrorKind kind, String message) {
         RpcResponseHeaderProto header = RpcResponseHeaderProto.newBuilder()
-                .setCallId(call.callId)
-                .setRetryCount(call.retryCount)
+                .setCallId(callId)
+                .setRetryCount(retryCount)
                 .setStatus(RpcStatusProto.ERROR)
                 .setServerIpcVersionNum(RpcFrames.VERSION)
                 .setErrorDetail(RpcErrorCodeProto.ERROR_APPLICATION)
@@ -115,8 +134,42 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     }
 
     @Override
+    public void sendPadding() {
+        if (paddedResponse == null) {
+            paddedResponse = new PaddedResponse();
+        }
+        writeBytes(paddedResponse.encodePadding(), channel.voidPromise());
+    }
+
+    /**
+     * hdfs-native 0.12 never completes a call that crosses the end of its connection. Its call ids are consecutive, and it
+     * ignores a response to an unknown one. So its next calls are refused in advance, in the same segment as the end.
+     */
+    @Override
     public void closeWhenWritten() {
-        runWhenWritten(channel::close);
+        if (closing || !channel.isActive()) {
+            return;
+        }
+        closing = true;
+        if (nextRustCallId <= 0) {
+            runWhenWritten(channel::close);
+            return;
+        }
+        channel.config().setOption(EpollChannelOption.TCP_CORK, true);
+        // A call is lost if it starts after the client has read its refusal, so the likeliest id comes last.
+        for (int offset = MAX_CROSSING_CALL_COUNT - 1; offset >= 0; offset--) {
+            sendError(nextRustCallId + offset, 0, ErrorKind.STANDBY, "This router is stopping");
+        }
+        runWhenWritten(() -> {
+            ((SocketChannel) channel).shutdownOutput();
+            channel.eventLoop()
+                    .schedule(
+                            () -> {
+                                channel.close();
+                            },
+                            CLOSE_DELAY.toNanos(),
+                            NANOSECONDS);
+        });
     }
 
     /** Takes a server's response {@code frame}, which is valid only during the call. */
@@ -148,7 +201,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
         if (awaitedWriteCount++ == 0) {
             awaitedWriteStartNanos = System.nanoTime();
         }
-        writeFrame(Unpooled.EMPTY_BUFFER, channel.newPromise().addListener(_ -> {
+        writeBytes(Unpooled.EMPTY_BUFFER, channel.newPromise().addListener(_ -> {
             awaitedWriteCount--;
             action.run();
         }));
@@ -199,6 +252,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
     /** Returns false if it stopped for lack of memory. */
     private boolean decodeFrames() throws IOException {
+        if (closing) {
+            input.skipBytes(input.readableBytes());
+        }
         while (channel.isActive() && input.isReadable(Integer.BYTES)) {
             int frameBytes = RpcFrames.peekFrameLength(
                     input,
@@ -247,6 +303,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
             RoutedCall call =
                     new RoutedCall(session, callId, header.getRetryCount(), RoutedCall.Kind.ofMethod(method), frame);
             call.retryCountOmitted = !header.hasRetryCount();
+            nextRustCallId = callId == nextRustCallId && isRustHeader(header) ? callId + 1 : -1;
             thread.addCall(call);
         } else if (callId == RpcFrames.PING_CALL_ID) {
             session.account.release(frame.length);
@@ -256,8 +313,25 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
         }
     }
 
+    /** The client id of hdfs-native is a random UUID in little-endian order, which puts its version in byte 7. */
+    private static boolean isRustHeader(RpcRequestHeaderProto header) {
+        var clientId = header.getClientId();
+        return header.getRetryCount() == 0 && clientId.size() > 7 && (clientId.byteAt(7) & 0xf0) == 0x40;
+    }
+
     private void writeFrame(ByteBuf frame, ChannelPromise promise) {
-        channel.write(frame, promise);
+        PaddedResponse started = paddedResponse;
+        paddedResponse = null;
+        ByteBuf bytes = started == null ? frame : started.encodeRemainder(frame);
+        if (bytes == null) {
+            channel.close();
+        } else {
+            writeBytes(bytes, promise);
+        }
+    }
+
+    private void writeBytes(ByteBuf bytes, ChannelPromise promise) {
+        channel.write(bytes, promise);
         if (!flushPending) {
             flushPending = true;
             thread.addUnflushedClient(this);

@@ -24,6 +24,8 @@ final class RoutedCall {
         }
     }
 
+    private static final int FIRST_GO_CALL_ID = 1;
+
     final Session session;
     final int callId;
     final Kind kind;
@@ -75,6 +77,16 @@ final class RoutedCall {
         return serverIndex != ServerSelector.NONE;
     }
 
+    /**
+     * Returns the session's connection id if no other connection can have carried an effective attempt of this Go call
+     * before, and otherwise 0. The Go client makes one call at a time, and retries only as the first call of a new connection.
+     */
+    int getConnectionId() {
+        return retryCountOmitted && (callId != session.firstCallId || callId == FIRST_GO_CALL_ID)
+                ? session.connectionId
+                : 0;
+    }
+
     boolean mayTakeEffect() {
         return kind == Kind.CHANGE && (outcomeUnknown || isInFlight());
     }
@@ -82,8 +94,11 @@ final class RoutedCall {
     /**
      * Returns whether the client may be sent to another address. The Rust and C++ clients would repeat the call there under
      * a new identity. The Go client keeps it, but starts the attempt numbers again, which fences only a first attempt.
+     * The retry of its very first call could not be told from the first call of another client with the same id.
      */
     boolean canRedirect() {
-        return !mayTakeEffect() || retryCount > 0 || (retryCountOmitted && sendCount <= 1);
+        return !mayTakeEffect()
+                || retryCount > 0
+                || (retryCountOmitted && sendCount <= 1 && callId != FIRST_GO_CALL_ID);
     }
 }

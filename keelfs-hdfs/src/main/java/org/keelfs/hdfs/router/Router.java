@@ -97,6 +97,14 @@ public final class Router implements AutoCloseable {
                 && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(CallForwarder.CHECK_INTERVAL);
         }
+        threadsByEventLoop.forEach((eventLoop, thread) -> eventLoop.execute(() -> {
+            thread.getForwarder().closeSessions();
+            thread.flushClients();
+        }));
+        long closeDeadlineNanos = System.nanoTime() + MIN_DRAIN_TIME.toNanos();
+        while (!gate.getConnections().isEmpty() && System.nanoTime() - closeDeadlineNanos < 0) {
+            Thread.sleep(CallForwarder.CHECK_INTERVAL);
+        }
         // The process's exit would leave them open and unread for some milliseconds.
         gate.getConnections().stream().map(Channel::close).toList().forEach(ChannelFuture::awaitUninterruptibly);
     }

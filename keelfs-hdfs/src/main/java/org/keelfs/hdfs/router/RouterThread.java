@@ -34,6 +34,10 @@ final class RouterThread implements CallForwarder.Servers {
     private final EventLoop eventLoop;
     private final boolean loggingLinks;
     private final int serverThreadIndex;
+
+    /** Positive, and different for each address in a client's configuration. */
+    private final int routerId;
+
     private final ServerSelector selector;
     private final CallForwarder forwarder;
     private final RequestBudget budget;
@@ -59,6 +63,7 @@ final class RouterThread implements CallForwarder.Servers {
         // All threads see the same events, and a warm-up's ephemeral router sees no real server.
         loggingLinks = index == 0 && spec.address().getPort() != 0;
         this.serverThreadIndex = serverThreadIndex;
+        routerId = spec.ownServerIndex() - ServerSelector.NONE + 1;
         int serverCount = spec.getServers().size();
         selector = new ServerSelector(serverCount);
         forwarder = new CallForwarder(System::nanoTime, this, selector, spec.ownServerIndex());
@@ -155,7 +160,8 @@ final class RouterThread implements CallForwarder.Servers {
 
     @Override
     public void sendCall(int serverIndex, RoutedCall call) {
-        byte[] request = call.attemptNumber == 0 ? call.request : setRetryCount(call.request, call.attemptNumber);
+        byte[] request =
+                call.attemptNumber == 0 && call.kind != RoutedCall.Kind.CHANGE ? call.request : addAttemptFields(call);
         links.get(serverIndex)
                 .getEndpoint()
                 .beginFrame(LinkFrame.DATA, call.session.id, Integer.BYTES + request.length)
@@ -163,21 +169,26 @@ final class RouterThread implements CallForwarder.Servers {
                 .writeBytes(request);
     }
 
-    /** Returns a copy of {@code request} with the field appended to its header, where it overrides an earlier value. */
-    private static byte[] setRetryCount(byte[] request, int retryCount) {
+    /** Returns a copy of the request with fields appended to its header, where they override earlier values. */
+    private byte[] addAttemptFields(RoutedCall call) {
+        byte[] request = call.request;
+        byte[] fields = RpcRequestHeaderProto.newBuilder()
+                .setRetryCount(call.attemptNumber)
+                .setStateId(call.retryCount < 0 ? call.getConnectionId() : routerId)
+                .buildPartial()
+                .toByteArray();
         try {
             CodedInputStream input = CodedInputStream.newInstance(request);
             int headerBytes = input.readRawVarint32();
             int headerStart = input.getTotalBytesRead();
             int restBytes = request.length - headerStart - headerBytes;
-            int newHeaderBytes = headerBytes
-                    + CodedOutputStream.computeSInt32Size(RpcRequestHeaderProto.RETRYCOUNT_FIELD_NUMBER, retryCount);
+            int newHeaderBytes = headerBytes + fields.length;
             byte[] copy =
                     new byte[CodedOutputStream.computeUInt32SizeNoTag(newHeaderBytes) + newHeaderBytes + restBytes];
             CodedOutputStream output = CodedOutputStream.newInstance(copy);
             output.writeUInt32NoTag(newHeaderBytes);
             output.writeRawBytes(request, headerStart, headerBytes);
-            output.writeSInt32(RpcRequestHeaderProto.RETRYCOUNT_FIELD_NUMBER, retryCount);
+            output.writeRawBytes(fields);
             output.writeRawBytes(request, request.length - restBytes, restBytes);
             return copy;
         } catch (IOException e) {

@@ -2,6 +2,8 @@ package org.keelfs.hdfs.router;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.BitSet;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.proto.OpenSession;
 
@@ -14,6 +16,9 @@ final class Session {
         /** Sends a response frame that was stored for a retry. */
         void sendStoredResponse(byte[] frame);
 
+        /** Sends a few bytes of the next response, which must be small, without its contents. */
+        void sendPadding();
+
         void closeWhenWritten();
     }
 
@@ -21,6 +26,16 @@ final class Session {
     final OpenSession identity;
     final Client client;
     final RequestBudget.Account account;
+    /** Tells this connection's calls from those of another client with the same client id. */
+    final int connectionId = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
+
+    /** The id of the connection's first call, or -1. */
+    int firstCallId = -1;
+
+    /** The last call for which {@link Client#sendPadding} has started a response. */
+    @Nullable
+    RoutedCall paddedCall;
+
     /** In the order of arrival. */
     final Int2ObjectLinkedOpenHashMap<RoutedCall> callsById = new Int2ObjectLinkedOpenHashMap<>(4);
     /** The indexes of the servers on which the session is open. */

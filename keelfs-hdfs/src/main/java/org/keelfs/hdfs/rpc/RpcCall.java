@@ -42,6 +42,11 @@ public final class RpcCall {
         return connection.getClientHost();
     }
 
+    /** Returns an id of the call's connection that is positive, and unique in this process. */
+    public long getSessionId() {
+        return connection.getSessionId();
+    }
+
     /** Returns the request header, with the client id (16 bytes), call id and retry count. */
     public RpcRequestHeaderProto getHeader() {
         return header;

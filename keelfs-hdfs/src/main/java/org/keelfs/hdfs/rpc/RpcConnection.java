@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcKindProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
@@ -73,6 +74,9 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
         CLOSED
     }
 
+    private static final AtomicLong LAST_SESSION_ID = new AtomicLong();
+
+    private final long sessionId = LAST_SESSION_ID.incrementAndGet();
     private final Channel channel;
     private final String clientHost;
     private final Map<String, RpcProtocol> protocols;
@@ -134,6 +138,10 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
 
     String getUser() {
         return user;
+    }
+
+    long getSessionId() {
+        return sessionId;
     }
 
     boolean isOpen() {

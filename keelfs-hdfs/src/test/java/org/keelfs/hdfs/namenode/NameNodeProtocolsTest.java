@@ -37,6 +37,7 @@ import org.keelfs.metadata.admin.AdminService;
 import org.keelfs.metadata.admin.Operator;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.CallOrigin;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
@@ -111,8 +112,27 @@ class NameNodeProtocolsTest {
                 .isTrue();
         assertThat(submitted)
                 .containsExactly(
-                        new CallContext("ana", 0x3031323334353637L, 0x3839616263646566L, 5, 2, "127.0.0.1"),
+                        new CallContext("ana", 0x3031323334353637L, 0x3839616263646566L, 5, 2, "127.0.0.1")
+                                .withOrigin(getOrigin(0)),
                         new ClientRequest.Delete("/ä b", true));
+    }
+
+    @Test
+    void passesTheSameHashOnlyForTheSameRequest() throws IOException {
+        outcome = true;
+
+        for (String path : List.of("/a", "/a", "/b")) {
+            call(
+                    "delete",
+                    DeleteRequestProto.newBuilder()
+                            .setSrc(path)
+                            .setRecursive(true)
+                            .build());
+        }
+
+        assertThat(getOrigin(0).requestHash())
+                .isEqualTo(getOrigin(1).requestHash())
+                .isNotEqualTo(getOrigin(2).requestHash());
     }
 
     @Test
@@ -177,5 +197,9 @@ class NameNodeProtocolsTest {
     private RawRpcClient.Response call(String method, MessageLite request) throws IOException {
         client.sendBytes(RawRpcClient.encodeCall(5, "org.apache.hadoop.hdfs.protocol.ClientProtocol", method, request));
         return client.readResponse();
+    }
+
+    private CallOrigin getOrigin(int callIndex) {
+        return ((CallContext) submitted.get(2 * callIndex)).origin();
     }
 }

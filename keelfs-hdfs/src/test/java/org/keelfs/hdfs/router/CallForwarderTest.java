@@ -198,6 +198,16 @@ class CallForwarderTest {
     }
 
     @Test
+    void holdsUnansweredFirstCallOfGoClientInPartition() {
+        addCall(1, -1, Kind.CHANGE).retryCountOmitted = true;
+        forwarder.updateServer(0, null);
+
+        advanceTime(Duration.ofSeconds(20));
+
+        assertThat(refusals).isEmpty();
+    }
+
+    @Test
     void expiresGoCallOnClientMachineWithoutStandbyException() {
         forwarder = new CallForwarder(() -> nowNanos, recorder, selector, ServerSelector.NONE);
         forwarder.addSession(session);
@@ -283,6 +293,18 @@ class CallForwarderTest {
     }
 
     @Test
+    void endsPaddedResponseBeforeAnotherCallOfItsConnection() {
+        addCall(1, 0, Kind.ADMIN);
+        forwarder.handlePing(session);
+        assertThat(sessionEvents).endsWith("padding");
+
+        addCall(2, 0, Kind.QUERY);
+
+        assertThat(refusals)
+                .containsExactly(new Refusal(1, ErrorKind.RETRIABLE, RpcCall.UNKNOWN_OUTCOME + "It is in progress"));
+    }
+
+    @Test
     void sendsStatusCallToOwnServer() {
         announceRole(0, Role.STANDBY);
         announceActive(1, 2, SafeModePhase.OFF);
@@ -361,6 +383,11 @@ class CallForwarderTest {
         @Override
         public void sendStoredResponse(byte[] frame) {
             storedResponses.add(frame);
+        }
+
+        @Override
+        public void sendPadding() {
+            sessionEvents.add("padding");
         }
 
         @Override

@@ -21,6 +21,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.StringValue;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -137,6 +138,41 @@ class RouterTest {
     }
 
     @Test
+    void statesConnectionIdOfEachGoCallThatCannotBeARetry() throws Exception {
+        Router router = startRouter(configuration, null);
+        RawRpcClient client = connect(router);
+        long connectionId = fetchConnectionId(client, 1);
+
+        assertThat(fetchConnectionId(client, 2)).isEqualTo(connectionId).isNotZero();
+        assertThat(fetchConnectionId(connect(router), 1)).isNotIn(0L, connectionId);
+        assertThat(fetchConnectionId(connect(router), 2)).isZero();
+    }
+
+    @Test
+    void refusesRustCallThatCrossesTheEndOfItsConnection() throws Exception {
+        Router router = startRouter(configuration, null);
+        RawRpcClient client = connect(router);
+        client.sendBytes(RawRpcClient.encodeCall(
+                RawRpcClient.createHeader(0).toBuilder()
+                        .setRetryCount(0)
+                        .setClientId(ByteString.fromHex("40".repeat(16)))
+                        .build(),
+                PROTOCOL,
+                "getHost",
+                StringValue.of("")));
+        readText(client);
+
+        router.drainClients();
+
+        RawRpcClient.Response response;
+        do {
+            response = client.readResponse();
+            assertThat(response.header().getExceptionClassName()).endsWith("StandbyException");
+        } while (response.header().getCallId() != 1);
+        assertThat(client.isClosedByServer()).isTrue();
+    }
+
+    @Test
     void statesClientAddressOnlyWithSecret() throws IOException {
         assertThat(fetchHost(connect(configuration, ClusterSecret.load(configuration))))
                 .isEqualTo("ana@" + CLIENT_HOST);
@@ -250,6 +286,16 @@ class RouterTest {
                 0));
         resources.add(client);
         return client.sendHandshake("ana");
+    }
+
+    /** Sends a call without a retry count, and returns the connection id that reaches the server. */
+    private long fetchConnectionId(RawRpcClient client, int callId) throws Exception {
+        client.sendBytes(RawRpcClient.encodeCall(
+                RawRpcClient.createHeader(callId).toBuilder().clearRetryCount().build(),
+                PROTOCOL,
+                "hold",
+                StringValue.of("")));
+        return active.calls.take().getHeader().getStateId();
     }
 
     private static String fetchHost(RawRpcClient client) throws IOException {

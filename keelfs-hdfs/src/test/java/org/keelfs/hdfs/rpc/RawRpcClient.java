@@ -64,15 +64,19 @@ public final class RawRpcClient implements AutoCloseable {
     }
 
     public static byte[] encodeCall(int callId, String protocol, String method, MessageLite request) {
+        return encodeCall(createHeader(callId), protocol, method, request);
+    }
+
+    public static byte[] encodeCall(RpcRequestHeaderProto header, String protocol, String method, MessageLite request) {
         RequestHeaderProto target = RequestHeaderProto.newBuilder()
                 .setDeclaringClassProtocolName(protocol)
                 .setMethodName(method)
                 .setClientProtocolVersion(1)
                 .build();
-        return encodeFrame(createHeader(callId), target, request);
+        return encodeFrame(header, target, request);
     }
 
-    static RpcRequestHeaderProto createHeader(int callId) {
+    public static RpcRequestHeaderProto createHeader(int callId) {
         return RpcRequestHeaderProto.newBuilder()
                 .setRpcKind(RpcKindProto.RPC_PROTOCOL_BUFFER)
                 .setCallId(callId)

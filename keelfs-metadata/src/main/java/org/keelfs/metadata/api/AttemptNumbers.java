@@ -3,7 +3,7 @@ package org.keelfs.metadata.api;
 /**
  * Orders the attempts of one call: first by the client's retry count, then by a router's repeat count. So whatever a
  * paused router still sends ranks below the retry that its client has made elsewhere. The number travels in the retry
- * count of Hadoop RPC, and is stored in fence records:
+ * count of Hadoop RPC:
  *
  * <pre>
  * -2 - repeat                      routed, from a client that sends no retry count
@@ -19,6 +19,9 @@ public final class AttemptNumbers {
 
     public static final int MAX_REPEAT_COUNT = (1 << REPEAT_BITS) - 1;
 
+    /** Starts the message of a retryable error that only a higher retry count of the client avoids, if it sends one. */
+    public static final String FENCED_MESSAGE_PREFIX = "The attempt is fenced: ";
+
     private AttemptNumbers() {}
 
     /** Returns the number for a call that a router has already sent {@code repeatCount} times. */
@@ -30,9 +33,14 @@ public final class AttemptNumbers {
         return rank == 0 ? 0 : ROUTED + rank;
     }
 
-    /** Returns whether another attempt of the call may still be on its way. */
+    /** Returns whether the client or its router is known to have sent the call before. */
     public static boolean mayHaveDuplicate(int attemptNumber) {
-        return attemptNumber > 0 || attemptNumber < -1;
+        return getRank(attemptNumber) > 0;
+    }
+
+    /** Returns the retry count that the client sent, or -1 if it sent none. */
+    public static int getClientRetryCount(int attemptNumber) {
+        return attemptNumber < 0 ? -1 : getRank(attemptNumber) >> REPEAT_BITS;
     }
 
     public static boolean isLater(int attemptNumber, int otherNumber) {

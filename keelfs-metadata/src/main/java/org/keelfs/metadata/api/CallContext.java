@@ -20,10 +20,11 @@ public record CallContext(
         int callId,
         int retryCount,
         String clientHost,
-        Set<String> groups) {
+        Set<String> groups,
+        CallOrigin origin) {
     public CallContext(
             String user, long clientIdHigh, long clientIdLow, int callId, int retryCount, String clientHost) {
-        this(user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, Set.of());
+        this(user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, Set.of(), CallOrigin.UNKNOWN);
     }
 
     /** Returns whether a retry of this call can be told from a new call. */
@@ -32,10 +33,14 @@ public record CallContext(
     }
 
     public CallContext withClientHost(String newClientHost) {
-        return new CallContext(user, clientIdHigh, clientIdLow, callId, retryCount, newClientHost, groups);
+        return new CallContext(user, clientIdHigh, clientIdLow, callId, retryCount, newClientHost, groups, origin);
     }
 
     public CallContext withGroups(Set<String> newGroups) {
-        return new CallContext(user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, newGroups);
+        return new CallContext(user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, newGroups, origin);
+    }
+
+    public CallContext withOrigin(CallOrigin newOrigin) {
+        return new CallContext(user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, groups, newOrigin);
     }
 }

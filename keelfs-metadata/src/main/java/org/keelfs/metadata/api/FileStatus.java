@@ -24,4 +24,22 @@ public record FileStatus(
         String owner,
         String group,
         int childCount,
-        @Nullable LocatedBlocks locations) {}
+        @Nullable LocatedBlocks locations) {
+    public FileStatus withLength(long newLength) {
+        return new FileStatus(
+                fileId,
+                name,
+                directory,
+                newLength,
+                replication,
+                blockSize,
+                modificationTime,
+                accessTime,
+                permission,
+                hasAcl,
+                owner,
+                group,
+                childCount,
+                locations);
+    }
+}

@@ -27,7 +27,6 @@ import org.keelfs.metadata.namespace.proto.StoredOwnership;
 import org.keelfs.metadata.namespace.proto.UpdateXAttrEdit;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
-import org.keelfs.metadata.proto.CallIdentity;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.retry.CallOutcome;
 import org.keelfs.metadata.retry.RetryCache;
@@ -73,8 +72,7 @@ public final class NamespaceState implements DurableState {
         lastOutcome = applyEdit(record.getNamespace(), record.getTimeMillis());
         editLock.unlockWrite(stamp);
         if (record.hasCall()) {
-            CallIdentity call = record.getCall();
-            retryCache.putOutcome(call.getClientIdHigh(), call.getClientIdLow(), call.getCallId(), lastOutcome);
+            retryCache.putOutcome(record.getCall(), lastOutcome);
         }
     }
 
@@ -243,6 +241,11 @@ public final class NamespaceState implements DurableState {
             case APPEND -> {
                 fileEdits.append(edit.getAppend());
                 id = getInodes().getFileId(edit.getAppend().getInode());
+                if (edit.getAppend().hasFileLength()) {
+                    value = edit.getAppend().getFileLength();
+                    detail = AppendedFile.encodeDetail(
+                            fileBlocks, edit.getAppend().getInode());
+                }
             }
             case ADD_BLOCK -> id = fileEdits.addBlock(edit.getAddBlock());
             case ISSUE_GENERATION -> {

@@ -1,11 +1,10 @@
 package org.keelfs.metadata.retry;
 
 import static org.keelfs.metadata.retry.CallRing.CALL_ID;
-import static org.keelfs.metadata.retry.CallRing.CLIENT_ID_HIGH;
-import static org.keelfs.metadata.retry.CallRing.CLIENT_ID_LOW;
 import static org.keelfs.metadata.retry.CallRing.PAYLOAD;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.proto.CallIdentity;
@@ -21,6 +20,9 @@ import org.keelfs.metadata.table.TableMemory;
  *
  * <p>Call ids have 31 bits and wrap. So the cache compares <em>sequence numbers</em>, which do not: the one that a call id
  * denotes is the first at or above {@link #MAX_CALL_AGE} before the client's newest change.
+ *
+ * <p>Client ids are not unique: the Go client has only 2^31. So an outcome applies only to a call with its request hash and
+ * connection id, and a mark only to one with its connection id. An unknown value matches any.
  */
 public final class RetryCache {
     public static final int MAX_CAPACITY = 1 << 27;
@@ -70,22 +72,20 @@ public final class RetryCache {
     }
 
     /** Stores a call's outcome, in place of any that it has. */
-    public void putOutcome(long clientIdHigh, long clientIdLow, int callId, CallOutcome outcome) {
-        int row = outcomeRing.findRow(clientIdHigh, clientIdLow, callId);
+    public void putOutcome(CallIdentity call, CallOutcome outcome) {
+        int row = findOutcomeRow(call);
         if (row == 0) {
             int capacity = outcomes.getInt(0, CAPACITY);
             int evictedRow = outcomeRing.getEvictionCandidate(capacity);
             if (evictedRow != 0) {
                 raiseMark(evictedRow);
             }
-            row = outcomeRing.addRow(capacity, clientIdHigh, clientIdLow, callId);
+            row = outcomeRing.addRow(capacity, call.getClientIdHigh(), call.getClientIdLow(), call.getCallId());
         }
+        outcomeRing.setOrigin(row, call.getRequestHash(), call.getConnectionId());
         outcomes.putLong(row, OUTCOME_ID, outcome.id());
         outcomes.putLong(row, OUTCOME_VALUE, outcome.value());
-        outcomes.putInt(
-                row,
-                OUTCOME_EDIT_TYPE,
-                recordNewestChange(clientIdHigh, clientIdLow, callId) << EDIT_TYPE_BITS | outcome.editType());
+        outcomes.putInt(row, OUTCOME_EDIT_TYPE, recordNewestChange(call) << EDIT_TYPE_BITS | outcome.editType());
         outcomes.putInt(row, OUTCOME_DETAIL, outcome.detail());
     }
 
@@ -97,9 +97,9 @@ public final class RetryCache {
         }
     }
 
-    public @Nullable CallOutcome findOutcome(long clientIdHigh, long clientIdLow, int callId) {
-        int row = outcomeRing.findRow(clientIdHigh, clientIdLow, callId);
-        if (row == 0 || isFromEarlierWrap(row, markRing.findRow(clientIdHigh, clientIdLow, 0))) {
+    public @Nullable CallOutcome findOutcome(CallIdentity call) {
+        int row = findOutcomeRow(call);
+        if (row == 0 || isFromEarlierWrap(row, findMarkRow(call))) {
             return null;
         }
         return new CallOutcome(
@@ -110,29 +110,50 @@ public final class RetryCache {
     }
 
     /** Returns whether a call that has no outcome in the cache may have taken effect all the same. */
-    public boolean mayBeEvicted(long clientIdHigh, long clientIdLow, int callId) {
-        int row = markRing.findRow(clientIdHigh, clientIdLow, 0);
-        return getSequenceNumber(row, callId) <= getMark(row);
+    public boolean mayBeEvicted(CallIdentity call) {
+        IntPredicate coversCall = row -> mayBeEqual(markRing.getConnectionId(row), call.getConnectionId())
+                && getSequenceNumber(row, call.getCallId()) <= getMark(row);
+        return markRing.findRow(call, 0, coversCall) != 0;
+    }
+
+    /** Returns whether the same request has an outcome under the same call id, which seems to have wrapped since. */
+    public boolean hasOutcomeBeforeWrap(CallIdentity call) {
+        int row = findOutcomeRow(call);
+        return row != 0 && outcomeRing.getRequestHash(row) != 0 && isFromEarlierWrap(row, findMarkRow(call));
+    }
+
+    private int findOutcomeRow(CallIdentity call) {
+        return outcomeRing.findRow(
+                call,
+                call.getCallId(),
+                row -> mayBeEqual(outcomeRing.getRequestHash(row), call.getRequestHash())
+                        && mayBeEqual(outcomeRing.getConnectionId(row), call.getConnectionId()));
+    }
+
+    private int findMarkRow(CallIdentity call) {
+        return markRing.findRow(call, 0, row -> markRing.getConnectionId(row) == call.getConnectionId());
+    }
+
+    private static boolean mayBeEqual(int storedValue, int value) {
+        return storedValue == value || storedValue == 0 || value == 0;
     }
 
     private void raiseMark(int evictedRow) {
-        long clientIdHigh = outcomes.getLong(evictedRow, CLIENT_ID_HIGH);
-        long clientIdLow = outcomes.getLong(evictedRow, CLIENT_ID_LOW);
-        int callId = outcomes.getInt(evictedRow, CALL_ID);
-        int row = markRing.findRow(clientIdHigh, clientIdLow, 0);
-        if (!isFromEarlierWrap(evictedRow, row) && getSequenceNumber(row, callId) > getMark(row)) {
-            marks.putInt(row == 0 ? addMarkRow(clientIdHigh, clientIdLow) : row, HIGHEST_EVICTED_CALL_ID, callId);
+        CallIdentity call = outcomeRing.getIdentity(evictedRow);
+        int row = findMarkRow(call);
+        if (!isFromEarlierWrap(evictedRow, row) && getSequenceNumber(row, call.getCallId()) > getMark(row)) {
+            marks.putInt(row == 0 ? addMarkRow(call) : row, HIGHEST_EVICTED_CALL_ID, call.getCallId());
         }
     }
 
     /** Notes a client's change, and returns how often its call id has wrapped. */
-    private int recordNewestChange(long clientIdHigh, long clientIdLow, int callId) {
-        int row = markRing.findRow(clientIdHigh, clientIdLow, 0);
-        long sequenceNumber = getSequenceNumber(row, callId);
+    private int recordNewestChange(CallIdentity call) {
+        int row = findMarkRow(call);
+        long sequenceNumber = getSequenceNumber(row, call.getCallId());
         // Most clients never get this far, and need no row before their first eviction.
         if (sequenceNumber > MAX_CALL_AGE && sequenceNumber > getNewestChange(row)) {
             long mark = getMark(row);
-            row = row == 0 ? addMarkRow(clientIdHigh, clientIdLow) : row;
+            row = row == 0 ? addMarkRow(call) : row;
             marks.putInt(row, NEWEST_CHANGE, (int) (sequenceNumber >>> NEWEST_CHANGE_SHIFT));
             if (mark < getNewestChange(row) - MAX_CALL_AGE) {
                 marks.putInt(row, HIGHEST_EVICTED_CALL_ID, NO_MARK);
@@ -141,8 +162,9 @@ public final class RetryCache {
         return (int) (sequenceNumber >>> CALL_ID_BITS);
     }
 
-    private int addMarkRow(long clientIdHigh, long clientIdLow) {
-        int row = markRing.addRow(outcomes.getInt(0, CAPACITY), clientIdHigh, clientIdLow, 0);
+    private int addMarkRow(CallIdentity call) {
+        int row = markRing.addRow(outcomes.getInt(0, CAPACITY), call.getClientIdHigh(), call.getClientIdLow(), 0);
+        markRing.setOrigin(row, 0, call.getConnectionId());
         marks.putInt(row, HIGHEST_EVICTED_CALL_ID, NO_MARK);
         marks.putInt(row, NEWEST_CHANGE, 0);
         return row;

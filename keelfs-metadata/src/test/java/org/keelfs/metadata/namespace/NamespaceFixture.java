@@ -51,6 +51,9 @@ abstract class NamespaceFixture {
     boolean recordsUndo;
     FeatureVersion featureVersion = FeatureVersion.createNewest();
 
+    /** Journal rounds finish when it completes. */
+    CompletableFuture<Void> journalRound = CompletableFuture.completedFuture(null);
+
     /** The user whom calls are sent as. */
     String user = SUPERUSER;
 
@@ -129,11 +132,13 @@ abstract class NamespaceFixture {
         return call(createContext(), request);
     }
 
-    /** Asserts that the call fails with {@code expectedKind}, and writes no record. */
+    /** Asserts that the call fails with {@code expectedKind}, and writes no record but its fence. */
     void assertRefused(ErrorKind expectedKind, ClientRequest<?> request) {
         int recordCount = records.size();
         assertFails(expectedKind, submit(request));
-        assertThat(records).hasSize(recordCount);
+        assertThat(records.subList(recordCount, records.size()))
+                .hasSizeLessThanOrEqualTo(1)
+                .allMatch(record -> record.getNamespace().hasFenceCall());
     }
 
     void assertFails(ErrorKind expectedKind, CompletableFuture<Object> answer) {
@@ -237,7 +242,11 @@ abstract class NamespaceFixture {
 
         @Override
         public void runWhenCommitted(Runnable action) {
-            action.run();
+            if (journalRound.isDone()) {
+                action.run();
+            } else {
+                var _ = journalRound.thenRun(action);
+            }
         }
 
         @Override

@@ -11,11 +11,19 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AclEntry;
+import org.keelfs.metadata.api.AppendResult;
+import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.CallOrigin;
+import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
 import org.keelfs.metadata.api.ClientRequest.AddBlock;
@@ -42,6 +50,7 @@ import org.keelfs.metadata.api.ClientRequest.SetXAttr;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.ClientRequest.UpdateBlockForPipeline;
 import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
+import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.ExtendedAttribute;
 import org.keelfs.metadata.api.FileStatus;
 
@@ -64,11 +73,15 @@ class RetriedCallsTest extends NamespaceFixture {
         CallContext context = createContext();
 
         assertFails(RETRIABLE, submit(context, change));
+        assertThat(image.getContents()).isEqualTo(before);
         assertFails(RETRIABLE, submit(createRetry(context), change));
 
         assertThat(getBlocks("/closed")).hasSize(2);
         call(new RenewLease(WRITER));
-        assertThat(image.getContents()).isEqualTo(before);
+
+        // The refused retry has fenced the first attempt.
+        before.keySet().removeIf(name -> name.startsWith("retry-outcomes"));
+        assertThat(image.getContents()).containsAllEntriesOf(before);
         cluster.safeMode = false;
         call(createRetry(createRetry(context)), change);
     }
@@ -116,6 +129,181 @@ class RetriedCallsTest extends NamespaceFixture {
         assertThat(exists("/f")).isTrue();
     }
 
+    /** The attempts are a hedged one and its router's repeat, and Go attempts through two routers. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 1", "2, 1", "-1, 0", "-1, 3"})
+    void duplicateGetsTheSameAnswerButHasNoLaterEffect(int retryCount, int repeatCount) {
+        Delete delete = new Delete("/f", false);
+        CallContext duplicate = createAttempt(retryCount, repeatCount, CallOrigin.UNKNOWN);
+        assertThat(call(createAttempt(retryCount, 0, CallOrigin.UNKNOWN), delete))
+                .isFalse();
+        writeFile("/f", 1);
+        failOver();
+
+        assertFails(RETRIABLE, submit(duplicate, delete));
+        assertThat(exists("/f")).isTrue();
+
+        call(delete);
+        assertThat(call(duplicate, delete)).isFalse();
+    }
+
+    @Test
+    void duplicateOfAnsweredRecoverLeaseDoesNotFenceALaterWriter() {
+        RecoverLease recovery = new RecoverLease("/f", "other");
+        writeFile("/f", 1);
+        CallContext context = createContext();
+        assertThat(call(context, recovery)).isTrue();
+        startFile("/f");
+
+        assertFails(RETRIABLE, submit(context, recovery));
+        call(new Fsync("/f", 0, WRITER, 10));
+
+        assertThat(call(recovery)).isFalse();
+        assertThat(cluster.recoveries).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void delayedAttemptDoesNotRunAfterSafeModeRefusedItsRetries(int delayedRetryCount) {
+        Delete delete = new Delete("/f", false);
+        CallOrigin origin = new CallOrigin(0, 0, 1);
+        writeFile("/f", 1);
+        int recordCount = records.size();
+        cluster.safeMode = true;
+        for (int retryCount = 0; retryCount < 100; retryCount++) {
+            if (retryCount != delayedRetryCount) {
+                assertFails(RETRIABLE, submit(createAttempt(retryCount, 0, origin), delete));
+            }
+        }
+        assertThat(records).hasSizeLessThanOrEqualTo(recordCount + 2);
+        cluster.safeMode = false;
+        failOver();
+
+        assertThat(simulation.awaitResult(submit(createAttempt(delayedRetryCount, 1, origin), delete)))
+                .isInstanceOf(ClientException.class);
+        assertThat(exists("/f")).isTrue();
+        assertThat(call(createAttempt(99, 1, origin), delete)).isTrue();
+    }
+
+    @Test
+    void delayedGoAttemptDoesNotRunAfterSafeModeRefusedItsRedirect() {
+        Delete delete = new Delete("/f", false);
+        writeFile("/f", 1);
+        cluster.safeMode = true;
+        assertFails(RETRIABLE, submit(createAttempt(-1, 0, new CallOrigin(7, 0, 1)), delete));
+        cluster.safeMode = false;
+
+        assertFails(RETRIABLE, submit(createAttempt(-1, 0, new CallOrigin(7, 11, 2)), delete));
+        assertThat(call(createAttempt(-1, 1, new CallOrigin(7, 0, 1)), delete)).isTrue();
+    }
+
+    @Test
+    void runsOneOfTheCopiesThatAHedgingClientSendsUnderDifferentCallIds() {
+        Rename rename = new Rename("/f", "/g");
+        FileStatus status = call(createRoutedContext(7, 1), createRequest("/f", true));
+        assertFails(RETRIABLE, submit(createRoutedContext(7, 2), createRequest("/f", true)));
+        assertThat(call(createRoutedContext(8, 2), rename)).isTrue();
+        CallContext copy = createRoutedContext(8, 1);
+        assertFails(RETRIABLE, submit(copy, rename));
+        assertThat(getStatus("/g").fileId()).isEqualTo(status.fileId());
+
+        // If it was a separate call, its retry runs, under the same call id or a new one.
+        call(new Rename("/g", "/f"));
+        assertThat(call(createRetry(copy).withOrigin(copy.origin()), rename)).isTrue();
+        call(createRoutedContext(7, 2), createRequest("/f", true));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "With Hadoop 3.3's hedging provider, a change runs twice if a failover separates its copies",
+            withExceptions = AssertionError.class)
+    void runsOneOfTheHedgedCopiesAcrossAFailover() {
+        Object first = simulation.awaitResult(submit(createRoutedContext(7, 1), createRequest("/f", true)));
+        failOver();
+        simulation.awaitResult(submit(createRoutedContext(7, 2), createRequest("/f", true)));
+
+        assertThat(getStatus("/f").fileId()).isEqualTo(((FileStatus) first).fileId());
+    }
+
+    @Test
+    void retriedAppendSucceedsAfterItsLeaseWasRecoveredButCannotWrite() {
+        Append append = new Append("/f", WRITER, false);
+        writeFile("/f", 10);
+        CallContext context = createContext();
+        AppendResult first = call(context, append);
+        call(new RecoverLease("/f", "other"));
+        failOver();
+
+        AppendResult second = call(createRetry(context), append);
+
+        assertThat(second.status()).isEqualTo(first.status());
+        assertThat(second.lastBlock().nodes()).isEqualTo(first.lastBlock().nodes());
+        assertRefused(
+                ErrorKind.LEASE_EXPIRED,
+                new UpdateBlockForPipeline(WRITER, second.lastBlock().block()));
+    }
+
+    @Test
+    void retriedAppendOfDeletedFileSaysThatItTookEffect() {
+        Append append = new Append("/f", WRITER, false);
+        writeFile("/f", 10);
+        CallContext context = createContext();
+        call(context, append);
+        call(new Delete("/f", false));
+
+        assertThat((Exception) simulation.awaitResult(submit(createRetry(context), append)))
+                .hasMessageStartingWith("The call took effect");
+    }
+
+    /** Release 0.1.0 compares the stored number with the retry count of a direct retry. */
+    @Test
+    void fenceHoldsTheRetryCountOfTheClient() {
+        call(createAttempt(2, 1, CallOrigin.UNKNOWN), new Delete("/f", false));
+
+        assertThat(records.getLast().getNamespace().getFenceCall().getRetryCount())
+                .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 0, 8, 0", "7, 11, 7, 12"})
+    void runsEachCallOnceIfTwoClientsHaveTheSameId(
+            int firstHash, int firstConnectionId, int secondHash, int secondConnectionId) {
+        CallOrigin first = new CallOrigin(firstHash, firstConnectionId, 1);
+        CallOrigin second = new CallOrigin(secondHash, secondConnectionId, 2);
+        FileStatus firstStatus = call(createAttempt(-1, 0, first), createRequest("/f", true));
+        FileStatus secondStatus = call(createAttempt(-1, 0, second), createRequest("/f", true));
+        assertThat(secondStatus.fileId()).isNotEqualTo(firstStatus.fileId());
+
+        failOver(StateImage.replay(records).copyThroughCheckpoint());
+
+        assertThat(call(createAttempt(-1, 1, first), createRequest("/f", true))).isEqualTo(firstStatus);
+        assertThat(call(createAttempt(-1, 1, second), createRequest("/f", true)))
+                .isEqualTo(secondStatus);
+    }
+
+    @Test
+    void evictedCallFailsOnlyItsOwnRetries() {
+        Mkdirs mkdirs = new Mkdirs("/d", 0755, true);
+        call(createAttempt(-1, 0, new CallOrigin(7, 11, 1)), mkdirs);
+        for (int index = 0; index < RETRY_CACHE_CAPACITY; index++) {
+            makeDirectory("/" + index, 0755);
+        }
+
+        assertFails(IO, submit(createAttempt(-1, 1, new CallOrigin(7, 11, 1)), mkdirs));
+        assertFails(IO, submit(createAttempt(-1, 0, new CallOrigin(7, 0, 2)), mkdirs));
+        assertThat(call(createAttempt(-1, 0, new CallOrigin(7, 12, 3)), mkdirs)).isTrue();
+    }
+
+    @Test
+    void failsCallOfSecondClientWithTheSameIdBeforeVersion3() {
+        featureVersion = new FeatureVersion();
+        featureVersion.raiseTo(FeatureVersion.V2);
+        call(createAttempt(-1, 0, new CallOrigin(7, 11, 1)), new Mkdirs("/a", 0755, true));
+
+        assertFails(IO, submit(createAttempt(-1, 0, new CallOrigin(8, 12, 2)), new Mkdirs("/b", 0755, true)));
+        assertThat(image.getContents()).containsEntry("retry-outcomes-origins", ByteString.EMPTY);
+    }
+
     @Test
     void failsRetryThatMayHaveBeenEvicted() {
         CallContext context = createContext();
@@ -133,6 +321,16 @@ class RetriedCallsTest extends NamespaceFixture {
         CallContext context = createContext();
         call(context, new Mkdirs("/d", 0755, true));
         assertFails(IO, submit(context, createRequest("/f", true)));
+    }
+
+    private CallContext createRoutedContext(int requestHash, int routerId) {
+        return createContext().withOrigin(new CallOrigin(requestHash, 0, routerId, routerId));
+    }
+
+    /** Returns a routed attempt of one call, whose client id is not that of the fixture. */
+    private CallContext createAttempt(int retryCount, int repeatCount, CallOrigin origin) {
+        return new CallContext(user, 3, 4, 1, AttemptNumbers.createRoutedNumber(retryCount, repeatCount), "host-1")
+                .withOrigin(origin);
     }
 
     /** Returns a change of {@code type} that can succeed. */

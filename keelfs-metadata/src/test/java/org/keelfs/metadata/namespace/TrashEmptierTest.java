@@ -3,10 +3,15 @@ package org.keelfs.metadata.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.metadata.api.ClientRequest.Mkdirs;
+import org.keelfs.metadata.api.ClientRequest.Rename;
+import org.keelfs.metadata.api.ClientRequest.Rename2;
+import org.keelfs.metadata.api.ClientRequest.SetTimes;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.FileStatus;
 
@@ -32,7 +37,11 @@ class TrashEmptierTest extends NamespaceFixture {
         assertThat(image.blocks().getBlockCount()).isEqualTo(103);
 
         cluster.safeMode = false;
-        simulation.runFor(Duration.ofMinutes(2));
+        simulation.runFor(Duration.ofSeconds(30));
+        assertThat(image.blocks().getBlockCount()).isEqualTo(103);
+
+        // The checkpoint was made after a minute, each failover can lose a pass of 10 s, and a later pass deletes it.
+        simulation.runFor(Duration.ofSeconds(110));
         assertThat(image.blocks().getBlockCount()).isEqualTo(3);
         assertThat(listDirectory("/user/u99/.Trash")).isEmpty();
     }
@@ -52,6 +61,62 @@ class TrashEmptierTest extends NamespaceFixture {
         assertThat(image.blocks().getBlockCount()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void doesNotAgeDuringAnOutage(boolean safeMode) {
+        writeFile("/user/alice/.Trash/Current/f", 1);
+        simulation.runFor(Duration.ofMinutes(2));
+
+        cluster.safeMode = safeMode;
+        journalRound = safeMode ? journalRound : new CompletableFuture<>();
+        simulation.runFor(Duration.ofMinutes(30));
+        cluster.safeMode = false;
+        journalRound.complete(null);
+
+        assertExpiresAfterTenToFourteenMinutes();
+    }
+
+    @Test
+    void doesNotTakeAnAccessTimeOfAClientForAnAge() {
+        writeFile("/user/alice/.Trash/200101000000/f", 1);
+        call(new SetTimes(
+                "/user/alice/.Trash/200101000000", -1, Duration.ofDays(3650).toMillis()));
+
+        assertExpiresAfterTenToFourteenMinutes();
+    }
+
+    @Test
+    void agesEveryCheckpointOfALargeTrash() {
+        for (int index = 0; index < 200; index++) {
+            makeDirectory("/user/alice/.Trash/200101000000-" + index, 0700);
+        }
+        writeFile("/user/alice/.Trash/200101000001/f", 1);
+
+        assertExpiresAfterTenToFourteenMinutes();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "/user/alice/.Trash/Current/d",
+                "/user/alice/.Trash/200101000000",
+                "/user/bob/.Trash",
+                "/user/new"
+            })
+    void refusesToMoveIntoATrashWhatTheUserMayNotDelete(String targetPath) {
+        for (String path :
+                List.of("/user", "/user/bob", "/user/alice/.Trash", "/user/alice/.Trash/Current", "/shared")) {
+            makeDirectory(path, 0777);
+        }
+        makeDirectory("/shared/d/.Trash/Current", 0755);
+        writeFile("/shared/d/.Trash/Current/f", 1);
+        user = "alice";
+
+        assertRefused(ErrorKind.ACCESS_DENIED, new Rename("/shared/d", targetPath));
+        assertRefused(ErrorKind.ACCESS_DENIED, new Rename2("/shared/d", targetPath, false, false));
+        assertThat(call(new Rename("/shared/d", "/user/bob/d"))).isTrue();
+    }
+
     @Test
     void letsAUserCreateOnlyItsOwnHomeAndOnlyForTheTrash() {
         user = "alice";
@@ -64,5 +129,12 @@ class TrashEmptierTest extends NamespaceFixture {
 
         assertThat(getStatus("/user")).returns(SUPERUSER, FileStatus::owner).returns(0755, FileStatus::permission);
         assertThat(getStatus("/user/alice")).returns("alice", FileStatus::owner).returns(0700, FileStatus::permission);
+    }
+
+    private void assertExpiresAfterTenToFourteenMinutes() {
+        simulation.runFor(Duration.ofMinutes(10));
+        assertThat(image.blocks().getBlockCount()).isEqualTo(1);
+        simulation.runFor(Duration.ofMinutes(4));
+        assertThat(image.blocks().getBlockCount()).isZero();
     }
 }

@@ -8,6 +8,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelfs.metadata.proto.CallIdentity;
 import org.keelfs.metadata.table.HeapTableMemory;
 
 class RetryCacheTest {
@@ -19,47 +21,48 @@ class RetryCacheTest {
     void tellsEvictedCallsFromCallsThatNeverRan() {
         cache.setCapacity(10);
         for (int callId = 0; callId < 100; callId++) {
-            cache.putOutcome(1, callId % 2, callId, new CallOutcome(1, callId, 0, 0));
+            cache.putOutcome(createIdentity(1, callId % 2, callId), new CallOutcome(1, callId, 0, 0));
         }
         for (int callId = 0; callId < 110; callId++) {
             boolean cached = callId >= 90 && callId < 100;
-            assertThat(cache.findOutcome(1, callId % 2, callId))
+            assertThat(cache.findOutcome(createIdentity(1, callId % 2, callId)))
                     .isEqualTo(cached ? new CallOutcome(1, callId, 0, 0) : null);
-            assertThat(cache.mayBeEvicted(1, callId % 2, callId)).isEqualTo(callId < 90);
+            assertThat(cache.mayBeEvicted(createIdentity(1, callId % 2, callId)))
+                    .isEqualTo(callId < 90);
         }
-        assertThat(cache.mayBeEvicted(7, 7, 0)).isFalse();
+        assertThat(cache.mayBeEvicted(createIdentity(7, 7, 0))).isFalse();
     }
 
     @Test
     void acceptsCallIdsThatWrapAround() {
         cache.setCapacity(1);
-        cache.putOutcome(1, 1, Integer.MAX_VALUE, OUTCOME);
-        cache.putOutcome(1, 1, 0, OUTCOME);
-        assertThat(cache.mayBeEvicted(1, 1, 1)).isFalse();
-        cache.putOutcome(1, 1, 1, OUTCOME);
-        assertThat(cache.mayBeEvicted(1, 1, 0)).isTrue();
-        assertThat(cache.mayBeEvicted(1, 1, Integer.MAX_VALUE)).isTrue();
+        cache.putOutcome(createIdentity(1, 1, Integer.MAX_VALUE), OUTCOME);
+        cache.putOutcome(createIdentity(1, 1, 0), OUTCOME);
+        assertThat(cache.mayBeEvicted(createIdentity(1, 1, 1))).isFalse();
+        cache.putOutcome(createIdentity(1, 1, 1), OUTCOME);
+        assertThat(cache.mayBeEvicted(createIdentity(1, 1, 0))).isTrue();
+        assertThat(cache.mayBeEvicted(createIdentity(1, 1, Integer.MAX_VALUE))).isTrue();
     }
 
     @Test
     void acceptsAChangeLongAfterTheLastEvictedOne() {
         cache.setCapacity(1);
-        cache.putOutcome(1, 1, 5, OUTCOME);
-        cache.putOutcome(2, 2, 0, OUTCOME);
+        cache.putOutcome(createIdentity(1, 1, 5), OUTCOME);
+        cache.putOutcome(createIdentity(2, 2, 0), OUTCOME);
 
-        assertThat(cache.mayBeEvicted(1, 1, 5)).isTrue();
-        assertThat(cache.mayBeEvicted(1, 1, (1 << 30) + 6)).isFalse();
+        assertThat(cache.mayBeEvicted(createIdentity(1, 1, 5))).isTrue();
+        assertThat(cache.mayBeEvicted(createIdentity(1, 1, (1 << 30) + 6))).isFalse();
     }
 
     @Test
     void doesNotAnswerANewCallWithTheOutcomeOfTheSameIdBeforeAWrap() {
         cache.setCapacity(10);
         for (int callId : new int[] {5, 1 << 30, Integer.MAX_VALUE}) {
-            cache.putOutcome(1, 1, callId, OUTCOME);
+            cache.putOutcome(createIdentity(1, 1, callId), OUTCOME);
         }
 
-        assertThat(cache.findOutcome(1, 1, 5)).isNull();
-        assertThat(cache.findOutcome(1, 1, Integer.MAX_VALUE)).isEqualTo(OUTCOME);
+        assertThat(cache.findOutcome(createIdentity(1, 1, 5))).isNull();
+        assertThat(cache.findOutcome(createIdentity(1, 1, Integer.MAX_VALUE))).isEqualTo(OUTCOME);
     }
 
     @ParameterizedTest
@@ -68,25 +71,64 @@ class RetryCacheTest {
         cache.setCapacity(capacity);
         SplittableRandom random = new SplittableRandom(capacity);
         List<Long> sequenceNumbers = new ArrayList<>(List.of(0L));
-        cache.putOutcome(1, 1, 0, new CallOutcome(1, 0, 0, 0));
+        cache.putOutcome(createIdentity(1, 1, 0), new CallOutcome(1, 0, 0, 0));
         for (int index = 0; index < 5_000; index++) {
             // Steps are multiples of 2^24, so call ids repeat.
             long newest = sequenceNumbers.getLast() + (random.nextLong(1, random.nextBoolean() ? 4 : 110) << 24);
-            assertThat(cache.findOutcome(1, 1, toCallId(newest))).isNull();
-            assertThat(cache.mayBeEvicted(1, 1, toCallId(newest))).isFalse();
-            cache.putOutcome(1, 1, toCallId(newest), new CallOutcome(1, newest, 0, 0));
+            assertThat(cache.findOutcome(createIdentity(1, 1, toCallId(newest))))
+                    .isNull();
+            assertThat(cache.mayBeEvicted(createIdentity(1, 1, toCallId(newest))))
+                    .isFalse();
+            cache.putOutcome(createIdentity(1, 1, toCallId(newest)), new CallOutcome(1, newest, 0, 0));
             sequenceNumbers.add(newest);
 
             for (long retried : sequenceNumbers.reversed()) {
                 if (retried < newest - RetryCache.MAX_CALL_AGE) {
                     break;
                 }
-                CallOutcome outcome = cache.findOutcome(1, 1, toCallId(retried));
-                assertThat(outcome == null ? cache.mayBeEvicted(1, 1, toCallId(retried)) : outcome.id() == retried)
+                CallOutcome outcome = cache.findOutcome(createIdentity(1, 1, toCallId(retried)));
+                assertThat(
+                                outcome == null
+                                        ? cache.mayBeEvicted(createIdentity(1, 1, toCallId(retried)))
+                                        : outcome.id() == retried)
                         .as("the retry of call %d after call %d does not run", retried, newest)
                         .isTrue();
             }
         }
+    }
+
+    @Test
+    void tellsVeryLateRetryFromAnotherRequestAfterAWrap() {
+        cache.setCapacity(10);
+        CallIdentity call =
+                createIdentity(1, 1, 5).toBuilder().setRequestHash(7).build();
+        cache.putOutcome(call, OUTCOME);
+        cache.putOutcome(createIdentity(1, 1, 1 << 30), OUTCOME);
+
+        assertThat(cache.hasOutcomeBeforeWrap(call)).isTrue();
+        assertThat(cache.hasOutcomeBeforeWrap(call.toBuilder().setRequestHash(8).build()))
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A retry runs again once its outcome and its client's mark have both been evicted",
+            withExceptions = AssertionError.class)
+    void recognizesRetryAfterItsClientsMarkWasEvicted() {
+        cache.setCapacity(10);
+        for (int clientId = 0; clientId <= 20; clientId++) {
+            cache.putOutcome(createIdentity(1, clientId, 0), OUTCOME);
+        }
+
+        assertThat(cache.mayBeEvicted(createIdentity(1, 0, 0))).isTrue();
+    }
+
+    private static CallIdentity createIdentity(long clientIdHigh, long clientIdLow, int callId) {
+        return CallIdentity.newBuilder()
+                .setClientIdHigh(clientIdHigh)
+                .setClientIdLow(clientIdLow)
+                .setCallId(callId)
+                .build();
     }
 
     private static int toCallId(long sequenceNumber) {

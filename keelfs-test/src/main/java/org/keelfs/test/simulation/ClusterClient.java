@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.CallOrigin;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ErrorKind;
@@ -44,7 +45,15 @@ final class ClusterClient {
     }
 
     <R> CompletableFuture<R> call(ClientRequest<R> request) {
-        int callId = nextCallId++;
+        return call(request, allocateCallId(), 0);
+    }
+
+    int allocateCallId() {
+        return nextCallId++;
+    }
+
+    /** A {@code requestHash} other than 0 needs feature version 3. */
+    <R> CompletableFuture<R> call(ClientRequest<R> request, int callId, int requestHash) {
         if (random.nextInt(8) == 0) {
             // Like a new client, which may reach a deposed server first.
             serverIndex = random.nextInt(cluster.serverMachines.size());
@@ -52,8 +61,9 @@ final class ClusterClient {
         CallIdentity identity = CallIdentity.newBuilder()
                 .setClientIdLow(clientId)
                 .setCallId(callId)
+                .setRequestHash(requestHash)
                 .build();
-        return sendAttempt(request, callId, 0).whenComplete((result, failure) -> {
+        return sendUntilAnswered(request, callId, requestHash, 0).whenComplete((result, failure) -> {
             LOG.debug(
                     "Client {}: {} -> {}",
                     clientId,
@@ -89,9 +99,11 @@ final class ClusterClient {
         return cluster.simulation.getNode(location.name());
     }
 
-    private <R> CompletableFuture<R> sendAttempt(ClientRequest<R> request, int callId, int retryCount) {
+    /** Sends one attempt, and moves to the next server if it fails with STANDBY. */
+    <R> CompletableFuture<R> sendAttempt(ClientRequest<R> request, int callId, int requestHash, int retryCount) {
         SimulatedNode machine = cluster.serverMachines.get(serverIndex);
-        CallContext context = new CallContext(SimulatedCluster.SUPERUSER, 0, clientId, callId, retryCount, "clients");
+        CallContext context = new CallContext(SimulatedCluster.SUPERUSER, 0, clientId, callId, retryCount, "clients")
+                .withOrigin(new CallOrigin(requestHash, 0, 0));
         CompletableFuture<R> attempt = cluster.remoteCalls.call(
                 machine,
                 timeout,
@@ -101,12 +113,20 @@ final class ClusterClient {
         return Futures.catchRefusal(attempt, refusal -> {
             if (refusal.getKind() == ErrorKind.STANDBY) {
                 serverIndex = (serverIndex + 1) % cluster.serverMachines.size();
-            } else if (refusal.getKind() != ErrorKind.RETRIABLE) {
+            }
+            return CompletableFuture.failedFuture(refusal);
+        });
+    }
+
+    private <R> CompletableFuture<R> sendUntilAnswered(
+            ClientRequest<R> request, int callId, int requestHash, int retryCount) {
+        return Futures.catchRefusal(sendAttempt(request, callId, requestHash, retryCount), refusal -> {
+            if (refusal.getKind() != ErrorKind.STANDBY && refusal.getKind() != ErrorKind.RETRIABLE) {
                 return CompletableFuture.failedFuture(refusal);
             }
             return cluster.remoteCalls
                     .sleep(Duration.ofMillis(random.nextInt(1 + 50 * Math.min(retryCount, 10))))
-                    .thenCompose(_ -> sendAttempt(request, callId, retryCount + 1));
+                    .thenCompose(_ -> sendUntilAnswered(request, callId, requestHash, retryCount + 1));
         });
     }
 

@@ -89,8 +89,23 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "A retry runs again",
                     "metadata.namespace.service.NamespaceService",
-                    "edits.findEarlierOutcome(call);",
+                    "attempts.findEarlierOutcome(call);",
                     "null;"),
+            new PlantedBug(
+                    "A call passes for the retry of another request",
+                    "metadata.retry.RetryCache",
+                    "mayBeEqual(outcomeRing.getRequestHash(row), call.getRequestHash())",
+                    "true"),
+            new PlantedBug(
+                    "A call is not fenced after its first attempt",
+                    "metadata.namespace.call.CallAttempts",
+                    "appendFence(call, getRetryCount(call));",
+                    "if (getRetryCount(call) != 0) { appendFence(call, getRetryCount(call)); }"),
+            new PlantedBug(
+                    "A call is not fenced after a refusal",
+                    "metadata.namespace.call.CallAttempts",
+                    "appendFence(call, retryCount - 1);",
+                    ""),
             new PlantedBug(
                     "Safe mode allows changes",
                     "metadata.namespace.service.NamespaceService",
@@ -140,7 +155,7 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "The trash ages by the wall clock",
                     "metadata.namespace.change.TrashEmptier",
-                    "startWallMillis + (clock.nowNanos() - startNanos) / 1_000_000",
+                    "startWallMillis + servingNanos / 1_000_000",
                     "clock.wallTimeMillis()"),
             new PlantedBug(
                     "Repair ignores the roster",

@@ -23,7 +23,11 @@ final class RecordFormatChecker {
     }
 
     private static boolean hasVersion3Field(EditRecord record) {
-        return record.getFeatureVersion() >= FeatureVersion.V3;
+        return record.getFeatureVersion() >= FeatureVersion.V3
+                || record.getNamespace().getSetAttributes().getAccessTime() < 0
+                || record.getNamespace().getAppend().hasFileLength()
+                || record.getCall().getRequestHash() != 0
+                || record.getCall().getConnectionId() != 0;
     }
 
     private static boolean hasVersion2Field(EditRecord record) {

@@ -88,7 +88,12 @@ final class Workload {
         for (int index = 0; index < CLIENT_COUNT; index++) {
             runClient(createClient(), this::runOperation);
         }
-        runClient(createClient(), sharing::runOperation);
+        DuplicateWorkload duplicates = new DuplicateWorkload(cluster, reference, random);
+        // They share a client, because the smallest retry cache has eviction marks for only four.
+        runClient(
+                createClient(),
+                client -> Futures.awaitSuccess(duplicates.runOperation(client))
+                        .thenCompose(_ -> sharing.runOperation(client)));
     }
 
     SharingWorkload getSharingWorkload() {

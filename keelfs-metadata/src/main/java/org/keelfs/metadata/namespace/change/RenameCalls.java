@@ -71,7 +71,7 @@ public final class RenameCalls {
         if (target.getParent() == 0 || tree.isWithin(target.deepestInode(), inode)) {
             return false;
         }
-        if (!subtreeChecks.checkSubtree(call, SubtreeCheck.Purpose.MOVE, inode, getMaxHeight(inode, target))) {
+        if (!subtreeChecks.checkSubtree(call, getPurpose(inode, target), inode, getMaxHeight(inode, target))) {
             return null;
         }
         moveInode(call, inode, target);
@@ -86,7 +86,8 @@ public final class RenameCalls {
         ResolvedPath source = resolver.resolvePath(user, request.sourcePath());
         ResolvedPath target = resolver.resolveNewPath(user, request.targetPath());
         permissions.checkRemovable(user, source);
-        SubtreeCheck.Purpose purpose = request.toTrash() ? SubtreeCheck.Purpose.DELETE : SubtreeCheck.Purpose.MOVE;
+        SubtreeCheck.Purpose purpose =
+                request.toTrash() ? SubtreeCheck.Purpose.DELETE : getPurpose(source.getInode(), target);
         if (!subtreeChecks.checkSubtree(call, purpose, source.getInode(), getMaxHeight(source.getInode(), target))) {
             return null;
         }
@@ -125,6 +126,19 @@ public final class RenameCalls {
         }
         // HDFS omits this check, which lets any user destroy another's file in a sticky directory.
         permissions.checkStickyBit(user, target.getParent(), replacedInode);
+    }
+
+    /** The server deletes what is in a trash, so a move into one needs the permissions of a delete. */
+    private SubtreeCheck.Purpose getPurpose(int inode, ResolvedPath target) {
+        boolean entersTrash = inode != 0
+                && target.getParent() != 0
+                && inodes.isDirectory(inode)
+                && TrashEmptier.entersTrash(
+                        tree,
+                        inode,
+                        tree.getPath(target.getParent()) + "/"
+                                + getLastName(target).toStringUtf8());
+        return entersTrash ? SubtreeCheck.Purpose.DELETE : SubtreeCheck.Purpose.MOVE;
     }
 
     /** Returns the most levels that may be below {@code inode} for it to move to {@code target}. */

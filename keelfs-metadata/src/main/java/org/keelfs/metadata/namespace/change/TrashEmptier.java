@@ -31,9 +31,10 @@ import org.slf4j.LoggerFactory;
  * Expires the trash of Hadoop's shell, in HDFS's layout. At each interval, every {@code /user/NAME/.Trash/Current} is
  * renamed to a checkpoint that is named after the time, and checkpoints older than the retention are deleted.
  *
- * <p>A wall clock can be wrong by days, so age is measured with the monotonic clock only. Each pass adds the time since
- * the previous one to a checkpoint's access time, which directories do not otherwise use. A new active server continues
- * from those values, so a failover or an outage can only delay an expiry.
+ * <p>A wall clock can be wrong by days, so age is measured with the monotonic clock, and only while the server accepts
+ * changes. Each pass adds that time since the previous one to a checkpoint's access time, which directories do not otherwise
+ * use. From feature version 3 on the age is stored negated, because no client can set a negative time. A new active server
+ * continues from those values, so a failover or an outage can only delay an expiry.
  */
 public final class TrashEmptier {
     static final String HOME_PARENT_NAME = "user";
@@ -47,6 +48,9 @@ public final class TrashEmptier {
             DateTimeFormatter.ofPattern("yyMMddHHmmss", Locale.ROOT).withZone(ZoneId.systemDefault());
 
     private static final Pattern CHECKPOINT_NAME = Pattern.compile("([0-9]{12})(-[0-9]+)?");
+    private static final Pattern HOME_PATH = Pattern.compile("/" + HOME_PARENT_NAME + "/[^/]+");
+    private static final Pattern TRASH_PATH =
+            Pattern.compile(HOME_PATH + "/" + Pattern.quote(TRASH_NAME) + "(/.*)?", Pattern.DOTALL);
     private static final int CHECKPOINTS_PER_RETENTION = 12;
 
     /** A failover loses the time since the last pass, so passes are more frequent than checkpoints. */
@@ -54,8 +58,11 @@ public final class TrashEmptier {
 
     private static final int MAX_HOMES_PER_SLICE = 64;
 
-    /** Checkpoints sort oldest first, so the others are reached in later passes. */
-    private static final int MAX_ENTRIES_PER_TRASH = 64;
+    private static final int ENTRIES_PER_PAGE = 64;
+    private static final byte[] BEFORE_FIRST_CHECKPOINT = {'0'};
+
+    /** Slices run every second. A longer interval is an outage: safe mode, a pause, or a lost journal majority. */
+    private static final Duration MAX_SLICE_INTERVAL = Duration.ofMillis(1500);
 
     private static final int MAX_DELETES_PER_SLICE = 16;
 
@@ -74,6 +81,9 @@ public final class TrashEmptier {
     private final long passIntervalMillis;
     private final long startWallMillis;
     private final long startNanos;
+    private long lastSliceNanos;
+    private long servingNanos;
+    private boolean awaitingJournalRound;
     private long passStartMillis;
     private long lastSliceMillis;
     private boolean createsCheckpoints;
@@ -87,6 +97,9 @@ public final class TrashEmptier {
     /** The name of the last home directory that the running pass has visited, or null between passes. */
     private byte @Nullable [] lastHomeName;
 
+    /** The name after which the pass continues in the trash of the next home directory. */
+    private byte[] lastEntryName = BEFORE_FIRST_CHECKPOINT;
+
     public TrashEmptier(CallSupport support, Clock clock) {
         this.tree = support.state().getTree();
         this.inodes = tree.getInodes();
@@ -98,19 +111,31 @@ public final class TrashEmptier {
         passIntervalMillis = Math.max(1000, checkpointIntervalMillis / PASSES_PER_CHECKPOINT);
         startWallMillis = clock.wallTimeMillis();
         startNanos = clock.nowNanos();
+        lastSliceNanos = startNanos;
         passStartMillis = startWallMillis;
         lastSliceMillis = startWallMillis;
     }
 
-    /** Does a bounded amount of work. Nothing expires while the cluster can roll back to a release without expiry. */
+    /** Returns whether moving {@code directory} to {@code targetPath} newly exposes something in it to the expiry. */
+    static boolean entersTrash(DirectoryTree tree, int directory, String targetPath) {
+        return HOME_PATH.matcher(targetPath).matches()
+                ? tree.findChild(directory, TRASH_NAME.getBytes(UTF_8), 0, TRASH_NAME.length()) != 0
+                : TRASH_PATH.matcher(targetPath).matches()
+                        && !TRASH_PATH.matcher(tree.getPath(directory)).matches();
+    }
+
+    /**
+     * Does a bounded amount of work. Call it every second outside safe mode. Nothing expires while the cluster can roll back
+     * to a release without expiry.
+     */
     public void runSlice() {
-        if (retentionMillis == 0 || !edits.isVersion2()) {
+        if (retentionMillis == 0 || !edits.isVersion2() || awaitingJournalRound) {
             return;
         }
-
-        long steadyMillis = startWallMillis + (clock.nowNanos() - startNanos) / 1_000_000;
-        long checkpointMillis = Math.max(steadyMillis, clock.wallTimeMillis());
-
+        advanceServingTime();
+        long steadyMillis = startWallMillis + servingNanos / 1_000_000;
+        long checkpointMillis =
+                Math.max(startWallMillis + (clock.nowNanos() - startNanos) / 1_000_000, clock.wallTimeMillis());
         byte[] startAfter = lastHomeName;
         if (startAfter == null) {
             if (steadyMillis / passIntervalMillis == passStartMillis / passIntervalMillis) {
@@ -127,28 +152,46 @@ public final class TrashEmptier {
         lastHomeName = null;
         int deleteCount = 0;
         for (int index = 0; index < homes.size() && deleteCount < MAX_DELETES_PER_SLICE; index++) {
-            lastHomeName = inodes.getName(homes.getInt(index));
+            lastHomeName = index == 0 ? startAfter : lastHomeName;
             int trash = findDirectory(homes.getInt(index), TRASH_NAME);
             if (trash != 0) {
-                deleteCount += expireCheckpoints(trash);
+                IntList entries = tree.listChildren(trash, lastEntryName, ENTRIES_PER_PAGE);
+                if (entries.size() == ENTRIES_PER_PAGE) {
+                    lastEntryName = inodes.getName(entries.getInt(ENTRIES_PER_PAGE - 1));
+                    expireCheckpoints(entries);
+                    break;
+                }
+                deleteCount += expireCheckpoints(entries);
                 if (createsCheckpoints) {
                     createCheckpoint(trash, checkpointMillis);
                 }
             }
+            lastHomeName = inodes.getName(homes.getInt(index));
+            lastEntryName = BEFORE_FIRST_CHECKPOINT;
         }
         lastSliceMillis = steadyMillis;
     }
 
-    /** Advances the age of each checkpoint, deletes those above the retention, and returns their number. */
-    private int expireCheckpoints(int trash) {
-        IntList checkpoints = tree.listChildren(trash, new byte[] {'0'}, MAX_ENTRIES_PER_TRASH);
-        checkpoints.removeIf(entry -> !isCheckpoint(entry));
+    /** Counts the time since the previous slice, and starts the journal round without which no further slice runs. */
+    private void advanceServingTime() {
+        long intervalNanos = clock.nowNanos() - lastSliceNanos;
+        lastSliceNanos += intervalNanos;
+        if (intervalNanos <= MAX_SLICE_INTERVAL.toNanos()) {
+            servingNanos += intervalNanos;
+        }
+        awaitingJournalRound = true;
+        edits.runWhenCommitted(() -> awaitingJournalRound = false);
+    }
+
+    /** Advances the age of each checkpoint among {@code entries}, deletes those above the retention, and returns their number. */
+    private int expireCheckpoints(IntList entries) {
+        entries.removeIf(entry -> !isCheckpoint(entry));
         int deleteCount = 0;
-        for (int checkpoint : checkpoints) {
-            long oldAgeMillis = inodes.getAccessTime(checkpoint);
+        for (int checkpoint : entries) {
+            long oldAgeMillis = getAgeSign() * inodes.getAccessTime(checkpoint);
             long ageMillis =
                     oldAgeMillis + (oldAgeMillis == INITIAL_AGE_MILLIS ? firstAgeIncrementMillis : ageIncrementMillis);
-            if (oldAgeMillis == 0 || oldAgeMillis > MAX_AGE_MILLIS) {
+            if (oldAgeMillis <= 0 || oldAgeMillis > MAX_AGE_MILLIS) {
                 setAge(checkpoint, INITIAL_AGE_MILLIS);
             } else if (ageMillis - INITIAL_AGE_MILLIS <= retentionMillis) {
                 setAge(checkpoint, ageMillis);
@@ -167,7 +210,11 @@ public final class TrashEmptier {
     private void setAge(int checkpoint, long ageMillis) {
         edits.appendServerEdit(NamespaceEdit.newBuilder()
                 .setSetAttributes(
-                        SetAttributesEdit.newBuilder().setInode(checkpoint).setAccessTime(ageMillis)));
+                        SetAttributesEdit.newBuilder().setInode(checkpoint).setAccessTime(getAgeSign() * ageMillis)));
+    }
+
+    private int getAgeSign() {
+        return edits.isVersion3() ? -1 : 1;
     }
 
     private void createCheckpoint(int trash, long timeMillis) {

@@ -217,7 +217,8 @@ public final class QueryCalls {
                 directory ? 0 : inodes.getReplication(inode),
                 directory ? 0 : inodes.getBlockSize(inode),
                 inodes.getModificationTime(inode),
-                inodes.getAccessTime(inode),
+                // A trash checkpoint stores its negated age there.
+                Math.max(0, inodes.getAccessTime(inode)),
                 inodes.getPermission(inode),
                 inodes.hasAcl(inode),
                 ownership.owner(),

@@ -9,7 +9,6 @@ import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.version.FeatureVersion;
-import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
@@ -65,8 +64,10 @@ import org.keelfs.metadata.namespace.access.Permissions;
 import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.access.UserDirectory;
 import org.keelfs.metadata.namespace.call.Call;
+import org.keelfs.metadata.namespace.call.CallAttempts;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.call.FencedAttemptException;
 import org.keelfs.metadata.namespace.call.SubtreeChecks;
 import org.keelfs.metadata.namespace.change.AttributeCalls;
 import org.keelfs.metadata.namespace.change.ConcatCalls;
@@ -109,6 +110,7 @@ public final class NamespaceService implements AutoCloseable {
     private final EventLoop loop;
     private final UserDirectory users;
     private final EditWriter edits;
+    private final CallAttempts attempts;
     private final ReportProgress reports;
     private final BlockLocator locator;
     private final LeaseManager leaseManager;
@@ -144,6 +146,7 @@ public final class NamespaceService implements AutoCloseable {
         this.loop = loop;
         users = new UserDirectory(configuration);
         edits = new EditWriter(state, editLog, loop);
+        attempts = new CallAttempts(state.getRetryCache(), edits);
         reports = new ReportProgress(cluster, clock);
         locator = new BlockLocator(state, cluster, tokens, reports);
         Permissions permissions = new Permissions(state);
@@ -230,9 +233,7 @@ public final class NamespaceService implements AutoCloseable {
                 case Change<?> change -> runChange(call, change);
             }
         } catch (ClientException error) {
-            if (error.getKind() != ErrorKind.RETRIABLE) {
-                fenceEarlierAttempts(call);
-            }
+            fenceOtherAttempts(call, error.getKind() == ErrorKind.RETRIABLE);
             call.fail(error);
         }
     }
@@ -259,15 +260,35 @@ public final class NamespaceService implements AutoCloseable {
     }
 
     private void runChange(Call call, Change<?> change) throws ClientException {
-        CallOutcome outcome = edits.findEarlierOutcome(call);
+        CallOutcome outcome = attempts.findEarlierOutcome(call);
         if (outcome != null) {
-            repeatReply(call, change, outcome);
+            try {
+                repeatReply(call, change, outcome);
+            } catch (ClientException error) {
+                throw error.getKind() != ErrorKind.LEASE_EXPIRED && error.getKind() != ErrorKind.FILE_NOT_FOUND
+                        ? error
+                        : new ClientException(
+                                error.getKind(),
+                                "The call took effect, but its result no longer holds: " + error.getMessage());
+            }
             return;
         }
         String safeModeReason = cluster.findSafeModeReason();
         if (safeModeReason != null) {
             throw new ClientException(ErrorKind.RETRIABLE, "The metadata server is in safe mode: " + safeModeReason);
         }
+        attempts.fenceHedgedCopy(call);
+        edits.setReadOnly(attempts.isFenced(call));
+        try {
+            runHandler(call, change);
+        } catch (FencedAttemptException _) {
+            throw CallAttempts.createFencedError(call);
+        } finally {
+            edits.setReadOnly(false);
+        }
+    }
+
+    private void runHandler(Call call, Change<?> change) throws ClientException {
         switch (change) {
             case Create request -> sendResult(call, request, openFiles.create(call, request));
             case AddBlock request -> sendResult(call, request, pipelines.addBlock(call, request));
@@ -335,14 +356,19 @@ public final class NamespaceService implements AutoCloseable {
     /** Answers {@code call}, unless {@code result} is null because its handler holds it. */
     private <R> void sendResult(Call call, ClientRequest<R> request, @Nullable R result) {
         if (result != null) {
-            fenceEarlierAttempts(call);
+            fenceOtherAttempts(call, false);
             call.succeed(request, result);
         }
     }
 
-    private void fenceEarlierAttempts(Call call) {
-        if (AttemptNumbers.mayHaveDuplicate(call.getContext().retryCount()) && call.getRequest() instanceof Change) {
-            edits.fenceEarlierAttempts(call);
+    private void fenceOtherAttempts(Call call, boolean retryable) {
+        if (call.getRequest() instanceof Change) {
+            edits.setReadOnly(false);
+            if (retryable) {
+                attempts.fenceRefusal(call);
+            } else {
+                attempts.fenceAnswer(call);
+            }
         }
     }
 

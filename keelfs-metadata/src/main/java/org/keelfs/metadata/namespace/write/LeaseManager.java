@@ -185,15 +185,16 @@ public final class LeaseManager {
     private boolean recoverFile(Lease lease, Function<NamespaceEdit.Builder, CallOutcome> editAppender) {
         int file = lease.getInode();
         long blockId = blocks.findOpenBlock(file);
-        if (blockId != 0 && !recoveringBlockIds.add(blockId)) {
+        if (blockId != 0 && recoveringBlockIds.contains(blockId)) {
             return false;
         }
-        LOG.info("Recovering the lease of {} on file {}", escape(lease.getClientName()), escape(tree.getPath(file)));
+
         NamespaceEdit.Builder edit = blockId == 0
                 ? NamespaceEdit.newBuilder().setClose(CloseEdit.newBuilder().setInode(file))
                 : NamespaceEdit.newBuilder()
                         .setBeginRecovery(BeginRecoveryEdit.newBuilder().setInode(file));
         long generation = editAppender.apply(edit).value();
+        LOG.info("Recovering the lease of {} on file {}", escape(lease.getClientName()), escape(tree.getPath(file)));
         if (blockId != 0) {
             RecoveryRequest request = new RecoveryRequest(
                     blockId,
@@ -203,6 +204,7 @@ public final class LeaseManager {
                     blocks.getLength(blockId),
                     blocks.getMembers(blockId),
                     lease.getMinReplicaCount());
+            recoveringBlockIds.add(blockId);
             attemptedBlockIds.add(blockId);
             cluster.recoverBlock(request, outcome -> finishRecovery(request, outcome));
         }

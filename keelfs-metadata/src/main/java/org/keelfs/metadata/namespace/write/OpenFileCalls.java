@@ -4,9 +4,11 @@ import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.List;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.BlockTokenSource;
+import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.Create;
@@ -14,6 +16,7 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.namespace.AppendedFile;
 import org.keelfs.metadata.namespace.CreatedFile;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.Limits;
@@ -28,6 +31,7 @@ import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.change.NewPaths;
 import org.keelfs.metadata.namespace.location.BlockLocator;
+import org.keelfs.metadata.namespace.location.StorageCluster;
 import org.keelfs.metadata.namespace.proto.AppendEdit;
 import org.keelfs.metadata.namespace.proto.CreateEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
@@ -42,6 +46,7 @@ public final class OpenFileCalls {
     private final FileBlocks blocks;
     private final PathResolver resolver;
     private final Permissions permissions;
+    private final StorageCluster cluster;
     private final BlockLocator locator;
     private final NewPaths newPaths;
     private final LeaseManager leaseManager;
@@ -53,6 +58,7 @@ public final class OpenFileCalls {
         this.blocks = state.getFileBlocks();
         this.resolver = support.resolver();
         this.permissions = support.permissions();
+        this.cluster = support.cluster();
         this.locator = support.locator();
         this.newPaths = new NewPaths(support);
         this.leaseManager = leaseManager;
@@ -122,6 +128,9 @@ public final class OpenFileCalls {
                 .setLeaseUser(leaseUser)
                 .setClientName(request.clientName())
                 .setClientHost(call.getContext().clientHost());
+        if (edits.isVersion3()) {
+            edit.setFileLength(inodes.getLength(file));
+        }
         long lastBlockId = blocks.getLastBlock(file);
         if (lastBlockId != 0 && !request.newBlock() && blocks.getLength(lastBlockId) < inodes.getBlockSize(file)) {
             state.getQuotas()
@@ -134,9 +143,12 @@ public final class OpenFileCalls {
                 request, edits.appendCallEdit(call, NamespaceEdit.newBuilder().setAppend(edit)));
     }
 
-    /** Describes the reopened file, which cannot have changed while its writer has not had this reply. */
+    /** Describes the reopened file. While its writer has not had this reply, only the end of its lease changes the file. */
     public AppendResult createReply(Append request, CallOutcome outcome) throws ClientException {
         int file = state.getTree().findLinkedInode(outcome.id());
+        if (file != 0 && outcome.detail() != 0 && hasLostLease(file, request, outcome)) {
+            return createFencedReply(file, outcome);
+        }
         Lease lease = leaseManager.requireLease(file, request.clientName());
         leaseManager.renewLeases(request.clientName());
         long blockId = blocks.getLastBlock(file);
@@ -148,6 +160,34 @@ public final class OpenFileCalls {
             lastBlock = new LocatedBlock(blocks.getVersion(blockId), -1, List.of(), BlockTokenSource.NONE);
         }
         return new AppendResult(lastBlock, QueryCalls.createStatus(state, file, ByteString.EMPTY, null));
+    }
+
+    private boolean hasLostLease(int file, Append request, CallOutcome outcome) {
+        Lease lease = state.getLeases().findLease(file);
+        return lease == null
+                || lease.getRecovering()
+                || !lease.getClientName().equals(request.clientName())
+                || AppendedFile.encodeDetail(blocks, file) != outcome.detail();
+    }
+
+    /** Returns a stream at the original length whose first write fails, because its block has stamp 0 and no token. */
+    private AppendResult createFencedReply(int file, CallOutcome outcome) throws ClientException {
+        LocatedBlock lastBlock = null;
+        if (outcome.detail() != AppendedFile.NO_REOPENED_BLOCK) {
+            long blockId = blocks.getLastBlock(file);
+            if (blockId == 0) {
+                throw new ClientException(ErrorKind.LEASE_EXPIRED, "The reopened block no longer exists");
+            }
+            int[] nodes = blocks.isOpen(blockId) ? blocks.getMembers(blockId) : cluster.getCurrentNodes(blockId);
+            lastBlock = new LocatedBlock(
+                    new BlockVersion(blockId, 0, blocks.getLength(blockId)),
+                    blocks.getLastBlockOffset(file),
+                    Arrays.stream(nodes).mapToObj(cluster::getLocation).toList(),
+                    BlockTokenSource.NONE);
+        }
+        return new AppendResult(
+                lastBlock,
+                QueryCalls.createStatus(state, file, ByteString.EMPTY, null).withLength(outcome.value()));
     }
 
     private void checkCreateFlags(User user, Create request, ResolvedPath path) throws ClientException {

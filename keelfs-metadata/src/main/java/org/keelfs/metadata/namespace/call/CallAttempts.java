@@ -1,0 +1,167 @@
+package org.keelfs.metadata.namespace.call;
+
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.AttemptNumbers;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.namespace.proto.FenceCallEdit;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.proto.CallIdentity;
+import org.keelfs.metadata.retry.CallOutcome;
+import org.keelfs.metadata.retry.RetryCache;
+
+/**
+ * Lets one attempt of a change take effect at most (I4), and none after the client has had its answer.
+ *
+ * <p>Any attempt can have a delayed duplicate, because a hedging client sends even its first one to every router. So an
+ * answer without an edit is journaled as a <em>fence</em>, which holds the client's retry count. Only a higher count proves
+ * that the client has not accepted that answer. Other attempts are still evaluated, because a router repeats a call whose
+ * answer it has lost, but they may append no edit. For a client that sends no count, the fence of an answer holds -1 and
+ * covers every attempt, and that of a refusal holds 0 and covers each router's first attempt.
+ */
+public final class CallAttempts {
+    private static final int MAX_REFUSAL_COUNT = 1 << 15;
+
+    /** The last attempt of a call that got a retryable error. All earlier ones are fenced or have ended. */
+    private record Refusal(long sessionId, int retryCount) {
+        /** A router drops an attempt when the next one arrives on the same connection. */
+        boolean isSupersededBy(Refusal next) {
+            return sessionId != 0 && sessionId == next.sessionId && next.retryCount <= retryCount + 1;
+        }
+    }
+
+    private final RetryCache cache;
+    private final EditWriter edits;
+    private final HedgedCopies hedgedCopies = new HedgedCopies();
+    private final SequencedMap<CallIdentity, Refusal> refusals = new LinkedHashMap<>();
+
+    public CallAttempts(RetryCache cache, EditWriter edits) {
+        this.cache = cache;
+        this.edits = edits;
+    }
+
+    /** Returns the outcome of an earlier attempt that took effect, or null if the call may be evaluated. */
+    public @Nullable CallOutcome findEarlierOutcome(Call call) throws ClientException {
+        CallContext context = call.getContext();
+        CallIdentity identity = edits.createIdentity(context);
+        CallOutcome outcome = cache.findOutcome(identity);
+        boolean sentBefore = AttemptNumbers.mayHaveDuplicate(context.retryCount());
+        if (outcome == null) {
+            if (cache.mayBeEvicted(identity) || (sentBefore && cache.hasOutcomeBeforeWrap(identity))) {
+                throw new ClientException(
+                        ErrorKind.IO,
+                        "Call " + context.callId() + " is older than the retry cache, and may have taken effect");
+            }
+            return null;
+        }
+        if (isFence(outcome)) {
+            if (context.retryCount() >= 0 && getRetryCount(call) < getFencedRetryCount(outcome)) {
+                throw new ClientException(
+                        ErrorKind.IO,
+                        "Attempt " + outcome.detail() + " of call " + context.callId() + " is answered already");
+            }
+            return null;
+        }
+        if (!sentBefore && context.origin().connectionId() != 0) {
+            // The outcome is another client's, from before feature version 3, or the router has superseded this
+            // attempt.
+            throw new ClientException(
+                    ErrorKind.IO,
+                    "Another client with the same client id has used call id " + context.callId()
+                            + ". Nothing has changed: repeat the call with a new client");
+        }
+        return outcome;
+    }
+
+    /** Fences a presumed {@link HedgedCopies copy}, and refuses it if its answer could contradict the original's. */
+    public void fenceHedgedCopy(Call call) throws ClientException {
+        CallContext context = call.getContext();
+        int originalCallId = hedgedCopies.findOriginalCallId(context);
+        if (originalCallId == context.callId()) {
+            return;
+        }
+        fenceAnswer(call);
+        CallOutcome original = cache.findOutcome(edits.createIdentity(context).toBuilder()
+                .setCallId(originalCallId)
+                .build());
+        if (original != null && !isFence(original) && !(call.getRequest() instanceof ClientRequest.Mkdirs)) {
+            throw createFencedError(call);
+        }
+    }
+
+    /** Returns the error for a fenced attempt that would have had an effect. */
+    public static ClientException createFencedError(Call call) {
+        return new ClientException(
+                ErrorKind.RETRIABLE,
+                AttemptNumbers.FENCED_MESSAGE_PREFIX + "call "
+                        + call.getContext().callId() + " or a duplicate of it is answered already");
+    }
+
+    /** Returns whether the client may have had an answer to {@code call} that rules out any effect. */
+    public boolean isFenced(Call call) {
+        CallOutcome outcome = cache.findOutcome(edits.createIdentity(call.getContext()));
+        if (outcome == null || !isFence(outcome)) {
+            return false;
+        }
+        int attemptNumber = call.getContext().retryCount();
+        return attemptNumber >= 0
+                ? getRetryCount(call) <= getFencedRetryCount(outcome)
+                : outcome.detail() < 0 || !AttemptNumbers.mayHaveDuplicate(attemptNumber);
+    }
+
+    /** Called before a change gets a result, or an error that is not retryable. */
+    public void fenceAnswer(Call call) {
+        appendFence(call, getRetryCount(call));
+    }
+
+    /** Called before a change gets a retryable error. The client may give up after any of them. */
+    public void fenceRefusal(Call call) {
+        CallContext context = call.getContext();
+        int retryCount = getRetryCount(call);
+        if (retryCount > 0) {
+            Refusal refusal = new Refusal(context.origin().sessionId(), retryCount);
+            Refusal previous = refusals.putLast(edits.createIdentity(context), refusal);
+            if (refusals.size() > MAX_REFUSAL_COUNT) {
+                refusals.pollFirstEntry();
+            }
+            if (previous == null || !previous.isSupersededBy(refusal)) {
+                appendFence(call, retryCount - 1);
+            }
+        } else if (retryCount < 0 && context.origin().connectionId() == 0) {
+            // Another router may have sent its first attempt before it redirected the client.
+            appendFence(call, 0);
+        }
+    }
+
+    /** Appends nothing if the call has taken effect, or if an existing fence covers as many attempts. */
+    private void appendFence(Call call, int retryCount) {
+        if (!call.getContext().hasCallIdentity()) {
+            return;
+        }
+        CallIdentity identity = edits.createIdentity(call.getContext());
+        CallOutcome outcome = cache.findOutcome(identity);
+        boolean needed = outcome == null
+                ? !cache.mayBeEvicted(identity) && !cache.hasOutcomeBeforeWrap(identity)
+                : isFence(outcome) && Integer.compareUnsigned(retryCount, getFencedRetryCount(outcome)) > 0;
+        if (needed) {
+            FenceCallEdit.Builder fence = FenceCallEdit.newBuilder().setRetryCount(retryCount);
+            edits.appendCallEdit(call, NamespaceEdit.newBuilder().setFenceCall(fence));
+        }
+    }
+
+    private static int getRetryCount(Call call) {
+        return AttemptNumbers.getClientRetryCount(call.getContext().retryCount());
+    }
+
+    private static int getFencedRetryCount(CallOutcome fence) {
+        return AttemptNumbers.getClientRetryCount(fence.detail());
+    }
+
+    private static boolean isFence(CallOutcome outcome) {
+        return outcome.editType() == NamespaceEdit.FENCE_CALL_FIELD_NUMBER;
+    }
+}

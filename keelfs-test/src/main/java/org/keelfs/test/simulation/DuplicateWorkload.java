@@ -1,0 +1,83 @@
+package org.keelfs.test.simulation;
+
+import static org.keelfs.test.simulation.Violations.check;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.metadata.api.AttemptNumbers;
+import org.keelfs.metadata.api.ClientRequest.Delete;
+import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
+import org.keelfs.metadata.api.ClientRequest.Mkdirs;
+
+/**
+ * Calls whose identity occurs twice, on a directory that no other client changes: an attempt that a paused router delivers
+ * after the client's last answer, and the calls of two clients with the same id.
+ */
+final class DuplicateWorkload {
+    private static final String PATH = "/shared/duplicates";
+    private static final Delete DELETE = new Delete(PATH, true);
+    private static final Mkdirs MKDIRS = new Mkdirs(PATH, 0755, true);
+
+    private final SimulatedCluster cluster;
+    private final ReferenceState reference;
+    private final RandomGenerator random;
+
+    DuplicateWorkload(SimulatedCluster cluster, ReferenceState reference, RandomGenerator random) {
+        this.cluster = cluster;
+        this.reference = reference;
+        this.random = random;
+    }
+
+    CompletableFuture<?> runOperation(ClusterClient client) {
+        return reference.state.features().getVersion().isAtLeast(FeatureVersion.V3) && random.nextInt(4) == 0
+                ? reuseCallId(client)
+                : delayAttempt(client);
+    }
+
+    private CompletableFuture<?> reuseCallId(ClusterClient client) {
+        int callId = client.allocateCallId();
+        // The client checks that an acknowledged delete has a record.
+        return client.call(MKDIRS, callId, 1).thenCompose(_ -> client.call(DELETE, callId, 2));
+    }
+
+    private CompletableFuture<?> delayAttempt(ClusterClient client) {
+        int callId = client.allocateCallId();
+        return sendDelete(client, callId, random.nextInt(2))
+                .thenCompose(endedCount -> endedCount == 0
+                        ? CompletableFuture.completedFuture(false)
+                        : sendDelayedDelete(
+                                client,
+                                callId,
+                                AttemptNumbers.createRoutedNumber(random.nextInt(endedCount), random.nextInt(2))));
+    }
+
+    /** Retries until a server answers, even with a retryable error. Returns how many retry counts may no longer take effect. */
+    private CompletableFuture<Integer> sendDelete(ClusterClient client, int callId, int retryCount) {
+        return Futures.catchRefusal(
+                client.sendAttempt(DELETE, callId, 0, retryCount).thenApply(_ -> retryCount + 1),
+                refusal -> switch (refusal.getKind()) {
+                    case STANDBY ->
+                        cluster.remoteCalls
+                                .sleep(Duration.ofMillis(50))
+                                .thenCompose(_ -> sendDelete(client, callId, retryCount + 1));
+                    case RETRIABLE -> CompletableFuture.completedFuture(retryCount);
+                    default -> CompletableFuture.completedFuture(retryCount + 1);
+                });
+    }
+
+    private static CompletableFuture<Boolean> sendDelayedDelete(ClusterClient client, int callId, int attemptNumber) {
+        return client.call(MKDIRS)
+                .thenCompose(_ -> Futures.awaitSuccess(client.sendAttempt(DELETE, callId, 0, attemptNumber)))
+                .thenCompose(_ -> client.call(new GetFileInfo(PATH, false, false)))
+                .thenCompose(status -> {
+                    check(
+                            status.isPresent(),
+                            "I4: attempt %d of call %d took effect after the last answer",
+                            attemptNumber,
+                            callId);
+                    return client.call(DELETE);
+                });
+    }
+}
