@@ -60,7 +60,7 @@ groups:
         expr: keelfs_journal_node_voting == 0 and on (job, instance) keelfs_active == 1
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.node }} is unreachable or still catching up."}
+        annotations: {summary: "{{ $labels.node }} is unreachable, has a stalled disk, or is still catching up."}
       - alert: KeelfsNodesAwaited
         expr: keelfs_awaited_nodes > 0 and keelfs_active == 1
         for: 5m

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.cli.client.AdminClient;
@@ -11,7 +12,6 @@ import org.keelfs.cli.client.AdminException;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.Polling;
-import org.keelfs.cli.support.StatusText;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.proto.FailoverRequest;
 import org.keelfs.metadata.admin.proto.ServerStatus;
@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 /** {@code keelfs admin failover}. */
 @Command(
         name = "failover",
-        description = "Hands over to a standby that is out of safe mode, and returns when it is active.")
+        description = "Hands over to a standby that is ready to serve, and returns when it is active.")
 final class FailoverCommand extends AdminSubcommand {
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_ATTEMPT_COUNT = 3;
@@ -99,14 +99,11 @@ final class FailoverCommand extends AdminSubcommand {
         for (int index : candidates) {
             String name = NodeKind.METADATA_SERVER.getNodeName(index);
             try {
-                ServerStatus status = client.getServerStatus(index, false);
-                // A manual safe mode is on every server, and is no reason to refuse.
-                if (status.getRole() != ServerStatus.Role.LOADING
-                        && status.getRole() != ServerStatus.Role.NO_MAJORITY
-                        && (!status.getSafeMode() || active.getSafeMode())) {
+                Optional<String> obstacle = new ClusterProbe(client).findTakeoverObstacle(index, active);
+                if (obstacle.isEmpty()) {
                     return name;
                 }
-                refusalReasons.add(StatusText.formatProgress(status));
+                refusalReasons.add(obstacle.get());
             } catch (AdminException e) {
                 refusalReasons.add(name + " does not answer (" + e.getMessage() + ")");
             }

@@ -5,11 +5,9 @@ import java.time.Duration;
 import java.util.Optional;
 import org.keelfs.cli.client.AdminClient;
 import org.keelfs.cli.client.AdminException;
-import org.keelfs.cli.support.Text;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.FsckReport;
-import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,14 +61,8 @@ final class MaintenanceCommand {
         }
 
         private Optional<String> findWaitReason(AdminClient client) throws AdminException {
-            FsckReport report = client.call(RepairOperations.FSCK_MAINTENANCE, FsckRequest.getDefaultInstance(), "");
-            long singleCount = report.getWaitingSingleReplicaBlocks();
-            if (report.getWaitingBlocks() == (ignoresSingleReplicas ? singleCount : 0)) {
-                return Optional.empty();
-            }
-            return Optional.of(Text.formatCount(report.getWaitingBlocks()) + " blocks are only on "
-                    + Text.abbreviateNames(report.getAwaitedNodesList()) + "; " + Text.formatCount(singleCount)
-                    + " of them have replication 1, which --ignore-replication-1 accepts");
+            FsckReport report = client.call(RepairOperations.FSCK_MAINTENANCE, ClusterProbe.FSCK_REQUEST, "");
+            return ClusterProbe.joinReasons(StopConditions.checkMaintenance(report, ignoresSingleReplicas));
         }
     }
 

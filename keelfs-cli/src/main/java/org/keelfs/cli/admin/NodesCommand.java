@@ -3,6 +3,8 @@ package org.keelfs.cli.admin;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.keelfs.cli.client.AdminClient;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.Text;
@@ -38,6 +40,14 @@ final class NodesCommand extends AdminSubcommand {
         for (StorageNodeStatus node : nodes) {
             node.getVolumeProblemsList().forEach(problem -> problemRows.add(List.of(node.getName(), problem)));
         }
-        return Text.formatTable(rows) + (problemRows.size() == 1 ? "" : "\n\n" + Text.formatTable(problemRows));
+        List<List<String>> drainRows = new ArrayList<>(List.of(List.of("NODE", "DRAINING WAITS FOR")));
+        nodes.stream()
+                .filter(node -> !node.getDrainWaitReason().isEmpty())
+                .forEach(node -> drainRows.add(List.of(node.getName(), node.getDrainWaitReason())));
+        return Text.formatTable(rows)
+                + Stream.of(problemRows, drainRows)
+                        .filter(table -> table.size() > 1)
+                        .map(table -> "\n\n" + Text.formatTable(table))
+                        .collect(Collectors.joining());
     }
 }

@@ -98,6 +98,10 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
+    public NodeAddress getServerAddress(int serverIndex) {
+        return servers.get(serverIndex);
+    }
+
     public int getServerCount() {
         return servers.size();
     }

@@ -8,6 +8,9 @@ import org.keelfs.journal.node.JournalNodeStatus;
 public record JournalMonitor(JournalNode node) implements NodeMonitor {
     @Override
     public Optional<String> findUnreadyReason() {
+        if (node.getStatus().diskStalled()) {
+            return Optional.of("a write to its disk does not end");
+        }
         return node.getStatus().voting()
                 ? Optional.empty()
                 : Optional.of("catching up from the other journal nodes, and not voting");

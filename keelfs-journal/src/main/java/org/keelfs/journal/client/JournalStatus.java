@@ -23,6 +23,8 @@ public record JournalStatus(
     public enum NodeState {
         /** It has not answered within two election timeouts. */
         UNREACHABLE,
+        /** It answers, but a write to its disk does not end. */
+        STALLED,
         /** Its disk was empty, old or damaged, and it does not vote until it has caught up. */
         RECOVERING,
         /** It has restarted, and counts only together with all other nodes until its disk is verified. */

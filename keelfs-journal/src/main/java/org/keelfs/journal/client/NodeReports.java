@@ -34,7 +34,8 @@ final class NodeReports {
     static NodeStatus describeNode(NodeLink link) {
         NodeReport report = link.getReport();
         NodeState votingState = report.getAdmitted() || report.hasWatermark() ? NodeState.VOTING : NodeState.UNVERIFIED;
-        NodeState reachableState = report.getVoting() ? votingState : NodeState.RECOVERING;
+        NodeState writingState = report.getVoting() ? votingState : NodeState.RECOVERING;
+        NodeState reachableState = report.getDiskStalled() ? NodeState.STALLED : writingState;
         return new NodeStatus(
                 link.getIndex(),
                 link.isReachable() ? reachableState : NodeState.UNREACHABLE,

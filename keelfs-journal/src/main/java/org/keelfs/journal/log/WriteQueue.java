@@ -1,6 +1,7 @@
 package org.keelfs.journal.log;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -17,6 +18,9 @@ public final class WriteQueue {
         void run() throws IOException;
     }
 
+    /** A group of operations that runs for this long counts as stalled. */
+    public static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+
     private final NodeRuntime runtime;
     private final EventLoop eventLoop;
     private final Executor writerThread;
@@ -24,6 +28,7 @@ public final class WriteQueue {
     private List<Operation> operations = new ArrayList<>();
     private List<Runnable> callbacks = new ArrayList<>();
     private boolean running;
+    private long groupStartNanos;
 
     WriteQueue(NodeRuntime runtime, EventLoop eventLoop, Operation sync) {
         this.runtime = runtime;
@@ -47,12 +52,18 @@ public final class WriteQueue {
         }
     }
 
+    /** Returns whether the running writes and their sync have exceeded {@link #STALL_TIMEOUT}. */
+    public boolean isStalled() {
+        return running && runtime.getClock().nowNanos() - groupStartNanos > STALL_TIMEOUT.toNanos();
+    }
+
     private void startGroup() {
         List<Operation> groupOperations = operations;
         List<Runnable> groupCallbacks = callbacks;
         operations = new ArrayList<>();
         callbacks = new ArrayList<>();
         running = true;
+        groupStartNanos = runtime.getClock().nowNanos();
         writerThread.execute(() -> {
             try {
                 for (Operation operation : groupOperations) {

@@ -16,6 +16,7 @@ import org.keelfs.journal.JournalSettings;
 import org.keelfs.journal.checkpoint.CheckpointDirectory;
 import org.keelfs.journal.checkpoint.CheckpointService;
 import org.keelfs.journal.log.SegmentedLog;
+import org.keelfs.journal.log.WriteQueue;
 import org.keelfs.journal.proto.JournalIdentity;
 import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.StoredNodeState;
@@ -163,6 +164,9 @@ public final class JournalNode implements AutoCloseable {
             replica.trim(checkpoints.getTrimTransactionId());
             replica.saveState();
         }
+        if (!status.diskStalled() && replica.getLog().getWriteQueue().isStalled()) {
+            LOG.warn("A write to the journal's disk has not ended for {} s", WriteQueue.STALL_TIMEOUT.toSeconds());
+        }
         status = createStatus();
         identity = replica.getIdentity();
     }
@@ -186,6 +190,7 @@ public final class JournalNode implements AutoCloseable {
         return new JournalNodeStatus(
                 replica.isVoting(),
                 replica.isAdmitted(),
+                log.getWriteQueue().isStalled(),
                 replica.getPromisedEpoch(),
                 log.getBase().getTransactionId() + 1,
                 log.getDurable().getTransactionId(),

@@ -13,6 +13,7 @@ import org.keelfs.journal.log.DamagedRange;
 public record JournalNodeStatus(
         boolean voting,
         boolean admitted,
+        boolean diskStalled,
         long promisedEpoch,
         long firstTransactionId,
         long lastTransactionId,

@@ -167,6 +167,7 @@ final class LogReplica {
                 .setCommitted(getCommitted())
                 .setVoting(isVoting())
                 .setAdmitted(admitted)
+                .setDiskStalled(log.getWriteQueue().isStalled())
                 .setProcessId(processId)
                 .setNamespaceId(durableNamespaceId)
                 .setMarks(marks.getMarks())

@@ -50,10 +50,21 @@ public final class AuditTrail implements DurableState {
                 entry.getCoverage());
     }
 
+    public long getTotalCount() {
+        return totalCount;
+    }
+
     public AuditLog getLog() {
+        return getLog(totalCount);
+    }
+
+    /** Returns the log without the entries that follow the first {@code actionCount} actions. */
+    public AuditLog getLog(long actionCount) {
         return AuditLog.newBuilder()
-                .addAllEntries(entries)
-                .setTotalCount(totalCount)
+                .addAllEntries(entries.stream()
+                        .limit(Math.max(0, entries.size() - (totalCount - actionCount)))
+                        .toList())
+                .setTotalCount(actionCount)
                 .build();
     }
 

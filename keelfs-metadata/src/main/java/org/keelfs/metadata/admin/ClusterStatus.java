@@ -22,7 +22,6 @@ import org.keelfs.metadata.placement.NodeHealth;
 import org.keelfs.metadata.placement.Suspicion;
 import org.keelfs.metadata.proto.ManualSafeModeChange;
 import org.keelfs.metadata.proto.ServiceState;
-import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.safemode.SafeModeStatus;
 
 /** Describes safe mode and the storage nodes as one server sees them, in any role. Apply thread only. */
@@ -32,8 +31,7 @@ public final class ClusterStatus {
     private static final long MIN_SAMPLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final Clock clock;
-    private final SafeMode safeMode;
-    private final Roster roster;
+
     private final Liveness liveness;
     private final VolumeAccounting accounting;
     private final NodeHealth health;
@@ -43,16 +41,13 @@ public final class ClusterStatus {
 
     public ClusterStatus(
             Clock clock,
-            SafeMode safeMode,
-            Roster roster,
             Liveness liveness,
             VolumeAccounting accounting,
             NodeHealth health,
             FutureReplicaCounter futureReplicas) {
         this.futureReplicas = futureReplicas;
         this.clock = clock;
-        this.safeMode = safeMode;
-        this.roster = roster;
+
         this.liveness = liveness;
         this.accounting = accounting;
         this.health = health;
@@ -60,9 +55,8 @@ public final class ClusterStatus {
         newerSample = olderSample;
     }
 
-    /** Sets the fields about safe mode, coverage, capacity and storage nodes. */
-    public void fill(ServerStatus.Builder status, boolean includeNodes) {
-        SafeModeStatus state = safeMode.getStatus();
+    /** Sets the fields about safe mode, coverage, capacity and storage nodes, as of {@code state} and {@code roster}. */
+    public void fill(ServerStatus.Builder status, SafeModeStatus state, Roster roster, boolean includeNodes) {
         boolean loading = state.startupPhase() == SafeModeStatus.StartupPhase.LOADING;
         status.setSafeMode(state.isOn())
                 .setManualSafeMode(state.manualEntry() != null)
@@ -74,7 +68,7 @@ public final class ClusterStatus {
         if (state.rollbackEvidence() != null && !loading) {
             futureReplicas.fill(status.setRollbackEvidence(state.rollbackEvidence()));
         }
-        fillNodes(status, includeNodes);
+        fillNodes(status, roster, includeNodes);
         estimateRemainingMillis(state).ifPresent(status::setEstimatedSafeModeMillis);
     }
 
@@ -152,10 +146,10 @@ public final class ClusterStatus {
                 : OptionalLong.empty();
     }
 
-    private void fillNodes(ServerStatus.Builder status, boolean includeNodes) {
+    private void fillNodes(ServerStatus.Builder status, Roster roster, boolean includeNodes) {
         Map<String, AwaitedRack.Builder> racksByName = new TreeMap<>();
         for (RosterNode rosterNode : roster.getNodes()) {
-            StorageNodeStatus node = describeNode(rosterNode);
+            StorageNodeStatus node = describeNode(roster, rosterNode);
             AwaitedRack.Builder rack = racksByName.computeIfAbsent(
                     node.getRack(), name -> AwaitedRack.newBuilder().setRack(name));
             rack.setNodeCount(rack.getNodeCount() + 1);
@@ -184,7 +178,7 @@ public final class ClusterStatus {
                 .forEach(status::addAwaitedRacks);
     }
 
-    private StorageNodeStatus describeNode(RosterNode node) {
+    private StorageNodeStatus describeNode(Roster roster, RosterNode node) {
         boolean live = liveness.isResponsive(node.index());
         boolean awaited = !accounting.isNodeAccounted(node.index()) || roster.hasVolume(node, RosterVolume::isAbsent);
         StorageNodeStatus.Builder status = StorageNodeStatus.newBuilder()
@@ -192,7 +186,7 @@ public final class ClusterStatus {
                 .setRack(node.rack())
                 .setHost(node.address().host())
                 .setPort(node.address().port())
-                .setState(classifyNode(node, live))
+                .setState(classifyNode(roster, node, live))
                 .setLive(live)
                 .setAwaited(awaited);
         NodeHeartbeat heartbeat = liveness.findHeartbeat(node.index());
@@ -214,7 +208,7 @@ public final class ClusterStatus {
         return status.build();
     }
 
-    private StorageNodeStatus.State classifyNode(RosterNode node, boolean live) {
+    private StorageNodeStatus.State classifyNode(Roster roster, RosterNode node, boolean live) {
         if (node.serviceState() == ServiceState.DECOMMISSIONED) {
             return StorageNodeStatus.State.DECOMMISSIONED;
         }

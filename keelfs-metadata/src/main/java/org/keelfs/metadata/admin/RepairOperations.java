@@ -1,6 +1,7 @@
 package org.keelfs.metadata.admin;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.BlockReport;
 import org.keelfs.metadata.admin.proto.BlockReportRequest;
@@ -12,6 +13,7 @@ import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.write.BlockReplacer;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.proto.RosterEdit;
 import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.replication.RepairManager;
@@ -50,6 +52,10 @@ public final class RepairOperations {
     public static final AdminOperation<BlockReportRequest, BlockReport> EXPLAIN_BLOCK =
             new AdminOperation<>("explain-block", BlockReportRequest.parser(), BlockReport.parser());
 
+    /** Commits a record that changes nothing, and returns its transaction id. Only a write exposes a hung disk. */
+    public static final AdminOperation<Empty, Int64Value> PROBE_JOURNAL =
+            new AdminOperation<>("probe-journal", Empty.parser(), Int64Value.parser());
+
     private RepairOperations() {}
 
     /** Adds the handlers for the epoch of {@code editLog}. */
@@ -72,6 +78,10 @@ public final class RepairOperations {
                         RESTORE_APPENDED,
                         (operator, _, reply) ->
                                 new AppendedBlockRestore(cluster, editLog, replacer, reply).start(operator))
+                .add(
+                        PROBE_JOURNAL,
+                        (_, _, reply) -> reply.succeed(Int64Value.of(
+                                editLog.append(EditRecord.newBuilder().setRoster(RosterEdit.getDefaultInstance())))))
                 .add(FSCK, (_, request, reply) -> reports.checkBlocks(request, reply))
                 .add(FSCK_PATH, (_, request, reply) -> reports.checkPath(request, reply))
                 .add(FSCK_MAINTENANCE, (_, request, reply) -> reports.checkMaintenance(request, reply))

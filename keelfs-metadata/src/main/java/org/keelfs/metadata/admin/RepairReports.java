@@ -13,6 +13,7 @@ import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.RepairProgress;
 import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
@@ -60,7 +61,12 @@ public final class RepairReports {
     public void fillStatus(ServerStatus.Builder status) {
         ReplicationScan scan = repair.getLastScan();
         RepairProgress.Builder progress = RepairProgress.newBuilder()
-                .setCensusOutdated(repair.isScanOutdated())
+                .setCensusOutdated(repair.isScanOutdated()
+                        || streamUnansweredNodes()
+                                .anyMatch(node -> cluster.liveness().isResponsive(node.index())))
+                .setCorruptBlocks(repair.getCorruptBlockCount())
+                .setPendingDeletions(repair.getPendingDeletionCount())
+                .setUnreportedSingleReplicaBlocks(scan.getUnreportedSingleReplicaCount())
                 .setUnreadableBlocks(scan.getExpectedUnreadableBlockCount())
                 .setDegradedOpenBlocks(scan.getDegradedOpenBlockCount())
                 .setActiveCopyCount(repair.getActiveCopyCount())
@@ -85,6 +91,25 @@ public final class RepairReports {
                 .setCopyOrderCount(orders.getCopyOrderCount())
                 .setDeleteOrderCount(orders.getDeleteOrderCount())
                 .setRepair(progress);
+        for (StorageNodeStatus.Builder nodeStatus : status.getNodesBuilderList()) {
+            RosterNode node = cluster.roster().findNode(nodeStatus.getName());
+            if (node != null && node.serviceState() == ServiceState.DRAINING) {
+                nodeStatus.setDrainWaitReason(describeDrainWait(node, scan));
+            }
+        }
+    }
+
+    private String describeDrainWait(RosterNode node, ReplicationScan scan) {
+        long blockId = scan.findDependentBlock(node.index());
+        if (cluster.blocks().exists(blockId)) {
+            return cluster.blocks().isOpen(blockId)
+                    ? "the open file " + getPath(blockId)
+                            + "; have its writer close it, or run 'hdfs debug recoverLease -path FILE'"
+                    : "copies, as of " + getPath(blockId) + "; see 'keelfs admin fsck --block " + blockId + "'";
+        }
+        return scan.getExpectedUnreadableBlockCount() > 0 && cluster.roster().hasVolume(node, RosterVolume::isLost)
+                ? "unreadable blocks that its lost volumes may hold; bring them back, or run 'keelfs admin declare-lost --blocks'"
+                : "its reports, and the next count of the replicas";
     }
 
     void checkBlocks(FsckRequest request, Reply<FsckReport> reply) throws ClientException {
@@ -186,11 +211,17 @@ public final class RepairReports {
                         .setPath(getPath(block.blockId()))
                         .setOpen(block.open())
                         .setLost(block.lost()));
-        scan.getDegradedOpenBlockIds().stream()
+        return report.addAllDegradedOpenFiles(listPaths(scan.getDegradedOpenBlockIds()))
+                .addAllUnderReplicatedFiles(listPaths(scan.getUnderReplicatedBlockIds()))
+                .build();
+    }
+
+    private List<String> listPaths(List<Long> blockIds) {
+        return blockIds.stream()
                 .filter(cluster.blocks()::exists)
                 .map(this::getPath)
-                .forEach(report::addDegradedOpenFiles);
-        return report.build();
+                .distinct()
+                .toList();
     }
 
     private Stream<RosterNode> streamUnansweredNodes() {

@@ -327,6 +327,16 @@ public final class BlockTable implements DurableState {
         }
     }
 
+    /** Reverts {@link #declareLost}. Accepts any value, and ignores other blocks. */
+    public void withdrawDeclaredLoss(long blockId) {
+        int slot = BlockId.getSlot(blockId);
+        if (exists(blockId) && !isOpen(blockId)) {
+            beginRowChange(slot);
+            setVersion(slot, BlockRows.CLOSED, rows.getStamp(slot), rows.getLength(slot));
+            endRowChange(slot);
+        }
+    }
+
     @Override
     public String getName() {
         return "blocks";

@@ -51,6 +51,15 @@ public final class Roster implements DurableState {
         listeners.add(listener);
     }
 
+    /** Returns a roster that keeps the present nodes and volumes, for lookups by index. */
+    public Roster createSnapshot() {
+        Roster snapshot = new Roster();
+        snapshot.nodes = nodes;
+        snapshot.volumes = volumes;
+        snapshot.nodeIndexesByVolume = nodeIndexesByVolume;
+        return snapshot;
+    }
+
     public void removeListener(RosterListener listener) {
         listeners.remove(listener);
     }

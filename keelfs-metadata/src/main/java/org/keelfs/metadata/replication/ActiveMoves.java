@@ -59,8 +59,8 @@ final class ActiveMoves {
         return movedBytes;
     }
 
-    void resetMovedBytes() {
-        movedBytes = 0;
+    void setMovedBytes(long byteCount) {
+        movedBytes = byteCount;
     }
 
     /** Starts the move and returns true, unless its block or its nodes have changed since it was planned. */

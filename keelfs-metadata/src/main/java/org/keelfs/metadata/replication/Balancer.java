@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
@@ -65,6 +66,7 @@ public final class Balancer implements AutoCloseable {
         this.state = state;
         this.editLog = editLog;
         activeMoves = new ActiveMoves(cluster, evidence, placement, queue);
+        activeMoves.setMovedBytes(state.getPolicy().getMovedBytes());
         sending = new MoveThrottle(cluster);
         receiving = new MoveThrottle(cluster);
         worker = cluster.runtime().getBackgroundPool("balancer", 1);
@@ -74,11 +76,11 @@ public final class Balancer implements AutoCloseable {
     /** Appends {@code record} with {@code policy}. Moves that have started finish in any case. */
     public void setPolicy(BalancerPolicy policy, EditRecord.Builder record) {
         if (policy.getRunning() && !state.getPolicy().getRunning()) {
-            activeMoves.resetMovedBytes();
+            activeMoves.setMovedBytes(0);
         }
         exhaustedSlotCount = 0;
         acrossMeanOnly = true;
-        editLog.append(record.setBalancer(policy));
+        editLog.append(record.setBalancer(addMovedBytes(policy)));
     }
 
     public BalancerPolicy getPolicy() {
@@ -122,6 +124,12 @@ public final class Balancer implements AutoCloseable {
         closed = true;
     }
 
+    private BalancerPolicy addMovedBytes(BalancerPolicy policy) {
+        return editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)
+                ? policy.toBuilder().setMovedBytes(activeMoves.getMovedBytes()).build()
+                : policy;
+    }
+
     private void scheduleRound() {
         cluster.applyLoop().schedule(ROUND_INTERVAL, this::startRound);
     }
@@ -131,6 +139,10 @@ public final class Balancer implements AutoCloseable {
             return;
         }
         activeMoves.removeFinishedMoves();
+        BalancerPolicy progress = addMovedBytes(state.getPolicy());
+        if (!progress.equals(state.getPolicy())) {
+            editLog.append(EditRecord.newBuilder().setBalancer(progress));
+        }
         BalancerPolicy policy = state.getPolicy();
         if (!mayStartMoves(policy)
                 || findPauseReason().isPresent()

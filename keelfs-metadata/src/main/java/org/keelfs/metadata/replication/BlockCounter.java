@@ -38,9 +38,7 @@ public final class BlockCounter {
     @Nullable
     RepairPriority addAndClassifyBlock(long blockId) {
         if (!assessment.assessBlock(blockId)) {
-            scan.addOpenBlock(
-                    PipelineAssessment.assessBlock(cluster, evidence, presumedAbsentVolumes, blockId),
-                    cluster.blocks().getReplication(blockId));
+            scan.addOpenBlock(PipelineAssessment.assessBlock(cluster, evidence, presumedAbsentVolumes, blockId));
             return null;
         }
         RepairPriority priority = assessment.findPriority(counts);

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
@@ -105,7 +106,7 @@ final class DrainMonitor {
 
     /** The scan does not see the replicas of a lost volume, which can be the only ones of an unreadable block. */
     private boolean mayBeNeeded(ReplicationScan scan, RosterNode node) {
-        return scan.isNeeded(node.index())
+        return scan.findDependentBlock(node.index()) != BlockTable.NO_BLOCK
                 || (scan.getExpectedUnreadableBlockCount() > 0
                         && cluster.roster().hasVolume(node, RosterVolume::isLost));
     }

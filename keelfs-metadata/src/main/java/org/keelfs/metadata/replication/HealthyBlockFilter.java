@@ -35,7 +35,7 @@ final class HealthyBlockFilter {
 
     /**
      * Returns a bit for each of up to 64 slots from {@code firstSlot} on, which is set if the slot is regular and its block
-     * is closed with exactly its target on distinct racks.
+     * is closed with exactly its target on distinct racks, and not declared lost.
      *
      * <p>No branch depends on a block's health. One that is first taken when a node fails would deoptimize this loop, and
      * all threads of the scan would contend for the JIT compiler's profile counters (journal/0231).
@@ -44,7 +44,7 @@ final class HealthyBlockFilter {
         long healthyBits = 0;
         for (int offset = 0; offset < slotCount; offset++) {
             long blockId = blocks.getBlockIdAt(firstSlot + offset);
-            if (blockId != BlockTable.NO_BLOCK && !blocks.isOpen(blockId)) {
+            if (blockId != BlockTable.NO_BLOCK && blocks.isExpected(blockId)) {
                 healthyBits |= (computeMismatch(blockId) - 1L) >>> (Long.SIZE - 1) << offset;
             }
         }

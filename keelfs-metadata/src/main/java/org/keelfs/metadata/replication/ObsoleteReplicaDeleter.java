@@ -49,12 +49,27 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
     private LongSet previouslyOrdered = new LongOpenHashSet();
     private long rotationNanos;
     private int nextSlot;
+    private long visitedObsoleteCount;
+    private long visitedCorruptCount;
+
+    // The totals of the last rotation through all slots.
+    private volatile long obsoleteReplicaCount;
+    private volatile long corruptBlockCount;
 
     ObsoleteReplicaDeleter(ClusterView cluster, OrderSender orders) {
         this.cluster = cluster;
         this.orders = orders;
         rotationNanos = cluster.nowNanos();
         timer = cluster.applyLoop().schedule(IDLE_INTERVAL, this::startPass);
+    }
+
+    long getObsoleteReplicaCount() {
+        return obsoleteReplicaCount;
+    }
+
+    /** Returns the number of blocks with a corrupt replica, whose slots the passes visit too. */
+    long getCorruptBlockCount() {
+        return corruptBlockCount;
     }
 
     @Override
@@ -88,14 +103,24 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
         int slotCount = cluster.blocks().getSlotCount();
         int slot = cluster.locations().findIrregularSlot(nextSlot, slotCount);
         for (int visitedCount = 0; slot >= 0 && visitedCount < MAX_SLOTS_PER_PASS; visitedCount++) {
+            boolean hasCorruptReplica = false;
             for (ClassifiedReplica classified : cluster.locations().getReplicasAt(slot)) {
+                hasCorruptReplica |= classified.verdict() == Verdict.CORRUPT;
+                visitedObsoleteCount += classified.verdict() == Verdict.OBSOLETE ? 1 : 0;
                 if (classified.verdict() == Verdict.OBSOLETE
                         && !skippedNodes.get(classified.nodeIndex())
                         && cluster.liveness().isResponsive(classified.nodeIndex())) {
                     addToOrder(classified, ordersByNode);
                 }
             }
+            visitedCorruptCount += hasCorruptReplica ? 1 : 0;
             slot = cluster.locations().findIrregularSlot(slot + 1, slotCount);
+        }
+        if (slot < 0) {
+            obsoleteReplicaCount = visitedObsoleteCount;
+            corruptBlockCount = visitedCorruptCount;
+            visitedObsoleteCount = 0;
+            visitedCorruptCount = 0;
         }
         nextSlot = Math.max(0, slot);
         return ordersByNode;

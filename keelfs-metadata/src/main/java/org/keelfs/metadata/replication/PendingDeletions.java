@@ -38,6 +38,10 @@ final class PendingDeletions {
         deletionsBySlot.clear();
     }
 
+    int getBlockCount() {
+        return deletionsBySlot.size();
+    }
+
     /** Returns the nodes whose replica is pending deletion. Call it before reading the block's replicas. */
     IntList getNodes(long blockId) {
         List<Deletion> deletions = deletionsBySlot.isEmpty() ? null : deletionsBySlot.get(BlockId.getSlot(blockId));

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.membership.Roster;
@@ -16,7 +17,7 @@ import org.keelfs.metadata.membership.RosterVolume;
  *
  * @param absentCount the members whose replica is, or may be, on an absent volume
  */
-record PipelineAssessment(long blockId, IntList members, int availableCount, int absentCount) {
+record PipelineAssessment(long blockId, IntList members, int target, int availableCount, int absentCount) {
     private enum MemberState {
         AVAILABLE,
         ABSENT,
@@ -34,29 +35,42 @@ record PipelineAssessment(long blockId, IntList members, int availableCount, int
         int absentCount = 0;
         for (int position = 0; position < members.size(); position++) {
             RosterNode node = cluster.roster().getNode(members.getInt(position));
+            // A loss before this server's start left no evidence, but a writer has had time to reach every member.
+            boolean mayHaveLostReplica = evidence.wasOpenedBeforeStart(blockId)
+                    && (!replicas.isEmpty()
+                            || cluster.roster()
+                                    .hasVolume(node, volume -> volume.presence() != RosterVolume.Presence.PRESENT));
             MemberState state = replicas.stream()
                     .filter(classified -> classified.nodeIndex() == node.index())
-                    .map(classified ->
-                            classifyReplica(cluster.roster(), presumedAbsentVolumes, classified, hasLostReplica))
+                    .map(classified -> classifyReplica(cluster, presumedAbsentVolumes, classified, hasLostReplica))
                     .min(Comparator.naturalOrder())
                     .orElseGet(() -> classifyUnreported(
-                            cluster.roster(), presumedAbsentVolumes, node, hasLostReplica || hasBytes));
+                            cluster.roster(),
+                            presumedAbsentVolumes,
+                            node,
+                            hasLostReplica || hasBytes || mayHaveLostReplica));
             availableCount += state == MemberState.AVAILABLE ? 1 : 0;
             absentCount += state == MemberState.ABSENT ? 1 : 0;
         }
-        return new PipelineAssessment(blockId, members, availableCount, absentCount);
+        return new PipelineAssessment(
+                blockId, members, cluster.blocks().getReplication(blockId), availableCount, absentCount);
     }
 
     boolean isDegraded() {
-        return availableCount < members.size();
+        return !members.isEmpty() && availableCount < Math.max(members.size(), target);
     }
 
-    /** Without a loss, a stale replica is one whose report of the new generation stamp is on its way. */
+    /** Without a loss, a stale replica is one whose report of the new generation stamp is on its way. An unknown one was written to after the backup that the metadata is restored from, and serves reads and recovery. */
     private static MemberState classifyReplica(
-            Roster roster, BitSet presumedAbsentVolumes, ClassifiedReplica classified, boolean hasLostReplica) {
-        RosterVolume volume = roster.getVolume(classified.replica().volumeIndex());
-        boolean isUsable =
-                classified.verdict() == Verdict.CURRENT || (classified.verdict() == Verdict.STALE && !hasLostReplica);
+            ClusterView cluster, BitSet presumedAbsentVolumes, ClassifiedReplica classified, boolean hasLostReplica) {
+        RosterVolume volume = cluster.roster().getVolume(classified.replica().volumeIndex());
+        boolean isUsable = classified.verdict() == Verdict.CURRENT
+                || (classified.verdict() == Verdict.STALE && !hasLostReplica)
+                || (classified.verdict() == Verdict.UNKNOWN
+                        && classified.replica().status() != ReplicaStatus.REPLICA_STATUS_CORRUPT
+                        && classified.replica().stamp()
+                                >= cluster.blocks()
+                                        .getStamp(classified.replica().blockId()));
         if (!isUsable || volume.isLost()) {
             return MemberState.LOST;
         }

@@ -41,6 +41,9 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     /** Takes the place of the witnessed count of an open block that has lost a replica. */
     private static final byte LOST_WHILE_OPEN = -1;
 
+    /** The same for any other open block whose pipeline was chosen after this server's start. */
+    private static final byte OPENED_AFTER_START = 1;
+
     private static final Duration SWEEP_INTERVAL = Duration.ofMillis(20);
     private static final int MAX_BLOCKS_PER_SWEEP = 200;
 
@@ -84,6 +87,9 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     @Override
     public void onPipelineChanged(long blockId, int[] memberNodeIndexes) {
         saveForUndo(blockId);
+        if (isWitnessing() && !hasLostReplicaWhileOpen(blockId)) {
+            setWitnessedCount(blockId, OPENED_AFTER_START);
+        }
     }
 
     @Override
@@ -158,6 +164,10 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     /** A trim proves that the block had its target, possibly on a node that this server has not heard from. */
     @Override
     public void onCurrentReplicaRemoved(long blockId, int volumeIndex) {
+        if (blocks.exists(blockId) && blocks.isOpen(blockId)) {
+            onCurrentReplicaLost(blockId, volumeIndex);
+            return;
+        }
         int remainingCount = countReplicas(blockId);
         if (cluster.isClosed(blockId) && remainingCount < blocks.getReplication(blockId)) {
             unreportedCopies.recordLoss(blockId, volumeIndex, blocks.getReplication(blockId) - remainingCount - 1);
@@ -192,6 +202,10 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
 
     int getWitnessedCount(long blockId) {
         return getCount(witnessedCounts, blockId);
+    }
+
+    boolean wasOpenedBeforeStart(long blockId) {
+        return getWitnessedCount(blockId) == 0;
     }
 
     boolean hasLostReplicaWhileOpen(long blockId) {

@@ -8,11 +8,15 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockListener;
 import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
+import org.keelfs.metadata.proto.BlocksDeclaredLost;
+import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.proto.SafeModeEdit;
 
 /**
  * Runs repair for one epoch. Events enqueue single blocks, and a scan enqueues the rest after anything that affects
@@ -52,6 +56,7 @@ public final class RepairManager implements AutoCloseable {
     private final ClusterView cluster;
     private final RepairEvidence evidence;
     private final BlockPlacement placement;
+    private final EditLog editLog;
     private final long bytesPerSecondPerNode;
     private final ReportBarrier barrier;
     private final NodeCounter nodeCounter;
@@ -69,6 +74,7 @@ public final class RepairManager implements AutoCloseable {
     private long scanDurationNanos;
     private boolean scanRunning;
     private boolean scanNeeded = true;
+    private boolean refreshNeeded;
     private boolean neededScanRunning;
     private boolean closed;
 
@@ -83,6 +89,7 @@ public final class RepairManager implements AutoCloseable {
         this.cluster = cluster;
         this.evidence = evidence;
         this.placement = placement;
+        this.editLog = editLog;
         bytesPerSecondPerNode = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
         barrier = new ReportBarrier(cluster, evidence, orders, editLog.getEpoch());
         nodeCounter = new NodeCounter(cluster, placement, barrier, configuration);
@@ -122,6 +129,15 @@ public final class RepairManager implements AutoCloseable {
 
     public Balancer getBalancer() {
         return balancer;
+    }
+
+    public long getCorruptBlockCount() {
+        return obsoleteReplicaDeleter.getCorruptBlockCount();
+    }
+
+    public long getPendingDeletionCount() {
+        return obsoleteReplicaDeleter.getObsoleteReplicaCount()
+                + evidence.getPendingDeletions().getBlockCount();
     }
 
     public int getActiveCopyCount() {
@@ -195,6 +211,7 @@ public final class RepairManager implements AutoCloseable {
             return;
         }
         scanNeeded |= evidence.pollLossWitnessed();
+        refreshNeeded |= getActiveCopyCount() > 0;
         queue.getCopies().growTotalWindow();
         pendingReplicaAuditor.auditOverdueReplicas();
         queue.getCopies().cancelNeedlessCopies(nodeCounter.countNodes());
@@ -217,7 +234,7 @@ public final class RepairManager implements AutoCloseable {
         if (scanNeeded) {
             return CHANGE_PAUSE_FACTOR * scanDurationNanos;
         }
-        return isDraining || lastScan.hasFindings()
+        return isDraining || refreshNeeded || lastScan.hasFindings()
                 ? Math.max(MIN_REFRESH_PAUSE_NANOS, REFRESH_PAUSE_FACTOR * scanDurationNanos)
                 : IDLE_SCAN_PAUSE_NANOS;
     }
@@ -226,6 +243,7 @@ public final class RepairManager implements AutoCloseable {
         drainMonitor.beginScan();
         neededScanRunning = scanNeeded;
         scanNeeded = false;
+        refreshNeeded = false;
         scanRunning = true;
         long startNanos = cluster.nowNanos();
         scanBlocks(new BitSet(0), 0, evidence.getQueuedSlots(), scan -> {
@@ -236,7 +254,25 @@ public final class RepairManager implements AutoCloseable {
             lastScan = scan;
             queue.resumeWork();
             drainMonitor.finishScan(scan);
+            withdrawDeclaredLosses(scan);
         });
+    }
+
+    private void withdrawDeclaredLosses(ReplicationScan scan) {
+        List<Long> blockIds =
+                scan.getReturnedBlockIds().stream().filter(this::hasReturned).toList();
+        if (!blockIds.isEmpty() && editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
+            editLog.append(EditRecord.newBuilder()
+                    .setSafeMode(SafeModeEdit.newBuilder()
+                            .setDeclaredLossWithdrawn(
+                                    BlocksDeclaredLost.newBuilder().addAllBlockIds(blockIds))));
+        }
+    }
+
+    private boolean hasReturned(long blockId) {
+        return cluster.isClosed(blockId)
+                && !cluster.blocks().isExpected(blockId)
+                && cluster.locations().getCurrentNodes(blockId).length > 0;
     }
 
     private final class Events implements BlockListener, BlockReportListener, Runnable {
@@ -253,12 +289,14 @@ public final class RepairManager implements AutoCloseable {
 
         @Override
         public void onReplicationChanged(long blockId, int oldReplication, int newReplication) {
+            refreshNeeded |= newReplication > oldReplication;
             queue.enqueueBlock(blockId);
         }
 
         /** A block that awaits incremental reports is enqueued by the last of them, or by the auditor. */
         @Override
         public void onReplicaChanged(long blockId) {
+            refreshNeeded |= hasReturned(blockId);
             if (evidence.getAwaitedNodes(blockId).length == 0) {
                 queue.enqueueBlock(blockId);
             }

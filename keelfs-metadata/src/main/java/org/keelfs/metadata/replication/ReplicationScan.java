@@ -1,5 +1,7 @@
 package org.keelfs.metadata.replication;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -12,12 +14,19 @@ public final class ReplicationScan {
     /** A block with no replica on a present volume. It is {@code lost} if no absent or unreported volume can have one. */
     public record UnreadableBlock(long blockId, boolean open, boolean lost) {}
 
+    /** Bounds the record that withdraws their declared loss. */
+    private static final int MAX_RETURNED_BLOCK_COUNT = 50_000;
+
     private final int maxListedCount;
 
     private final List<UnreadableBlock> unreadableBlocks = new ArrayList<>();
     private final List<Long> degradedOpenBlockIds = new ArrayList<>();
     private final BitSet indispensableNodes = new BitSet();
-    private final BitSet neededLeavingNodes = new BitSet();
+    private final List<Long> underReplicatedBlockIds = new ArrayList<>();
+    private final List<Long> returnedBlockIds = new ArrayList<>();
+    private final Int2LongMap openBlockIdsByNode = new Int2LongOpenHashMap();
+    private final Int2LongMap closedBlockIdsByLeavingNode = new Int2LongOpenHashMap();
+    private long unreportedSingleReplicaCount;
     private long closedBlockCount;
     private long underReplicatedBlockCount;
     private long missingBytes;
@@ -93,7 +102,7 @@ public final class ReplicationScan {
         return openBlockCount;
     }
 
-    /** Returns the number of open blocks with a pipeline member that is absent or has lost its replica. */
+    /** Returns the number of open blocks with fewer serving members than their replication or their pipeline. */
     public long getDegradedOpenBlockCount() {
         return degradedOpenBlockCount;
     }
@@ -108,9 +117,25 @@ public final class ReplicationScan {
         return chargedBytes;
     }
 
-    /** Returns whether a block on this draining node is open, or lacks its target elsewhere. */
-    boolean isNeeded(int nodeIndex) {
-        return neededLeavingNodes.get(nodeIndex) || isIndispensable(nodeIndex);
+    /** Returns some of the under-replicated and held blocks, as many as the pass was asked for. */
+    public List<Long> getUnderReplicatedBlockIds() {
+        return underReplicatedBlockIds;
+    }
+
+    /** Returns the number of closed blocks at replication 1 that have no replica, and are not declared lost. */
+    public long getUnreportedSingleReplicaCount() {
+        return unreportedSingleReplicaCount;
+    }
+
+    /** Returns a block on this draining node that lacks its target elsewhere or is open, or {@link BlockTable#NO_BLOCK}. */
+    public long findDependentBlock(int nodeIndex) {
+        return closedBlockIdsByLeavingNode.getOrDefault(
+                nodeIndex, openBlockIdsByNode.getOrDefault(nodeIndex, BlockTable.NO_BLOCK));
+    }
+
+    /** Returns blocks that are declared lost, and have a current replica again. */
+    List<Long> getReturnedBlockIds() {
+        return returnedBlockIds;
     }
 
     /** Returns whether a block on this draining or decommissioned node is open, or has no present replica that counts. */
@@ -124,19 +149,21 @@ public final class ReplicationScan {
                         + cleanupBlockCount
                         + unreadableBlockCount
                         + degradedOpenBlockCount
+                        + returnedBlockIds.size()
                 > 0;
     }
 
-    void addOpenBlock(PipelineAssessment pipeline, int target) {
+    void addOpenBlock(PipelineAssessment pipeline) {
         openBlockCount++;
         pipeline.members().forEach(indispensableNodes::set);
+        pipeline.members().forEach(nodeIndex -> openBlockIdsByNode.put(nodeIndex, pipeline.blockId()));
         if (!pipeline.isDegraded()) {
             return;
         }
         degradedOpenBlockCount++;
         addSample(degradedOpenBlockIds, pipeline.blockId());
         if (pipeline.availableCount() == 0) {
-            addUnreadableBlock(pipeline.blockId(), target, true, pipeline.absentCount() == 0);
+            addUnreadableBlock(pipeline.blockId(), pipeline.target(), true, pipeline.absentCount() == 0);
             expectedUnreadableBlockCount++;
         }
     }
@@ -156,7 +183,11 @@ public final class ReplicationScan {
         }
         int shortfallIfAbsentAreLost = block.getShortfall() + block.getAbsentCount();
         if (shortfallIfAbsentAreLost + block.countUnansweredNodes(counts) > 0) {
-            block.getLeavingNodes().forEach(neededLeavingNodes::set);
+            block.getLeavingNodes()
+                    .forEach(nodeIndex -> closedBlockIdsByLeavingNode.put(nodeIndex, block.getBlockId()));
+        }
+        if (!blocks.isExpected(block.getBlockId()) && block.getReplicaCount() > 0) {
+            addReturnedBlock(block.getBlockId());
         }
         if (shortfallIfAbsentAreLost <= 0) {
             return;
@@ -166,6 +197,7 @@ public final class ReplicationScan {
         missingBytes += deficit * length;
         boolean lost = block.getReplicaCount() == 0 && counts.unaccountedNodeCount() == 0;
         if (!lost) {
+            addSample(underReplicatedBlockIds, block.getBlockId());
             heldBlockCount += shortfallIfAbsentAreLost > deficit ? 1 : 0;
             heldBytes += (shortfallIfAbsentAreLost - deficit) * length;
             chargedBytes += shortfallIfAbsentAreLost * RepairManager.getChargedBytes(length);
@@ -175,7 +207,10 @@ public final class ReplicationScan {
         }
         if (!block.hasPresentReplica()) {
             addUnreadableBlock(block.getBlockId(), block.getTarget(), false, lost);
-            expectedUnreadableBlockCount += blocks.isExpected(block.getBlockId()) ? 1 : 0;
+            if (blocks.isExpected(block.getBlockId())) {
+                expectedUnreadableBlockCount++;
+                unreportedSingleReplicaCount += block.getTarget() == 1 && block.getReplicaCount() == 0 ? 1 : 0;
+            }
         }
     }
 
@@ -185,7 +220,11 @@ public final class ReplicationScan {
         part.degradedOpenBlockIds.forEach(blockId -> addSample(degradedOpenBlockIds, blockId));
         indispensableNodes.or(part.indispensableNodes);
 
-        neededLeavingNodes.or(part.neededLeavingNodes);
+        part.underReplicatedBlockIds.forEach(blockId -> addSample(underReplicatedBlockIds, blockId));
+        part.returnedBlockIds.forEach(this::addReturnedBlock);
+        openBlockIdsByNode.putAll(part.openBlockIdsByNode);
+        closedBlockIdsByLeavingNode.putAll(part.closedBlockIdsByLeavingNode);
+        unreportedSingleReplicaCount += part.unreportedSingleReplicaCount;
         closedBlockCount += part.closedBlockCount;
         underReplicatedBlockCount += part.underReplicatedBlockCount;
         missingBytes += part.missingBytes;
@@ -206,6 +245,12 @@ public final class ReplicationScan {
         unreadableBlockCount++;
         lostBlockCount += lost ? 1 : 0;
         addSample(unreadableBlocks, new UnreadableBlock(blockId, open, lost));
+    }
+
+    private void addReturnedBlock(long blockId) {
+        if (returnedBlockIds.size() < MAX_RETURNED_BLOCK_COUNT) {
+            returnedBlockIds.add(blockId);
+        }
     }
 
     private <T> void addSample(List<T> samples, T sample) {

@@ -173,6 +173,8 @@ public final class SafeMode implements DurableState, AutoCloseable {
             }
             case BLOCKS_DECLARED_LOST ->
                 edit.getBlocksDeclaredLost().getBlockIdsList().forEach(blocks::declareLost);
+            case DECLARED_LOSS_WITHDRAWN ->
+                edit.getDeclaredLossWithdrawn().getBlockIdsList().forEach(blocks::withdrawDeclaredLoss);
             case CHANGE_NOT_SET -> throw new IllegalStateException("safe mode edit has no known change: " + edit);
         }
         listeners.forEach(Runnable::run);

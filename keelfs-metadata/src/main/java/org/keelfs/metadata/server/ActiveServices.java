@@ -1,5 +1,7 @@
 package org.keelfs.metadata.server;
 
+import java.time.Duration;
+import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.metadata.admin.AdminHandlers;
@@ -29,6 +31,8 @@ import org.keelfs.metadata.upgrade.UpgradeOperations;
 
 /** Wires the services that append records or send orders. They live for one epoch, and start without bulk work. */
 public final class ActiveServices implements AutoCloseable {
+    private static final Duration SNAPSHOT_INTERVAL = Duration.ofMillis(500);
+
     private final MetadataState state;
     private final AdminHandlers adminHandlers = new AdminHandlers();
     private final ReportServer reportServer;
@@ -41,9 +45,13 @@ public final class ActiveServices implements AutoCloseable {
     private final RepairReports repairReports;
     private final NamespaceService namespace;
     private final BlockReportListener reportListener;
+    private final Cancellable snapshotTimer;
+    private StatusSnapshot committedSnapshot;
+    private boolean snapshotPending;
 
     ActiveServices(ServerContext context, MetadataState state, StandingServices standing, EditLog editLog) {
         this.state = state;
+        committedSnapshot = StatusSnapshot.captureState(state);
         NodeRuntime runtime = context.runtime();
         EventLoop applyLoop = context.getApplyLoop();
         Liveness liveness = standing.getLiveness();
@@ -120,6 +128,12 @@ public final class ActiveServices implements AutoCloseable {
                 adminHandlers, view, editLog, orders, recovery, namespace.getBlockReplacer(), repair, repairReports);
         reportListener = namespace::onIncrementalReport;
         state.locations().addBlockReportListener(reportListener);
+        snapshotTimer = applyLoop.scheduleRepeating(SNAPSHOT_INTERVAL, () -> updateSnapshot(editLog));
+    }
+
+    /** Returns a recent snapshot whose records have all committed. */
+    StatusSnapshot getCommittedSnapshot() {
+        return committedSnapshot;
     }
 
     RepairReports getRepairReports() {
@@ -146,5 +160,17 @@ public final class ActiveServices implements AutoCloseable {
         reportServer.setEditLog(null);
         rosterMonitor.close();
         rollbackDetector.close();
+        snapshotTimer.cancel();
+    }
+
+    private void updateSnapshot(EditLog editLog) {
+        StatusSnapshot snapshot = StatusSnapshot.captureState(state);
+        if (!snapshotPending && editLog.isOpen()) {
+            snapshotPending = true;
+            editLog.runWhenCommitted(() -> {
+                snapshotPending = false;
+                committedSnapshot = snapshot;
+            });
+        }
     }
 }

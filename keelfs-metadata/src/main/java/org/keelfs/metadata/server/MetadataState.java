@@ -10,6 +10,7 @@ import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.proto.BalancerPolicy;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.replication.BalancerState;
 import org.keelfs.metadata.safemode.SafeMode;
@@ -78,6 +79,9 @@ public record MetadataState(
             undoLog.beginRecord(transactionId);
             if (record.hasRoster()) {
                 roster.saveAbsencesForUndo(undoLog);
+            } else if (record.hasBalancer()) {
+                BalancerPolicy oldPolicy = balancer.getPolicy();
+                undoLog.addAction(() -> balancer.apply(oldPolicy));
             } else {
                 blocks.saveCountersForUndo();
             }
@@ -90,7 +94,7 @@ public record MetadataState(
     private static boolean isUndoable(EditRecord record) {
         return !record.hasOperatorAction()
                 && switch (record.getEditCase()) {
-                    case NAMESPACE -> true;
+                    case NAMESPACE, BALANCER -> true;
                     case ROSTER ->
                         switch (record.getRoster().getChangeCase()) {
                             case ABSENT, CORRELATED, RETURNED, CHANGE_NOT_SET -> true;

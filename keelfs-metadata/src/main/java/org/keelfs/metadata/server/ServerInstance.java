@@ -79,8 +79,6 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         standingServices = new StandingServices(context, state, memory);
         clusterStatus = new ClusterStatus(
                 context.runtime().getClock(),
-                state.safeMode(),
-                state.roster(),
                 standingServices.getLiveness(),
                 standingServices.getAccounting(),
                 standingServices.getNodeHealth(),

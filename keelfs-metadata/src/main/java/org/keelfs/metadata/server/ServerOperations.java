@@ -36,8 +36,10 @@ final class ServerOperations {
                         (operator, request, reply) -> reply.succeed(getStatus(request.getIncludeNodes())))
                 .add(
                         AdminOperation.AUDIT,
-                        (operator, request, reply) -> reply.succeed(
-                                server.getInstance().getState().auditTrail().getLog()));
+                        (operator, request, reply) -> reply.succeed(server.getInstance()
+                                .getState()
+                                .auditTrail()
+                                .getLog(getVisibleState().actionCount())));
     }
 
     /** Adds the handlers for the epoch of {@code editLog}. */
@@ -54,12 +56,13 @@ final class ServerOperations {
         ServerInstance instance = server.getInstance();
         ServerContext context = server.getContext();
         CheckpointScheduler checkpoints = instance.getCheckpointScheduler();
+        StatusSnapshot visible = getVisibleState();
         ServerStatus.Builder status = ServerStatus.newBuilder()
                 .setClusterId(context.configuration().get(ClusterSettings.CLUSTER_ID))
                 .setServer(getServerName(context.serverIndex()))
                 .setUptimeMillis(server.getTimeline().getProcessAge().toMillis())
-                .setInodeCount(instance.getState().namespace().getInodes().getInodeCount())
-                .setOpenFileCount(instance.getState().namespace().getOpenFileCount());
+                .setInodeCount(visible.inodeCount())
+                .setOpenFileCount(visible.openFileCount());
         if (checkpoints != null) {
             status.setRole(getLoadedRole(instance)).setCheckpointTransactionId(checkpoints.getNewestTransactionId());
         }
@@ -74,12 +77,21 @@ final class ServerOperations {
                 instance.getState().safeMode().getStatus(),
                 instance.getJournal().getStatus(),
                 server.getCheckpointSelector().findFailure()));
-        instance.getClusterStatus().fill(status, includeNodes);
+        instance.getClusterStatus().fill(status, visible.safeMode(), visible.roster(), includeNodes);
         ActiveServices activeServices = instance.getActiveServices();
-        if (activeServices != null) {
+        if (activeServices != null && instance.hasQuorum()) {
             activeServices.getRepairReports().fillStatus(status);
         }
         return status.build();
+    }
+
+    /** Without a journal majority a reply waits for no commit, so it must leave out the uncommitted records (I1). */
+    private StatusSnapshot getVisibleState() {
+        ServerInstance instance = server.getInstance();
+        ActiveServices activeServices = instance.getActiveServices();
+        return activeServices != null && !instance.hasQuorum()
+                ? activeServices.getCommittedSnapshot()
+                : StatusSnapshot.captureState(instance.getState());
     }
 
     private static ServerStatus.Role getLoadedRole(ServerInstance instance) {

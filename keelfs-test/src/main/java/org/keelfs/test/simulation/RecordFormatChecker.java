@@ -24,6 +24,8 @@ final class RecordFormatChecker {
 
     private static boolean hasVersion3Field(EditRecord record) {
         return record.getFeatureVersion() >= FeatureVersion.V3
+                || record.getBalancer().getMovedBytes() != 0
+                || record.getSafeMode().hasDeclaredLossWithdrawn()
                 || record.getNamespace().getSetAttributes().getAccessTime() < 0
                 || record.getNamespace().getAppend().hasFileLength()
                 || record.getCall().getRequestHash() != 0

@@ -214,6 +214,19 @@ class OperatorCommandsIT {
     }
 
     @Test
+    void clusterIsNotHealthyAndFailoverIsRefusedWhileTheStandbyHasNoRouter() throws IOException {
+        String router = cluster.getActiveServerName().equals("metadata-0") ? "router-1" : "router-0";
+        runSuccessfully(cluster, "admin", "wait-healthy", "--timeout", "2m");
+        cluster.kill(router);
+
+        CommandResult result = run(cluster, "admin", "wait-healthy", "--timeout", "0s");
+
+        assertThat(result.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+        assertThat(run(cluster, "admin", "failover").errors()).contains(router + " does not answer");
+        cluster.startAll();
+    }
+
+    @Test
     void failoverIsRefusedWithoutReadyStandby() throws IOException {
         String active = cluster.getActiveServerName();
         cluster.kill(active.equals("metadata-0") ? "metadata-1" : "metadata-0");

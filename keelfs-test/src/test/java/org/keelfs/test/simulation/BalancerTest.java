@@ -101,6 +101,17 @@ class BalancerTest {
     }
 
     @Test
+    void keepsItsCountOfMovedBytesAcrossAFailover() {
+        startBalancer(256 << 10);
+        cluster.runSeconds(10);
+        long movedBytes = getStatus().getMovedBytes();
+
+        cluster.failOver();
+
+        assertThat(getStatus().getMovedBytes()).isPositive().isEqualTo(movedBytes);
+    }
+
+    @Test
     void startsNoMoveAfterAStop() {
         startBalancer(256 << 10);
         cluster.runSeconds(5);

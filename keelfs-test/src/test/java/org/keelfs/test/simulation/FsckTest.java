@@ -11,6 +11,11 @@ import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ReplicaWriter;
+import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
 /** The checks of one path, and of the nodes in maintenance. */
 class FsckTest {
@@ -51,6 +56,21 @@ class FsckTest {
 
         assertThat(checkMaintenance().getWaitingBlocks()).isEqualTo(3);
         assertThat(checkMaintenance().getWaitingSingleReplicaBlocks()).isEqualTo(1);
+    }
+
+    @Test
+    void countsTheMembersOfAnOpenBlockThatADiscardedHistoryExtended() throws IOException {
+        OpenFile file = cluster.createFile("/file", 2, 0, 1);
+        for (SimulatedNode member : file.members()) {
+            try (ReplicaWriter writer = cluster.writeReplica(
+                    member, new BlockVersion(file.block().blockId(), 1000, 0), ScriptedCluster.BLOCK_LENGTH)) {
+                writer.finalizeReplica();
+            }
+        }
+        cluster.runSeconds(2);
+        cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
+
+        assertThat(checkPath("/file").getLostBlocks()).isZero();
     }
 
     private FsckReport checkPath(String path) {

@@ -187,6 +187,39 @@ class ServiceStateTest {
         assertThat(cluster.getStatus().getRepair().getDegradedOpenBlocks()).isEqualTo(1);
     }
 
+    @Test
+    void reportsAnOpenBlockWhosePipelineIsShorterThanItsReplication() throws IOException {
+        writeOpenFile(2, 0);
+
+        assertThat(runFsck().getDegradedOpenFilesList()).containsExactly("/file");
+    }
+
+    @Test
+    void reportsAMemberThatLostItsReplicaBeforeAServerRestart() throws IOException {
+        OpenFile file = cluster.createFile("/file", 2, 0, 1);
+        for (SimulatedNode member : file.members()) {
+            try (ReplicaWriter writer = cluster.writeReplica(member, file.block(), BLOCK_LENGTH)) {
+                writer.sync();
+            }
+        }
+        cluster.getStore(firstNode)
+                .deleteReplica(file.block().blockId(), file.block().generation());
+        cluster.restartServers();
+        cluster.runSeconds(5);
+
+        assertThat(runFsck().getDegradedOpenFilesList()).containsExactly("/file");
+    }
+
+    @Test
+    void statusCountsABlockWhoseRaisedTargetCannotBeMet() throws IOException {
+        cluster.writeFile("/file", 5);
+        cluster.runSeconds(2);
+        cluster.call(new ClientRequest.SetReplication("/file", 6));
+        cluster.runSeconds(1);
+
+        assertThat(cluster.getStatus().getUnderReplicatedBlocks()).isEqualTo(1);
+    }
+
     private void writeOpenFile(int replication, int... nodeIndexes) throws IOException {
         OpenFile file = cluster.createFile("/file", replication, nodeIndexes);
         for (SimulatedNode member : file.members()) {

@@ -1,0 +1,64 @@
+package org.keelfs.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.admin.proto.FsckReport;
+import org.keelfs.metadata.admin.proto.ServerStatus;
+
+class StopConditionsTest {
+    private static final ServerStatus ACTIVE =
+            createStatus("metadata-0", ServerStatus.Role.ACTIVE, "VOTING", "VOTING", "VOTING");
+
+    @Test
+    void standbyNeedsAJournalMajorityOfItsOwn() {
+        ServerStatus connected =
+                createStatus("metadata-1", ServerStatus.Role.STANDBY, "VOTING", "VOTING", "UNREACHABLE");
+        ServerStatus isolated =
+                createStatus("metadata-1", ServerStatus.Role.STANDBY, "VOTING", "UNREACHABLE", "UNREACHABLE");
+
+        assertThat(StopConditions.checkNodes(List.of(ACTIVE, connected), ACTIVE))
+                .isEmpty();
+        assertThat(StopConditions.checkNodes(List.of(ACTIVE, isolated), ACTIVE))
+                .singleElement()
+                .asString()
+                .startsWith("metadata-1 has no journal majority");
+    }
+
+    @Test
+    void namesEachJournalNodeThatLacksTheTransaction() {
+        ServerStatus.Builder status = ACTIVE.toBuilder();
+        status.getJournalNodesBuilder(2).setLastTransactionId(9);
+
+        assertThat(StopConditions.checkJournalLag(status.build(), 10))
+                .singleElement()
+                .asString()
+                .startsWith("journal-2 is behind");
+    }
+
+    @Test
+    void namesTheFilesOfANewScanWithEscapedControlCharacters() {
+        FsckReport report = FsckReport.newBuilder()
+                .setUnderReplicatedBlocks(1)
+                .addUnderReplicatedFiles("/a\nb")
+                .build();
+
+        assertThat(StopConditions.checkBlocks(report, ACTIVE))
+                .singleElement()
+                .asString()
+                .contains("under-replicated, as in /a")
+                .doesNotContain("\n");
+    }
+
+    private static ServerStatus createStatus(String name, ServerStatus.Role role, String... journalStates) {
+        ServerStatus.Builder status = ServerStatus.newBuilder().setServer(name).setRole(role);
+        for (int index = 0; index < journalStates.length; index++) {
+            status.addJournalNodesBuilder()
+                    .setName("journal-" + index)
+                    .setState(journalStates[index])
+                    .setLastTransactionId(10);
+        }
+        return status.build();
+    }
+}
