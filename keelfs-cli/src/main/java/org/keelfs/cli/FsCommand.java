@@ -5,6 +5,7 @@ import org.apache.hadoop.fs.FsShell;
 import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.config.ClusterOptions;
 import org.keelfs.cli.support.ExitCode;
+import org.keelfs.core.config.ConfigurationException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,11 +40,19 @@ final class FsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
+        for (String argument : arguments) {
+            // The JVM has replaced malformed bytes, so different names would be equal.
+            if (argument.contains("\uFFFD")) {
+                throw new ConfigurationException("the argument '" + argument
+                        + "' is not valid UTF-8, or contains U+FFFD, which the wildcard ? matches in an existing name");
+            }
+        }
         org.apache.hadoop.conf.Configuration configuration =
                 ClientConfiguration.createHadoopConfiguration(cluster.loadConfiguration());
         configuration.setInt("dfs.client.failover.max.attempts", MAX_ATTEMPTS);
         configuration.setInt("dfs.client.retry.max.attempts", MAX_ATTEMPTS);
         configuration.setInt("dfs.client.failover.sleep.max.millis", MAX_SLEEP_MILLIS);
+        configuration.set("fs.file.impl", StrictLocalFileSystem.class.getName());
         FsShell shell = new FsShell(configuration);
         try {
             int exitCode = org.apache.hadoop.util.ToolRunner.run(shell, arguments);

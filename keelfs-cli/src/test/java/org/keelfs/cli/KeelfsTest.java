@@ -45,6 +45,7 @@ class KeelfsTest {
     @CsvSource(delimiter = '|', textBlock = """
             stauts                                                   | stauts
             admin                                                    | subcommand
+            fs --dir DIR -put local /M\uFFFDller                     | not valid UTF-8
             admin status --dir DIR/missing                           | holds no KeelFS cluster
             admin status --config DIR/missing                        | does not exist
             admin status --dir DIR --config DIR                      | not both

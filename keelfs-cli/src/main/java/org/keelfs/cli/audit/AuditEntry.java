@@ -45,6 +45,9 @@ record AuditEntry(long timeMillis, boolean allowed, CallContext context, Action 
                 case ClientRequest.RemoveXAttr call -> new Action("removeXAttr", call.path());
                 case ClientRequest.GetXAttrs call -> new Action("getXAttrs", call.path());
                 case ClientRequest.GetContentSummary call -> new Action("contentSummary", call.path());
+                case ClientRequest.IsFileClosed call -> new Action("isFileClosed", call.path());
+                case ClientRequest.GetPreferredBlockSize call -> new Action("getPreferredBlockSize", call.path());
+                case ClientRequest.ListOpenFiles call -> new Action("listOpenFiles", call.pathPrefix());
                 case ClientRequest.CheckAccess call -> new Action("checkAccess", call.path());
                 case ClientRequest.GetAclStatus call -> new Action("getAclStatus", call.path());
                 case ClientRequest.SetQuota call ->
@@ -64,6 +67,12 @@ record AuditEntry(long timeMillis, boolean allowed, CallContext context, Action 
                 default -> null;
             };
         }
+    }
+
+    /** Appends a line that tells the log's readers of dropped entries. */
+    static void appendGapLine(StringBuilder line, long timeMillis, long droppedCount) {
+        TIME_FORMAT.formatTo(Instant.ofEpochMilli(timeMillis), line);
+        line.append(" ERROR FSNamesystem.audit: dropped=").append(droppedCount).append('\n');
     }
 
     void appendLine(StringBuilder line) {

@@ -2,21 +2,24 @@ package org.keelfs.cli.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import ch.qos.logback.core.ContextBase;
-import ch.qos.logback.core.encoder.EchoEncoder;
-import ch.qos.logback.core.rolling.FixedWindowRollingPolicy;
-import ch.qos.logback.core.rolling.RollingFileAppender;
-import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
-import ch.qos.logback.core.util.FileSize;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Queues entries without blocking, and writes them to rolling files on a thread of its own. */
+/**
+ * Queues entries without blocking, and writes them to rolling files on a thread of its own. It uses no logback appender,
+ * because those discard what they fail to write.
+ */
 final class AuditWriter {
     private static final Logger LOG = LoggerFactory.getLogger(AuditWriter.class);
     private static final long MAX_QUEUED_BYTES = 64 << 20;
@@ -29,77 +32,85 @@ final class AuditWriter {
     private final Queue<AuditEntry> entries = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicLong droppedCount = new AtomicLong();
-    private @Nullable RollingFileAppender<CharSequence> appender;
+    private ByteBuffer unwrittenLines = ByteBuffer.allocate(0);
+    private boolean failing;
 
     AuditWriter(Path file, long maxBytes) {
         this.file = file;
         this.maxBytes = maxBytes;
     }
 
-    /** Thread-safe. While the disk cannot keep up, entries are dropped and counted, so that calls continue. */
+    /** Thread-safe. While the queue is full, entries are dropped and counted, so that calls continue. */
     void addEntry(AuditEntry entry) {
-        if (queuedBytes.get() > MAX_QUEUED_BYTES) {
-            droppedCount.incrementAndGet();
-        } else {
+        if (queuedBytes.get() <= MAX_QUEUED_BYTES) {
             queuedBytes.addAndGet(estimateBytes(entry));
             entries.add(entry);
+        } else if (droppedCount.getAndIncrement() == 0) {
+            LOG.error("Dropping entries of {}, because {} bytes wait for its disk", file, MAX_QUEUED_BYTES);
         }
     }
 
-    void writeEntries() {
+    /** After an error, the next call continues with the first unwritten byte. */
+    synchronized void writeEntries() {
+        try {
+            while (unwrittenLines.hasRemaining() || encodeBatch()) {
+                appendLines();
+            }
+            failing = false;
+        } catch (IOException e) {
+            if (!failing) {
+                LOG.error("Cannot write {}; entries wait in memory: {}", file, e.toString());
+            }
+            failing = true;
+        }
+    }
+
+    /** Returns whether there is anything to write. */
+    private boolean encodeBatch() {
         StringBuilder lines = new StringBuilder();
-        for (AuditEntry entry = entries.poll(); entry != null; entry = entries.poll()) {
+        long gapCount = droppedCount.getAndSet(0);
+        if (gapCount > 0) {
+            LOG.error("{} lacks {} entries, because its disk was too slow or failed", file, gapCount);
+            AuditEntry.appendGapLine(lines, System.currentTimeMillis(), gapCount);
+        }
+        while (lines.length() <= BATCH_CHARACTERS && !entries.isEmpty()) {
+            AuditEntry entry = entries.remove();
             queuedBytes.addAndGet(-estimateBytes(entry));
             entry.appendLine(lines);
-            if (lines.length() > BATCH_CHARACTERS || entries.isEmpty()) {
-                long gapCount = droppedCount.getAndSet(0);
-                if (gapCount > 0) {
-                    LOG.error("{} lacks {} entries, because its disk was too slow", file, gapCount);
-                }
-                getAppender().doAppend(lines);
-                lines.setLength(0);
-            }
         }
+        unwrittenLines = ByteBuffer.wrap(lines.toString().getBytes(UTF_8));
+        return unwrittenLines.hasRemaining();
+    }
+
+    private void appendLines() throws IOException {
+        if (Files.notExists(file)) {
+            MoreFiles.createParentDirectories(file);
+        } else if (unwrittenLines.position() == 0 && Files.size(file) >= Math.max(1, maxBytes / FILE_COUNT)) {
+            rotateFiles();
+        }
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+            channel.write(unwrittenLines);
+        }
+    }
+
+    /** Shifts the files up to the first unused number, so that repeating a failed rotation deletes no further file. */
+    private void rotateFiles() throws IOException {
+        int freeNumber = 1;
+        while (freeNumber < FILE_COUNT - 1 && Files.exists(getRotatedFile(freeNumber))) {
+            freeNumber++;
+        }
+        for (int number = freeNumber; number > 0; number--) {
+            Files.move(getRotatedFile(number - 1), getRotatedFile(number), StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+
+    private Path getRotatedFile(int number) {
+        return number == 0 ? file : file.resolveSibling(file.getFileName() + "." + number);
     }
 
     private static long estimateBytes(AuditEntry entry) {
         return ENTRY_OVERHEAD_BYTES
                 + (long) entry.action().source().length()
                 + String.valueOf(entry.action().destination()).length();
-    }
-
-    /** Opens the file at the first entry, which keeps that work out of a server's start. */
-    private RollingFileAppender<CharSequence> getAppender() {
-        if (appender != null && appender.isStarted()) {
-            return appender;
-        }
-        ContextBase context = new ContextBase();
-        RollingFileAppender<CharSequence> opened = new RollingFileAppender<>();
-        opened.setContext(context);
-        opened.setFile(file.toString());
-        FixedWindowRollingPolicy rolling = new FixedWindowRollingPolicy();
-        rolling.setContext(context);
-        rolling.setParent(opened);
-        rolling.setFileNamePattern(file + ".%i");
-        rolling.setMaxIndex(FILE_COUNT - 1);
-        rolling.start();
-        SizeBasedTriggeringPolicy<CharSequence> trigger = new SizeBasedTriggeringPolicy<>();
-        trigger.setMaxFileSize(new FileSize(maxBytes / FILE_COUNT));
-        trigger.setCheckIncrement(ch.qos.logback.core.util.Duration.buildByMilliseconds(0));
-        trigger.start();
-        opened.setRollingPolicy(rolling);
-        opened.setTriggeringPolicy(trigger);
-        opened.setEncoder(new EchoEncoder<>() {
-            @Override
-            public byte[] encode(CharSequence lines) {
-                return lines.toString().getBytes(UTF_8);
-            }
-        });
-        opened.start();
-        if (!opened.isStarted() && appender == null) {
-            LOG.error("Cannot open {}; entries are lost until it can be opened", file);
-        }
-        appender = opened;
-        return opened;
     }
 }

@@ -2,9 +2,11 @@ package org.keelfs.cli.audit;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.metadata.api.CallContext;
@@ -17,6 +19,7 @@ import org.keelfs.metadata.api.Reply;
 /** Records the calls that succeed or are denied, as their replies leave. None of it runs on the apply thread. */
 public final class AuditedClientService implements ClientService {
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(20);
+    private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(1);
 
     private final ClientService delegate;
     private final AuditWriter writer;
@@ -38,12 +41,24 @@ public final class AuditedClientService implements ClientService {
         var _ = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().name("audit").daemon().factory())
                 .scheduleWithFixedDelay(writer::writeEntries, 0, WRITE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(
+                        () -> CompletableFuture.runAsync(writer::writeEntries)
+                                .completeOnTimeout(null, EXIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                                .join(),
+                        "audit-flush"));
         return new AuditedClientService(service, writer, configuration.get(AuditSettings.READS));
     }
 
     @Override
     public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
         delegate.submit(context, request, new AuditedReply<>(context, request, reply));
+    }
+
+    @Override
+    public void recordDenial(CallContext context, String command) {
+        writer.addEntry(new AuditEntry(
+                System.currentTimeMillis(), false, context, new AuditEntry.Action(command, "null", null)));
     }
 
     private final class AuditedReply<R> implements Reply<R> {
@@ -110,6 +125,9 @@ public final class AuditedClientService implements ClientService {
             AuditEntry.Action action = AuditEntry.Action.ofRequest(request);
             if (action != null) {
                 writer.addEntry(new AuditEntry(System.currentTimeMillis(), allowed, context, action));
+            } else if (!allowed) {
+                recordDenial(
+                        context, StringUtils.uncapitalize(request.getClass().getSimpleName()));
             }
         }
     }

@@ -18,9 +18,9 @@ public final class NodeSettings {
      * Shell syntax, HDFS's "[DISK]file:///data", and a list with another separator than the comma. Each is a valid name,
      * so the data would go to a new directory on the wrong disk.
      */
-    private static final Pattern MISREAD_PATH = Pattern.compile("^[~\"'\\[]|[$;]|[:\\s]/");
+    private static final Pattern MISREAD_PATH = Pattern.compile("^[~\"'\\[]|[$;{}*?\\[\\]]|[:\\s]/");
 
-    private static final String PLAIN = ", without quotes, ~, $ or a URI scheme";
+    private static final String PLAIN = ", without quotes, ~, $, wildcards, brace lists or a URI scheme";
 
     public static final ConfigKey<String> DIRECTORY = new ConfigKey<>(
             "node.directory",
@@ -98,7 +98,8 @@ public final class NodeSettings {
     }
 
     private static String parsePathText(String text) {
-        if (text.isEmpty() || MISREAD_PATH.matcher(text).find()) {
+        if (text.isEmpty()
+                || MISREAD_PATH.matcher(text.replace(NODE_PLACEHOLDER, "node")).find()) {
             throw new IllegalArgumentException("expected a plain path, got '" + text + "'");
         }
         return Path.of(text).toString();

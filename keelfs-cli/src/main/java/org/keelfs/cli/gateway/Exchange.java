@@ -7,4 +7,13 @@ import org.eclipse.jetty.server.Response;
 
 /** One request for {@code path}, with the Hadoop client of its user. */
 record Exchange(
-        Request request, Response response, QueryParameters parameters, DistributedFileSystem fileSystem, Path path) {}
+        Request request,
+        Response response,
+        ClientConnection connection,
+        QueryParameters parameters,
+        UserFileSystems.UserClient client,
+        Path path) {
+    DistributedFileSystem fileSystem() {
+        return client.sharedFileSystem();
+    }
+}

@@ -1,16 +1,15 @@
 package org.keelfs.cli.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.net.URLDecoder;
+import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.io.function.Uncheck;
 import org.apache.hadoop.ipc.RemoteException;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpHeader;
@@ -42,30 +41,33 @@ final class GatewayHandler extends Handler.Abstract {
     }
 
     @Override
-    public boolean handle(Request request, Response response, Callback callback)
-            throws IOException, InterruptedException {
+    public boolean handle(Request request, Response response, Callback callback) throws IOException {
         // The idle timeout applies while the client is awaited, not while the cluster is.
         request.addIdleTimeoutListener(_ -> false);
         addProtectiveHeaders(response);
         try {
             guard.checkRequest(request);
-            routeRequest(request, response);
+            ClientConnection connection = new ClientConnection(request, response);
+            ScopedValue.where(RequestRetries.CURRENT, new RequestRetries(connection))
+                    .run(() -> Uncheck.run(() -> routeRequest(request, response, connection)));
         } catch (IOException | RuntimeException e) {
             if (response.isCommitted()) {
                 LOG.debug("A response to {} was cut short", Request.getRemoteAddr(request), e);
                 callback.failed(e);
                 return true;
             }
-            sendError(response, e);
+            sendError(
+                    response,
+                    e instanceof UncheckedIOException unchecked ? Objects.requireNonNull(unchecked.getCause()) : e);
         }
         callback.succeeded();
         return true;
     }
 
-    private void routeRequest(Request request, Response response) throws IOException, InterruptedException {
+    private void routeRequest(Request request, Response response, ClientConnection connection) throws IOException {
         // Jetty's own decoding would drop whatever follows a semicolon.
         Matcher target =
-                TARGET.matcher(URLDecoder.decode(request.getHttpURI().getPath().replace("+", "%2B"), UTF_8));
+                TARGET.matcher(UrlText.decodeEscapes(request.getHttpURI().getPath()));
         if (!target.matches()) {
             throw new FileNotFoundException("a URL's path must start with /webhdfs/v1/ or /files/");
         }
@@ -73,8 +75,9 @@ final class GatewayHandler extends Handler.Abstract {
         Exchange exchange = new Exchange(
                 request,
                 response,
+                connection,
                 parameters,
-                fileSystems.getFileSystem(findUser(request, parameters)),
+                fileSystems.getClient(findUser(request, parameters)),
                 WebHdfsOperations.parsePath(Objects.requireNonNullElse(target.group(2), "/")));
         if (!target.group(1).equals("files")) {
             WebHdfsOperations.runOperation(exchange);
@@ -93,7 +96,8 @@ final class GatewayHandler extends Handler.Abstract {
                 .or(() -> Optional.ofNullable(request.getHeaders().get(HttpHeader.AUTHORIZATION))
                         .filter(header -> header.startsWith(BASIC_AUTHORIZATION))
                         .map(header -> Base64.getDecoder().decode(header.substring(BASIC_AUTHORIZATION.length())))
-                        .map(credentials -> new String(credentials, UTF_8).split(":", 2)[0]))
+                        .map(credentials -> UrlText.decodeUtf8(credentials, "the credentials must be UTF-8")
+                                .split(":", 2)[0]))
                 .orElse(ANONYMOUS_USER);
         if (!UserNames.isValid(user)) {
             throw new IllegalArgumentException(UserNames.RULE);

@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.handler.QoSHandler;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.keelfs.cli.config.ClientConfiguration;
@@ -24,8 +26,14 @@ import org.slf4j.LoggerFactory;
 public final class HttpGateway implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpGateway.class);
 
-    /** Bounds the requests in progress, and so the heap: an upload buffers up to 5 MB. Further requests wait. */
-    private static final int MAX_THREAD_COUNT = 256;
+    /**
+     * Bounds the reads in progress, and separately the changes, so that waiting changes block no read. Further requests
+     * wait. An upload buffers up to 5 MB, and a download keeps a block list of the same size.
+     */
+    private static final int MAX_REQUEST_COUNT = 250;
+
+    /** Includes Jetty's acceptors and selectors. */
+    private static final int MAX_THREAD_COUNT = 2 * MAX_REQUEST_COUNT + 100;
 
     private static final int MAX_CONNECTION_COUNT = 10_000;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
@@ -56,8 +64,12 @@ public final class HttpGateway implements AutoCloseable {
         connector.setAcceptQueueSize(MAX_CONNECTION_COUNT);
         server.addConnector(connector);
         server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, server));
-        server.setHandler(new GatewayHandler(
+        QoSHandler changeLimit = createRequestLimit(new GatewayHandler(
                 guard, new UserFileSystems(ClientConfiguration.createHadoopConfiguration(configuration))));
+        changeLimit.excludeMethod("GET", "HEAD");
+        QoSHandler readLimit = createRequestLimit(changeLimit);
+        readLimit.includeMethod("GET", "HEAD");
+        server.setHandler(readLimit);
         try {
             server.start();
         } catch (Exception e) {
@@ -77,5 +89,12 @@ public final class HttpGateway implements AutoCloseable {
     @Override
     public void close() {
         LifeCycle.stop(server);
+    }
+
+    private static QoSHandler createRequestLimit(Handler handler) {
+        QoSHandler limit = new QoSHandler(handler);
+        limit.setMaxRequestCount(MAX_REQUEST_COUNT);
+        limit.setMaxSuspendedRequestCount(MAX_CONNECTION_COUNT);
+        return limit;
     }
 }

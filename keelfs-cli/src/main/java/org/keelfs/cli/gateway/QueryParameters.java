@@ -5,6 +5,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -17,6 +18,9 @@ final class QueryParameters {
     private final Map<String, List<String>> valuesByName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
     QueryParameters(Request request) {
+        // Jetty's own decoding accepts malformed text.
+        var _ = UrlText.decodeEscapes(
+                Objects.requireNonNullElse(request.getHttpURI().getQuery(), ""));
         Request.extractQueryParameters(request).forEach(field -> valuesByName.put(field.getName(), field.getValues()));
     }
 

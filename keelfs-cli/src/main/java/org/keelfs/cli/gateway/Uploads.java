@@ -11,6 +11,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.io.IOUtils;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Request;
 
@@ -27,7 +28,34 @@ final class Uploads {
         Path path = exchange.path();
         checkTarget(exchange);
         Path temporaryPath = new Path(path.getParent(), "." + UUID.randomUUID() + "._COPYING_");
-        OutputStream output = fileSystem
+        RequestRetries retries = RequestRetries.CURRENT.get();
+        Path cleanupPath = temporaryPath;
+        OutputStream output = null;
+        try {
+            output = createTemporaryFile(exchange, temporaryPath);
+            retries.markEffect();
+            // The file's own id would name the target after a rename whose reply was lost.
+            long directoryId = ((HdfsFileStatus) fileSystem.getFileStatus(path.getParent())).getFileId();
+            cleanupPath = new Path("/.reserved/.inodes/" + directoryId, temporaryPath.getName());
+            copyBody(exchange, output);
+            exchange.connection().checkOpen();
+            fileSystem.rename(
+                    temporaryPath, path, allowsOverwrite(parameters) ? Options.Rename.OVERWRITE : Options.Rename.NONE);
+        } catch (IOException | RuntimeException e) {
+            if (retries.mayHaveEffect()) {
+                TemporaryFiles.deleteFile(fileSystem, cleanupPath);
+            }
+            throw e;
+        } finally {
+            IOUtils.closeStream(output);
+        }
+        exchange.response().setStatus(HttpStatus.CREATED_201);
+    }
+
+    private static OutputStream createTemporaryFile(Exchange exchange, Path temporaryPath) throws IOException {
+        DistributedFileSystem fileSystem = exchange.fileSystem();
+        QueryParameters parameters = exchange.parameters();
+        return fileSystem
                 .getClient()
                 .create(
                         temporaryPath.toString(),
@@ -39,15 +67,6 @@ final class Uploads {
                         null,
                         BUFFER_BYTES,
                         null);
-        try {
-            copyBody(exchange, output);
-            fileSystem.rename(
-                    temporaryPath, path, allowsOverwrite(parameters) ? Options.Rename.OVERWRITE : Options.Rename.NONE);
-        } catch (IOException | RuntimeException e) {
-            fileSystem.delete(temporaryPath, false);
-            throw e;
-        }
-        exchange.response().setStatus(HttpStatus.CREATED_201);
     }
 
     /** Refuses to replace what a direct create would not replace. */
@@ -62,8 +81,17 @@ final class Uploads {
         }
     }
 
+    /** Uses a client of its own, so that the lease of a failed append expires. */
     static void appendToFile(Exchange exchange) throws IOException {
-        copyBody(exchange, exchange.fileSystem().append(exchange.path()));
+        DistributedFileSystem fileSystem = exchange.client().openPrivateFileSystem();
+        OutputStream output = null;
+        try {
+            output = fileSystem.append(exchange.path());
+            RequestRetries.CURRENT.get().markEffect();
+            copyBody(exchange, output);
+        } finally {
+            IOUtils.closeStreams(output, fileSystem);
+        }
     }
 
     /** Hadoop's {@code createNonRecursive} sends {@code createflag} instead of {@code overwrite}. */
@@ -72,9 +100,10 @@ final class Uploads {
                 || parameters.getFlags("createflag", "CREATE", CreateFlag.class).contains(CreateFlag.OVERWRITE);
     }
 
+    /** Closes {@code output} only on success: a failed Hadoop stream throws the same exception again when it is closed. */
     private static void copyBody(Exchange exchange, OutputStream output) throws IOException {
-        try (output) {
-            Request.asInputStream(exchange.request()).transferTo(output);
-        }
+        Request.asInputStream(exchange.request()).transferTo(output);
+        exchange.connection().markBodyRead();
+        output.close();
     }
 }

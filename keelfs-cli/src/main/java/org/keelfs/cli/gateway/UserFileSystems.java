@@ -12,32 +12,51 @@ import org.apache.hadoop.security.UserGroupInformation;
 final class UserFileSystems {
     private static final int MAX_USER_COUNT = 1000;
 
+    /** A user, and the Hadoop client that its requests share. */
+    record UserClient(UserGroupInformation user, DistributedFileSystem sharedFileSystem) {
+        /** Returns a client with a name of its own, whose leases no other request renews. The caller closes it. */
+        DistributedFileSystem openPrivateFileSystem() throws IOException {
+            return openFileSystem(user, sharedFileSystem.getConf());
+        }
+    }
+
     private final Configuration configuration;
-    private final LinkedHashMap<String, DistributedFileSystem> fileSystemsByUser = new LinkedHashMap<>();
+    private final LinkedHashMap<String, UserClient> fileSystemsByUser = new LinkedHashMap<>();
 
     UserFileSystems(Configuration configuration) {
         this.configuration = configuration;
         // WebHDFS applies no umask to a requested permission.
         FsPermission.setUMask(configuration, new FsPermission(0));
+        configuration.set(
+                "dfs.client.failover.proxy.provider." + configuration.get("dfs.nameservices"),
+                GatewayProxyProvider.class.getName());
     }
 
-    synchronized DistributedFileSystem getFileSystem(String user) throws IOException, InterruptedException {
-        DistributedFileSystem fileSystem = fileSystemsByUser.get(user);
-        if (fileSystem == null) {
-            fileSystem = UserGroupInformation.createRemoteUser(user)
-                    .doAs((PrivilegedExceptionAction<DistributedFileSystem>) this::openFileSystem);
+    synchronized UserClient getClient(String user) throws IOException {
+        UserClient client = fileSystemsByUser.get(user);
+        if (client == null) {
+            UserGroupInformation identity = UserGroupInformation.createRemoteUser(user);
+            client = new UserClient(identity, openFileSystem(identity, configuration));
         }
-        fileSystemsByUser.putLast(user, fileSystem);
+        fileSystemsByUser.putLast(user, client);
         if (fileSystemsByUser.size() > MAX_USER_COUNT) {
             // A request may still use it, so it is not closed. Its connection and lease renewal end when they are idle.
             fileSystemsByUser.pollFirstEntry();
         }
-        return fileSystem;
+        return client;
     }
 
-    private DistributedFileSystem openFileSystem() throws IOException {
-        DistributedFileSystem fileSystem = new DistributedFileSystem();
-        fileSystem.initialize(DistributedFileSystem.getDefaultUri(configuration), configuration);
-        return fileSystem;
+    private static DistributedFileSystem openFileSystem(UserGroupInformation user, Configuration configuration)
+            throws IOException {
+        try {
+            return user.doAs((PrivilegedExceptionAction<DistributedFileSystem>) () -> {
+                DistributedFileSystem fileSystem = new DistributedFileSystem();
+                fileSystem.initialize(DistributedFileSystem.getDefaultUri(configuration), configuration);
+                return fileSystem;
+            });
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted while opening a Hadoop client", e);
+        }
     }
 }

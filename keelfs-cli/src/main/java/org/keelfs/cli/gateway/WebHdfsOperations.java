@@ -43,6 +43,8 @@ final class WebHdfsOperations {
         } else if (operation.startsWith("GET ")) {
             runQuery(exchange, operation);
         } else {
+            // The request may have waited for a thread.
+            exchange.connection().checkOpen();
             runChange(exchange, operation);
         }
     }

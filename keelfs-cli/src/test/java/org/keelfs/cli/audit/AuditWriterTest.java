@@ -2,7 +2,10 @@ package org.keelfs.cli.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelfs.metadata.api.CallContext;
@@ -25,6 +28,35 @@ class AuditWriterTest {
                 .hasContent(
                         "1970-01-01 00:00:01,500 INFO FSNamesystem.audit: allowed=false\tugi=ana (auth:SIMPLE)\tip=/10.1.2.3"
                                 + "\tcmd=rename\tsrc=/a\\tcmd=x\\nb\tdst=/c\tperm=null\tproto=rpc\n");
+    }
+
+    @Test
+    void keepsEntriesWhileTheDiskIsFull() throws IOException {
+        Path file = Files.createSymbolicLink(directory.resolve("log"), Path.of("/dev/full"));
+        AuditWriter writer = new AuditWriter(file, 1 << 20);
+        for (String path : List.of("/first", "/second")) {
+            writer.addEntry(new AuditEntry(0, true, CONTEXT, new AuditEntry.Action("delete", path, null)));
+            writer.writeEntries();
+        }
+
+        Files.delete(file);
+        writer.writeEntries();
+
+        assertThat(file).content().hasLineCount(2).containsSubsequence("src=/first", "src=/second");
+    }
+
+    @Test
+    void recordsTheCountOfDroppedEntriesInTheLog() throws IOException {
+        Path file = directory.resolve("log");
+        AuditWriter writer = new AuditWriter(file, 1 << 30);
+        AuditEntry entry = new AuditEntry(0, true, CONTEXT, new AuditEntry.Action("delete", "x".repeat(1 << 20), null));
+        for (int index = 0; index < 70; index++) {
+            writer.addEntry(entry);
+        }
+
+        writer.writeEntries();
+
+        assertThat(Files.readAllLines(file)).hasSize(65).first().asString().endsWith("dropped=6");
     }
 
     @Test

@@ -30,7 +30,9 @@ import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.StatusRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
+import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.metadata.api.Reply;
@@ -44,11 +46,13 @@ final class AdminCalls {
     private final AdminService localAdmin;
     private final AdminService clusterAdmin;
     private final GroupResolver groups;
+    private final ClientService clientService;
 
-    AdminCalls(AdminService localAdmin, AdminService clusterAdmin, GroupResolver groups) {
+    AdminCalls(AdminService localAdmin, AdminService clusterAdmin, GroupResolver groups, ClientService clientService) {
         this.localAdmin = localAdmin;
         this.clusterAdmin = clusterAdmin;
         this.groups = groups;
+        this.clientService = clientService;
     }
 
     void addMethods(RpcProtocol protocol) {
@@ -63,12 +67,13 @@ final class AdminCalls {
                 .addMethod(
                         "getDatanodeReport",
                         GetDatanodeReportRequestProto.parser(),
-                        (call, request) -> runIfSuperuser(call, () -> getDatanodeReport(call, request)))
+                        (call, request) ->
+                                runIfSuperuser(call, "datanodeReport", () -> getDatanodeReport(call, request)))
                 .addMethod("setSafeMode", SetSafeModeRequestProto.parser(), this::setSafeMode)
                 .addMethod(
                         "saveNamespace",
                         Empty.parser(),
-                        (call, request) -> runIfSuperuser(call, () -> saveNamespace(call)))
+                        (call, request) -> runIfSuperuser(call, "saveNamespace", () -> saveNamespace(call)))
                 .addMethod(
                         "getHAServiceState",
                         Empty.parser(),
@@ -101,7 +106,7 @@ final class AdminCalls {
                 .addMethod(
                         "refreshUserToGroupsMappings",
                         Empty.parser(),
-                        (call, request) -> runIfSuperuser(call, () -> {
+                        (call, request) -> runIfSuperuser(call, "refreshUserToGroupsMappings", () -> {
                             groups.invalidateGroups();
                             call.respond(Empty::getDefaultInstance);
                         }));
@@ -142,10 +147,11 @@ final class AdminCalls {
                     queryLocal(call, status -> encodeSafeMode(status.getSafeMode()));
                 }
             }
-            case SAFEMODE_ENTER -> runIfSuperuser(call, () -> changeSafeMode(call, SafeModeRequest.Action.ENTER));
+            case SAFEMODE_ENTER ->
+                runIfSuperuser(call, "safemode_enter", () -> changeSafeMode(call, SafeModeRequest.Action.ENTER));
             // Unlike in HDFS, forceExit does not override a rollback: that needs a reason and a confirmation.
             case SAFEMODE_LEAVE, SAFEMODE_FORCE_EXIT ->
-                runIfSuperuser(call, () -> changeSafeMode(call, SafeModeRequest.Action.LEAVE));
+                runIfSuperuser(call, "safemode_leave", () -> changeSafeMode(call, SafeModeRequest.Action.LEAVE));
         }
     }
 
@@ -172,11 +178,13 @@ final class AdminCalls {
     }
 
     /** Runs {@code action} if the caller is a superuser, and fails the call if not. */
-    private void runIfSuperuser(RpcCall call, Runnable action) {
+    private void runIfSuperuser(RpcCall call, String command, Runnable action) {
         resolveUser(call, call.getUser(), user -> {
             if (user.superuser()) {
                 action.run();
             } else {
+                clientService.recordDenial(
+                        new CallContext(call.getUser(), 0, 0, -1, -1, call.getClientHost()), command);
                 call.fail(
                         ExceptionClassNames.getClassName(ErrorKind.ACCESS_DENIED),
                         "Access denied for user " + call.getUser() + ": the call needs a superuser");

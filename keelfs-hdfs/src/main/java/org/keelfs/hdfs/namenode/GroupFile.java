@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.keelfs.metadata.namespace.access.User;
 
 /**
  * A file with lines of {@code group:password:id:user,user}. The two middle fields are ignored, and may be omitted. It is
@@ -70,7 +73,9 @@ public final class GroupFile implements GroupSource {
             groupsByUser = readMemberships(file);
             parsedAttributes = attributes;
         }
-        return Set.copyOf(groupsByUser.getOrDefault(user, List.of()));
+        return Stream.of(user, User.getShortName(user))
+                .flatMap(name -> groupsByUser.getOrDefault(name, List.of()).stream())
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Does not wait for a running parse, so a network thread may call it. */

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.hadoop.thirdparty.com.google.common.cache.Cache;
 import org.apache.hadoop.thirdparty.com.google.common.cache.CacheBuilder;
 import org.apache.hadoop.thirdparty.com.google.common.cache.CacheLoader;
@@ -28,7 +29,7 @@ import org.keelfs.metadata.namespace.access.UserDirectory;
  * Adds the groups of {@code security.group-source} to calls. Only a user's first call waits for a lookup, without a
  * thread; later lookups run in the background. Thread-safe.
  */
-final class GroupResolver {
+public final class GroupResolver {
     private static final int LOOKUP_THREAD_COUNT = 4;
 
     /** Groups that could not be refreshed, or whose user was idle, are used for at most this many intervals. */
@@ -43,10 +44,12 @@ final class GroupResolver {
     private final Executor lookupThreads = Executors.newFixedThreadPool(
             LOOKUP_THREAD_COUNT,
             Thread.ofPlatform().daemon().name("group-lookup-", 0).factory());
-    private final LoadingCache<String, Set<String>> groupsByUser;
+    private final Supplier<LoadingCache<String, Set<String>>> cacheFactory;
     private final Cache<String, String> errorsByUser;
+    private volatile LoadingCache<String, Set<String>> groupsByUser;
+    private long activeEpoch;
 
-    GroupResolver(Configuration configuration) {
+    public GroupResolver(Configuration configuration) {
         users = new UserDirectory(configuration);
         enabled = !configuration.get(NamespaceSettings.GROUP_SOURCE).equals("none");
         source = createSource(configuration);
@@ -65,10 +68,11 @@ final class GroupResolver {
                 }
             }
         };
-        groupsByUser = CacheBuilder.newBuilder()
+        cacheFactory = () -> CacheBuilder.newBuilder()
                 .refreshAfterWrite(interval)
                 .expireAfterWrite(interval.multipliedBy(MAX_AGE_INTERVAL_COUNT))
                 .build(CacheLoader.asyncReloading(loader, lookupThreads));
+        groupsByUser = cacheFactory.get();
         errorsByUser = CacheBuilder.newBuilder()
                 .expireAfterWrite(interval.dividedBy(MAX_FAILURES_PER_INTERVAL))
                 .build();
@@ -117,10 +121,19 @@ final class GroupResolver {
         });
     }
 
+    /** Invalidates the groups in each new {@code epoch} of this server, because a refresh reaches only the active one. */
+    public synchronized void setActiveEpoch(long epoch) {
+        if (epoch > activeEpoch) {
+            activeEpoch = epoch;
+            invalidateGroups();
+        }
+    }
+
     /** Makes each user's next call read its groups again. */
     void invalidateGroups() {
         source.invalidateCache();
-        groupsByUser.invalidateAll();
+        // A running lookup would store its result in the old cache even after invalidateAll.
+        groupsByUser = cacheFactory.get();
         errorsByUser.invalidateAll();
     }
 

@@ -34,9 +34,19 @@ public final class NameNodeProtocols {
             ClientService clientService,
             AdminService localAdmin,
             AdminService clusterAdmin) {
-        GroupResolver groups = new GroupResolver(configuration);
+        return createProtocols(
+                configuration, clientService, localAdmin, clusterAdmin, new GroupResolver(configuration));
+    }
+
+    /** Returns the same protocols, with the caller's {@code groups}. */
+    public static List<RpcProtocol> createProtocols(
+            Configuration configuration,
+            ClientService clientService,
+            AdminService localAdmin,
+            AdminService clusterAdmin,
+            GroupResolver groups) {
         RpcProtocol clientProtocol = createFileSystemProtocol(configuration, groups.wrapService(clientService));
-        AdminCalls adminCalls = new AdminCalls(localAdmin, clusterAdmin, groups);
+        AdminCalls adminCalls = new AdminCalls(localAdmin, clusterAdmin, groups, clientService);
         adminCalls.addMethods(clientProtocol);
         return List.of(
                 clientProtocol,

@@ -107,7 +107,7 @@ public final class RpcHandshake {
 
     private static String parseUser(IpcConnectionContextProto context) throws FatalRpcException {
         String user = context.getUserInfo().getEffectiveUser();
-        if (!UserNames.isValid(user)) {
+        if (!UserNames.isValid(user) || RequestText.findMalformedField(context) != null) {
             throw new FatalRpcException(FATAL_UNAUTHORIZED, UserNames.RULE);
         }
         return user;

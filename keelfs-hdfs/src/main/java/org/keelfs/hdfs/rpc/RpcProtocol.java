@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
 import org.apache.hadoop.thirdparty.protobuf.ExtensionRegistryLite;
+import org.apache.hadoop.thirdparty.protobuf.Message;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,12 @@ public final class RpcProtocol {
     /** A method's request parser and handler. */
     record Method<Q extends MessageLite>(Parser<Q> parser, Handler<Q> handler) {
         void invoke(RpcCall call, CodedInputStream input) throws IOException {
-            handler.handle(call, input.readMessage(parser, ExtensionRegistryLite.getEmptyRegistry()));
+            Q request = input.readMessage(parser, ExtensionRegistryLite.getEmptyRegistry());
+            String malformedField = RequestText.findMalformedField((Message) request);
+            if (malformedField != null) {
+                throw new IllegalArgumentException("the field " + malformedField + " is not valid UTF-8");
+            }
+            handler.handle(call, request);
         }
     }
 

@@ -6,7 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 public final class UserNames {
     private static final int MAX_BYTES = 255;
 
-    public static final String RULE = "the user name must be 1 to " + MAX_BYTES + " bytes without control characters";
+    public static final String RULE =
+            "the user name must be 1 to " + MAX_BYTES + " bytes of UTF-8 without control characters";
 
     private UserNames() {}
 

@@ -7,4 +7,7 @@ public interface ClientService {
      * and only after every edit record that the answer depends on has committed.
      */
     <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply);
+
+    /** Records in the file audit log, if there is one, that a front end has denied {@code command} by itself. */
+    default void recordDenial(CallContext context, String command) {}
 }

@@ -25,9 +25,7 @@ class ReleaseArchiveIT {
     @Test
     void runsDemoFromUnpackedArchive() throws Exception {
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
-        Path installation = Files.createDirectory(directory.resolve("keelfs installation"));
-        runProcess(List.of(
-                "tar", "-xzf", findArchive().toString(), "--strip-components=1", "-C", installation.toString()));
+        Path installation = unpackArchive();
         Path link = Files.createSymbolicLink(directory.resolve("keelfs"), installation.resolve("bin/keelfs"));
         List<String> command = new ArrayList<>(List.of(
                 "env",
@@ -45,6 +43,34 @@ class ReleaseArchiveIT {
             assertThat(libraries.map(library -> library.getFileName().toString()))
                     .noneMatch(name -> name.matches(".*(keelfs-(sim|test|bench)|junit|hadoop-hdfs-[0-9]).*"));
         }
+    }
+
+    @Test
+    void shellKeepsNamesDistinctWithoutAnInstalledLocale() throws Exception {
+        String script = """
+                cd "$1" && mkdir valid invalid && touch "invalid/$(printf 'M\\374ller')"
+                printf 'cluster.id = test\\ncluster.metadata-servers = 127.0.0.1:8020\\n' >keelfs.conf
+                export LC_ALL=xx_XX.UTF-8
+                run_shell() { "$0" fs --config keelfs.conf -fs file:/// "$@"; }
+                run_shell -touchz "valid/$(printf 'M\\303\\274ller')" "valid/$(printf 'M\\303\\266ller')"
+                run_shell -cp invalid copy
+                echo "exit code $?"
+                """;
+
+        String output = runProcess(List.of(
+                "sh", "-c", script, unpackArchive().resolve("bin/keelfs").toString(), directory.toString()));
+
+        assertThat(directory.resolve("valid").toFile().list((_, name) -> name.startsWith("M")))
+                .as(output)
+                .hasSize(2);
+        assertThat(output).contains("M%FCller is not valid UTF-8", "exit code 1");
+    }
+
+    private Path unpackArchive() throws Exception {
+        Path installation = Files.createDirectory(directory.resolve("keelfs installation"));
+        runProcess(List.of(
+                "tar", "-xzf", findArchive().toString(), "--strip-components=1", "-C", installation.toString()));
+        return installation;
     }
 
     private static Path findArchive() throws IOException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.io.Closer;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,16 +21,25 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Scanner;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.function.Uncheck;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.SafeModeAction;
 import org.apache.hadoop.fs.permission.AclEntry;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.OpenFileEntry;
+import org.apache.hadoop.hdfs.protocol.OpenFilesIterator.OpenFilesType;
 import org.apache.hadoop.security.AccessControlException;
+import org.apache.hadoop.util.functional.RemoteIterators;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,6 +55,7 @@ import org.keelfs.reference.ChildProcess;
 /** Uses the HTTP gateway with Hadoop's WebHDFS client, plain requests, Python's clients and samtools. */
 class HttpGatewayIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
     private static final byte[] CONTENT = new byte[2_500_000];
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -208,6 +219,10 @@ class HttpGatewayIT {
         "/files/public, Sec-Fetch-Site, cross-site, 403",
         "/files/public, User-Agent, Mozilla/5.0, 403",
         "/files/public?user.name=a%0Ab, Accept, */*, 400",
+        "/files/M%FCller, Accept, */*, 400",
+        "/files/M%EF%BF%BDller, Accept, */*, 404",
+        "/files/public?user.name=m%FCller, Accept, */*, 400",
+        "/files/public, Authorization, Basic bfxsbGVyOg==, 400",
         "/webhdfs/v1/public?op=DELETE, Accept, */*, 400",
         "/webhdfs/v1/public?op=OPEN&offset=x, Accept, */*, 400",
         "/webhdfs/v1/public?OP=open&length=0, Accept, */*, 200"
@@ -245,6 +260,105 @@ class HttpGatewayIT {
         assertThat(hdfs.listStatus(file.getParent()))
                 .extracting(FileStatus::getLen)
                 .containsExactly((long) CONTENT.length);
+    }
+
+    @Test
+    void completeUploadOfDisconnectedClientLeavesOldFile() throws IOException {
+        Path file = new Path("/user/ana/aborted/file");
+        webHdfs.create(file).close();
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.getPort())) {
+            cluster.pause("router-0", "router-1");
+            try {
+                socket.getOutputStream().write(formatUpload("PUT", file, "CREATE&overwrite=true", 3, "old"));
+                socket.shutdownOutput();
+            } finally {
+                cluster.resume("router-0", "router-1");
+            }
+            socket.getInputStream().readAllBytes();
+        }
+        assertThat(hdfs.getFileStatus(file).getLen()).isZero();
+        await().atMost(TIMEOUT).until(() -> hdfs.listStatus(file.getParent()).length == 1);
+    }
+
+    @Test
+    void removesTemporaryFileFromRenamedDirectory() throws IOException {
+        Path source = new Path("/user/ana/incoming");
+        Path target = new Path("/user/ana/renamed");
+        webHdfs.mkdirs(source);
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.getPort())) {
+            socket.getOutputStream()
+                    .write(formatUpload("PUT", new Path(source, "file"), "CREATE", 2 * CONTENT.length, ""));
+            socket.getOutputStream().write(CONTENT);
+            await().atMost(TIMEOUT).until(() -> hdfs.getContentSummary(source).getLength() > 0);
+            assertThat(hdfs.rename(source, target)).isTrue();
+            socket.shutdownOutput();
+            socket.getInputStream().readAllBytes();
+        }
+        await().atMost(REPLY_TIMEOUT)
+                .untilAsserted(() -> assertThat(hdfs.listStatus(target)).isEmpty());
+    }
+
+    @Test
+    void reportsErrorThatInterruptsUpload() throws IOException {
+        Path parent = new Path("/user/ana/quota");
+        webHdfs.mkdirs(parent);
+        hdfs.setQuota(parent, 100, 3 << 20);
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.getPort())) {
+            socket.getOutputStream().write(formatUpload("PUT", new Path(parent, "file"), "CREATE", CONTENT.length, ""));
+            // The gateway may stop reading before the end of the body.
+            CompletableFuture.runAsync(
+                    () -> Uncheck.run(() -> socket.getOutputStream().write(CONTENT)));
+            assertThat(new Scanner(socket.getInputStream(), UTF_8)
+                            .useDelimiter("}")
+                            .next())
+                    .startsWith("HTTP/1.1 403")
+                    .contains("DSQuotaExceededException");
+        }
+    }
+
+    @Test
+    void appendSharesNoLeaseWithOtherRequests() throws IOException {
+        Path file = new Path("/user/ana/leases/file");
+        webHdfs.create(file).close();
+        try (Socket append = new Socket(InetAddress.getLoopbackAddress(), gateway.getPort());
+                Socket create = new Socket(InetAddress.getLoopbackAddress(), gateway.getPort())) {
+            append.getOutputStream().write(formatUpload("POST", file, "APPEND", 100, "partial"));
+            create.getOutputStream().write(formatUpload("PUT", file.suffix("-2"), "CREATE", 100, "partial"));
+            List<OpenFileEntry> openFiles = await().atMost(TIMEOUT)
+                    .until(
+                            () -> RemoteIterators.toList(((DistributedFileSystem) hdfs)
+                                    .listOpenFiles(EnumSet.of(OpenFilesType.ALL_OPEN_FILES), "/user/ana/leases")),
+                            entries -> entries.size() == 2);
+            assertThat(openFiles).extracting(OpenFileEntry::getClientName).doesNotHaveDuplicates();
+        }
+    }
+
+    @Test
+    void refusesChangeInManualSafeMode() throws Exception {
+        ((DistributedFileSystem) hdfs).setSafeMode(SafeModeAction.ENTER);
+        try {
+            HttpResponse<String> response = sendRequest("PUT", "/webhdfs/v1/user/ana/refused?op=MKDIRS&user.name=ana");
+            assertThat(response.body()).contains("RetriableException", "safe mode");
+        } finally {
+            ((DistributedFileSystem) hdfs).setSafeMode(SafeModeAction.LEAVE);
+        }
+        assertThat(hdfs.exists(new Path("/user/ana/refused"))).isFalse();
+    }
+
+    @Test
+    void waitingChangesBlockNoRead() throws Exception {
+        Path parent = new Path("/user/ana/waiting");
+        webHdfs.mkdirs(parent);
+        try (Closer sockets = Closer.create()) {
+            for (int index = 0; index < 270; index++) {
+                sockets.register(new Socket(InetAddress.getLoopbackAddress(), gateway.getPort()))
+                        .getOutputStream()
+                        .write(formatUpload("PUT", new Path(parent, "file-" + index), "CREATE", 100, "partial"));
+            }
+            await().atMost(TIMEOUT).until(() -> hdfs.listStatus(parent).length >= 250);
+            assertThat(sendRequest("HEAD", "/files/public").statusCode()).isEqualTo(200);
+        }
+        await().atMost(TIMEOUT).until(() -> hdfs.listStatus(parent).length == 0);
     }
 
     @Test
@@ -298,5 +412,20 @@ class HttpGatewayIT {
             socket.shutdownOutput();
             return new String(socket.getInputStream().readAllBytes(), UTF_8);
         }
+    }
+
+    private static HttpResponse<String> sendRequest(String method, String target) throws Exception {
+        return http.send(
+                HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + gateway.getPort() + target))
+                        .method(method, HttpRequest.BodyPublishers.noBody())
+                        .timeout(REPLY_TIMEOUT)
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+    }
+
+    private static byte[] formatUpload(String method, Path file, String operation, int contentLength, String body) {
+        return "%s /webhdfs/v1%s?op=%s&data=true&user.name=ana HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s"
+                .formatted(method, file, operation, contentLength, body)
+                .getBytes(UTF_8);
     }
 }

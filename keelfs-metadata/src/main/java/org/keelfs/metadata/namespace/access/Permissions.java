@@ -36,10 +36,10 @@ public final class Permissions {
             return true;
         }
         Ownership ownership = state.getOwnership(inode);
-        if (hasAccessEntries && !ownership.owner().equals(user.name())) {
+        if (hasAccessEntries && !user.hasName(ownership.owner())) {
             return isGrantedByAcl(user, ownership.group(), permission, acl, access);
         }
-        int shift = ownership.owner().equals(user.name()) ? 6 : user.groups().contains(ownership.group()) ? 3 : 0;
+        int shift = user.hasName(ownership.owner()) ? 6 : user.groups().contains(ownership.group()) ? 3 : 0;
         return ((permission >> shift) & access) == access;
     }
 
@@ -72,9 +72,10 @@ public final class Permissions {
         checkAccess(user, path.getParent(), WRITE);
     }
 
-    /** An entry for the user decides; otherwise any of its groups' entries grants; without one, the other bits decide. */
+    /** The entries for the user decide; otherwise any of its groups' entries grants; without one, the other bits decide. */
     private static boolean isGrantedByAcl(
             User user, String owningGroup, int permission, List<AclEntry> acl, int access) {
+        boolean hasUserEntry = false;
         boolean hasGroupEntry = false;
         for (AclEntry entry : acl) {
             if (entry.defaultScope()) {
@@ -82,8 +83,11 @@ public final class Permissions {
             }
             boolean granted = (entry.access() & (permission >> 3) & access) == access;
             if (entry.type() == AclEntry.Type.USER) {
-                if (entry.name().equals(user.name())) {
-                    return granted;
+                if (user.hasName(entry.name())) {
+                    if (!granted) {
+                        return false;
+                    }
+                    hasUserEntry = true;
                 }
             } else if (user.groups().contains(entry.name().isEmpty() ? owningGroup : entry.name())) {
                 if (granted) {
@@ -92,11 +96,11 @@ public final class Permissions {
                 hasGroupEntry = true;
             }
         }
-        return !hasGroupEntry && (permission & access) == access;
+        return hasUserEntry || (!hasGroupEntry && (permission & access) == access);
     }
 
     private boolean isOwner(User user, int inode) {
-        return user.superuser() || state.getOwnership(inode).owner().equals(user.name());
+        return user.superuser() || user.hasName(state.getOwnership(inode).owner());
     }
 
     private ClientException createDenial(User user, String problem, int inode) {

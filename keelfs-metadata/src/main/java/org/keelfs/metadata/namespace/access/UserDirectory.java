@@ -26,15 +26,28 @@ public final class UserDirectory {
 
     /** Returns the user with its configured groups and {@code externalGroups}. */
     public User getUser(String name, Set<String> externalGroups) {
-        Set<String> groups = groupsByUser.getOrDefault(name, externalGroups);
-        if (!externalGroups.isEmpty() && groupsByUser.containsKey(name)) {
-            groups = new HashSet<>(groups);
-            groups.addAll(externalGroups);
+        String shortName = User.getShortName(name);
+        Set<String> groups = addConfiguredGroups(name, externalGroups);
+        if (!shortName.equals(name)) {
+            groups = addConfiguredGroups(shortName, groups);
         }
-        return new User(name, groups, name.equals(superuser) || groups.contains(supergroup));
+        return new User(
+                shortName,
+                name,
+                groups,
+                name.equals(superuser) || shortName.equals(superuser) || groups.contains(supergroup));
     }
 
     public Ownership getRootOwnership() {
         return new Ownership(superuser, supergroup);
+    }
+
+    private Set<String> addConfiguredGroups(String name, Set<String> otherGroups) {
+        Set<String> groups = groupsByUser.getOrDefault(name, otherGroups);
+        if (!otherGroups.isEmpty() && groupsByUser.containsKey(name)) {
+            groups = new HashSet<>(groups);
+            groups.addAll(otherGroups);
+        }
+        return groups;
     }
 }

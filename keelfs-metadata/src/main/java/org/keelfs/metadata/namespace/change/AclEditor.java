@@ -75,6 +75,11 @@ final class AclEditor {
         checkValid(
                 operation == Operation.REMOVE_ENTRIES || accessChanges.size() + defaultChanges.size() == entries.size(),
                 "two entries have the same scope, type and name");
+        if (operation == Operation.REMOVE_ENTRIES) {
+            // The removal of an absent entry is no change, so it must not recalculate the mask.
+            accessChanges.keySet().retainAll(accessEntries.keySet());
+            defaultChanges.keySet().retainAll(defaultEntries.keySet());
+        }
         changeEntries(accessEntries, operation, accessChanges);
         checkValid(accessEntries.keySet().containsAll(BASE_KEYS), "the user, group and other entries are required");
         completeScope(accessEntries, accessChanges);

@@ -53,7 +53,7 @@ public final class AttributeCalls {
     public Done setOwner(Call call, SetOwner request) throws ClientException {
         User user = call.getUser();
         int inode = resolveOwnedInode(user, request.path());
-        if (!user.superuser() && request.owner() != null && !request.owner().equals(user.name())) {
+        if (!user.superuser() && request.owner() != null && !user.hasName(request.owner())) {
             throw new ClientException(
                     ErrorKind.ACCESS_DENIED, "User " + user.name() + " is not a superuser, and cannot change an owner");
         }

@@ -1,0 +1,44 @@
+package org.keelfs.cli.gateway;
+
+import java.io.IOException;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.BufferUtil;
+
+/** Detects that the client of a request has disconnected, which Jetty notices only when it reads or writes. */
+final class ClientConnection {
+    private static final int PROBE_BYTES = 1024;
+
+    private final Request request;
+    private final Response response;
+    private boolean bodyPending;
+
+    ClientConnection(Request request, Response response) {
+        this.request = request;
+        this.response = response;
+        bodyPending = request.getLength() > 0 || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
+    }
+
+    void markBodyRead() {
+        bodyPending = false;
+    }
+
+    /** Fails if the client has closed its side. That cannot be seen before the request's body has been read. */
+    void checkOpen() throws IOException {
+        if (bodyPending || response.isCommitted()) {
+            return;
+        }
+        EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
+        int byteCount = endPoint.fill(BufferUtil.allocate(PROBE_BYTES));
+        if (byteCount < 0) {
+            throw new IOException("the request is cancelled, because the client has closed its connection");
+        }
+        if (byteCount > 0) {
+            // These bytes began a pipelined request, which the client repeats on a new connection.
+            response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
+        }
+    }
+}

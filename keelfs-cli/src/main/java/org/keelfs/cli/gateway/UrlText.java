@@ -1,0 +1,35 @@
+package org.keelfs.cli.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import org.apache.commons.codec.DecoderException;
+import org.apache.commons.codec.net.PercentCodec;
+
+/** Decodes a request's text strictly. A replacement character for malformed bytes would give two names one file. */
+final class UrlText {
+    private static final String INVALID_URL = "a URL must be percent-encoded UTF-8, got '%s'";
+
+    private UrlText() {}
+
+    static String decodeEscapes(String text) {
+        // Jetty has already replaced unescaped bytes that are malformed.
+        if (text.contains("\uFFFD")) {
+            throw new IllegalArgumentException(INVALID_URL.formatted(text));
+        }
+        try {
+            return decodeUtf8(new PercentCodec().decode(text.getBytes(UTF_8)), INVALID_URL.formatted(text));
+        } catch (DecoderException e) {
+            throw new IllegalArgumentException(INVALID_URL.formatted(text), e);
+        }
+    }
+
+    static String decodeUtf8(byte[] bytes, String errorMessage) {
+        try {
+            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException(errorMessage, e);
+        }
+    }
+}
