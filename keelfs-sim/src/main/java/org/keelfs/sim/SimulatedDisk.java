@@ -52,6 +52,7 @@ public final class SimulatedDisk implements Disk {
     private Directory root = new Directory();
     private Consumer<Path> changeListener = _ -> {};
     private int processGeneration;
+    private int inodeCount;
     private long firstUnreadablePosition = Long.MAX_VALUE;
     private long changeCount;
     private long listedEntryCount;
@@ -82,6 +83,9 @@ public final class SimulatedDisk implements Disk {
         if (mode == OpenMode.CREATE_NEW || mode == OpenMode.OVERWRITE) {
             beginChange(file);
             if (inode == null) {
+                if (inodeCount > 0 && countAvailableInodes() == 0) {
+                    throw new FileSystemException(file.toString(), null, "No space left on device");
+                }
                 inode = new FileContents();
                 directoryLog.setInode(entry, inode);
             }
@@ -170,8 +174,12 @@ public final class SimulatedDisk implements Disk {
         Directory inode = getDirectory(directory);
         Map.Entry<Path, Long> limit = findCapacity(directory);
         return limit == null
-                ? new Space(DEFAULT_CAPACITY_BYTES, DEFAULT_CAPACITY_BYTES - inode.getByteCount())
-                : new Space(limit.getValue(), getRemainingBytes(directory));
+                ? new Space(
+                        DEFAULT_CAPACITY_BYTES,
+                        DEFAULT_CAPACITY_BYTES - inode.getByteCount(),
+                        inodeCount,
+                        countAvailableInodes())
+                : new Space(limit.getValue(), getRemainingBytes(directory), inodeCount, countAvailableInodes());
     }
 
     @Override
@@ -206,6 +214,15 @@ public final class SimulatedDisk implements Disk {
     /** Makes writes that would grow the files below {@code directory} beyond {@code capacityBytes} fail, partly done. */
     public void setCapacity(Path directory, long capacityBytes) {
         capacitiesByDirectory.put(ROOT.resolve(directory), capacityBytes);
+    }
+
+    /** Limits the number of files on the whole disk; 0 removes the limit. */
+    public void setInodeCount(int inodeCount) {
+        this.inodeCount = inodeCount;
+    }
+
+    private int countAvailableInodes() {
+        return inodeCount == 0 ? 0 : Math.max(0, inodeCount - findFiles(ROOT).size());
     }
 
     /** Makes every operation on {@code path} and below it throw an {@link IOException}. */

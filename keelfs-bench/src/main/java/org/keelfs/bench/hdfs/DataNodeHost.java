@@ -25,7 +25,7 @@ import org.keelfs.hdfs.transfer.ReplicaAccess;
 public final class DataNodeHost implements HdfsStorageHost {
     /** HDFS issues no block tokens by default. */
     private static final TokenVerifier ACCEPT_ALL =
-            (_, blockId) -> new BlockToken(blockId, true, Long.MAX_VALUE, 1, Long.MAX_VALUE);
+            (_, blockId) -> new BlockToken(blockId, true, true, Long.MAX_VALUE, 1, Long.MAX_VALUE, null);
 
     private record Node(SyntheticReplicaStore store, List<NameNodeSession> sessions) {}
 

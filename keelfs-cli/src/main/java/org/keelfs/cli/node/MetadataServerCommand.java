@@ -30,6 +30,7 @@ import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
 import org.keelfs.hdfs.rpc.RpcSettings;
 import org.keelfs.hdfs.transfer.FirstMemberSelector;
+import org.keelfs.hdfs.transfer.OpenBlockLocator;
 import org.keelfs.metadata.admin.ClusterAdminService;
 import org.keelfs.metadata.block.ReportWarmUp;
 import org.keelfs.metadata.checkpoint.CheckpointWarmUp;
@@ -85,7 +86,7 @@ public final class MetadataServerCommand extends NodeCommand {
         List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
                 configuration,
                 AuditedClientService.addAuditLog(
-                        new FirstMemberSelector(server.getClientService()),
+                        new OpenBlockLocator(new FirstMemberSelector(server.getClientService())),
                         configuration,
                         NodeSettings.getDirectory(configuration, name)),
                 server.getAdminService(),

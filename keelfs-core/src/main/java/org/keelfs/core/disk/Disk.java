@@ -25,8 +25,8 @@ public interface Disk {
         OVERWRITE
     }
 
-    /** The size of a file system and the bytes still available in it. */
-    record Space(long capacityBytes, long availableBytes) {}
+    /** The bytes and inodes of a file system. One without a limit on inodes can have an {@code inodeCount} of 0. */
+    record Space(long capacityBytes, long availableBytes, long inodeCount, long availableInodeCount) {}
 
     DiskFile open(Path file, OpenMode mode) throws IOException;
 

@@ -14,14 +14,12 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -29,9 +27,6 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class LocalDisk implements Disk {
     /** Closing any descriptor of a file drops the process's POSIX lock on it, so a second one is never opened. */
     private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
-
-    /** Finding a directory's store reads the mount table, which fails when the process has no descriptor left. */
-    private final Map<Path, FileStore> storesByDirectory = new ConcurrentHashMap<>();
 
     /** An open file. Its channel is exposed for {@code sendfile}. */
     public record LocalFile(Path path, FileChannel channel) implements DiskFile {
@@ -154,12 +149,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public Space getSpace(Path directory) throws IOException {
-        FileStore store = storesByDirectory.get(directory);
-        if (store == null) {
-            store = Files.getFileStore(directory);
-            storesByDirectory.put(directory, store);
-        }
-        return new Space(store.getTotalSpace(), store.getUsableSpace());
+        return Statvfs.readSpace(directory);
     }
 
     @Override

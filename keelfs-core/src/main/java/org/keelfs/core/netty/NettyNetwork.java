@@ -3,6 +3,8 @@ package org.keelfs.core.netty;
 import com.google.protobuf.MessageLite;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -14,6 +16,7 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,9 +32,14 @@ import org.keelfs.core.netty.proto.HandshakeChallenge;
 import org.keelfs.core.netty.proto.HandshakeRequest;
 import org.keelfs.core.netty.proto.HandshakeResponse;
 import org.keelfs.core.runtime.EventLoop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Opens TCP connections and runs the handshake on them. */
 final class NettyNetwork implements Network {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+    private static final long ACCEPT_RETRY_DELAY_MILLIS = 250;
+
     private final ProcessRuntime runtime;
     private final Handshake handshake;
 
@@ -55,6 +63,18 @@ final class NettyNetwork implements Network {
                 .channel(NettyTransport.SERVER_CHANNEL)
                 .option(ChannelOption.SO_BACKLOG, NettyTransport.ACCEPT_BACKLOG)
                 .handler(new ChannelInboundHandlerAdapter() {
+                    // Without free file descriptors the connection stays pending, and the event loop would spin.
+                    @Override
+                    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                        LOG.warn("Cannot accept a {} connection: {}", protocol.name(), cause.toString());
+                        ChannelConfig config = context.channel().config().setAutoRead(false);
+                        var _ = context.executor()
+                                .schedule(
+                                        () -> config.setAutoRead(true),
+                                        ACCEPT_RETRY_DELAY_MILLIS,
+                                        TimeUnit.MILLISECONDS);
+                    }
+
                     @Override
                     public void channelRead(ChannelHandlerContext context, Object accepted) {
                         Channel channel = (Channel) accepted;
@@ -122,7 +142,14 @@ final class NettyNetwork implements Network {
             connection.fail("cannot resolve the host name '" + socketAddress.getHostString() + "'");
             return;
         }
-        registerChannel(new EpollSocketChannel(), eventLoop, channel -> {
+        Channel newChannel;
+        try {
+            newChannel = new EpollSocketChannel();
+        } catch (ChannelException e) {
+            connection.fail("cannot create a socket: " + e.getMessage());
+            return;
+        }
+        registerChannel(newChannel, eventLoop, channel -> {
             connection.attachChannel(channel);
             channel.connect(socketAddress).addListener(attempt -> {
                 if (!attempt.isSuccess()) {

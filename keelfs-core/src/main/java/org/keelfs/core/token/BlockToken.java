@@ -1,11 +1,23 @@
 package org.keelfs.core.token;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a block token grants.
  *
- * @param writable whether it also permits writing; every token permits reading
  * @param maxGenerationStamp the highest stamp that a writer may put on a replica
  * @param minReplicaCount the fewest members that a write pipeline may have
+ * @param transferTarget the only {@code HOST:PORT} to which a writer may have the replica sent, or null for any
  */
 public record BlockToken(
-        long blockId, boolean writable, long maxGenerationStamp, int minReplicaCount, long expiryMillis) {}
+        long blockId,
+        boolean readable,
+        boolean writable,
+        long maxGenerationStamp,
+        int minReplicaCount,
+        long expiryMillis,
+        @Nullable String transferTarget) {
+    public boolean permitsTransferTo(String address) {
+        return transferTarget == null || transferTarget.equals(address);
+    }
+}

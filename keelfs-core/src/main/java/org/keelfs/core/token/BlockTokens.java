@@ -1,5 +1,7 @@
 package org.keelfs.core.token;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -9,6 +11,7 @@ import java.util.List;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
@@ -20,9 +23,10 @@ import org.keelfs.core.runtime.Clock;
  *
  * <pre>
  *  0 u8  format version       10 i64 highest generation stamp
- *  1 u8  1 if writable        18 u16 minimum replica count
+ *  1 u8  1 write, 0 read      18 u16 minimum replica count
  *  2 i64 block id             20 i64 expiry, in milliseconds since the Unix epoch
- * 28     the first 16 bytes of the HMAC-SHA256 of bytes 0 to 27
+ * 28     in format 2, the transfer target in UTF-8
+ * last   the first 16 bytes of the HMAC-SHA256 of all earlier bytes
  * </pre>
  *
  * <p>From feature version 2 on, a read token is one AES block: the encryption of the block id and the expiry. A forgery
@@ -35,6 +39,7 @@ public final class BlockTokens implements TokenVerifier {
     public static final List<ConfigKey<?>> KEYS = List.of(LIFETIME);
 
     private static final byte FORMAT_VERSION = 1;
+    private static final byte TRANSFER_TARGET_FORMAT_VERSION = 2;
     private static final int BODY_BYTES = 28;
     private static final int SIGNATURE_BYTES = 16;
     private static final int SHORT_TOKEN_BYTES = 16;
@@ -65,7 +70,7 @@ public final class BlockTokens implements TokenVerifier {
     }
 
     public byte[] issueReadToken(long blockId) {
-        return issueToken(blockId, false, 0, 0);
+        return issueToken(blockId, false, 0, 0, null);
     }
 
     /** Issues a read token that is cheaper to sign and to send, and that nodes of feature version 1 refuse. */
@@ -79,9 +84,13 @@ public final class BlockTokens implements TokenVerifier {
                         .array());
     }
 
-    /** Issues a token for a pipeline that may use stamps up to {@code maxGenerationStamp}. */
-    public byte[] issueWriteToken(long blockId, long maxGenerationStamp, int minReplicaCount) {
-        return issueToken(blockId, true, maxGenerationStamp, minReplicaCount);
+    /**
+     * Issues a token for a pipeline that may use stamps up to {@code maxGenerationStamp}. Nodes before feature version 3 refuse
+     * it unless {@code transferTarget} is null.
+     */
+    public byte[] issueWriteToken(
+            long blockId, long maxGenerationStamp, int minReplicaCount, @Nullable String transferTarget) {
+        return issueToken(blockId, true, maxGenerationStamp, minReplicaCount, transferTarget);
     }
 
     /** Returns the token of a block that is listed without a known replica. It grants nothing. */
@@ -105,14 +114,25 @@ public final class BlockTokens implements TokenVerifier {
     }
 
     private BlockToken decodeSignedToken(byte[] token, long blockId) throws InvalidTokenException {
-        if (token.length != BODY_BYTES + SIGNATURE_BYTES || token[0] != FORMAT_VERSION) {
+        int signedBytes = token.length - SIGNATURE_BYTES;
+        if (signedBytes < BODY_BYTES || (token[0] != FORMAT_VERSION && token[0] != TRANSFER_TARGET_FORMAT_VERSION)) {
             throw new InvalidTokenException("The token for block " + blockId + " is missing or has an unknown format");
         }
-        if (!MessageDigest.isEqual(computeSignature(token), Arrays.copyOfRange(token, BODY_BYTES, token.length))) {
+        if (!MessageDigest.isEqual(computeSignature(token), Arrays.copyOfRange(token, signedBytes, token.length))) {
             throw new InvalidTokenException("The token for block " + blockId + " has an invalid signature");
         }
         ByteBuffer body = ByteBuffer.wrap(token);
-        return new BlockToken(body.getLong(2), body.get(1) == 1, body.getLong(10), body.getChar(18), body.getLong(20));
+        boolean writable = body.get(1) == 1;
+        String transferTarget =
+                token[0] == FORMAT_VERSION ? null : new String(token, BODY_BYTES, signedBytes - BODY_BYTES, UTF_8);
+        return new BlockToken(
+                body.getLong(2),
+                !writable,
+                writable,
+                body.getLong(10),
+                body.getChar(18),
+                body.getLong(20),
+                transferTarget);
     }
 
     /** The error reveals nothing of the decrypted bytes. */
@@ -122,17 +142,24 @@ public final class BlockTokens implements TokenVerifier {
         if (((body.getLong(0) ^ blockId) | (expiryMillis & ~MAX_SHORT_EXPIRY_MILLIS)) != 0) {
             throw new InvalidTokenException("The token was not issued for block " + blockId);
         }
-        return new BlockToken(blockId, false, 0, 0, expiryMillis);
+        return new BlockToken(blockId, true, false, 0, 0, expiryMillis, null);
     }
 
-    private byte[] issueToken(long blockId, boolean writable, long maxGenerationStamp, int minReplicaCount) {
-        ByteBuffer token = ByteBuffer.allocate(BODY_BYTES + SIGNATURE_BYTES)
-                .put(FORMAT_VERSION)
+    private byte[] issueToken(
+            long blockId,
+            boolean writable,
+            long maxGenerationStamp,
+            int minReplicaCount,
+            @Nullable String transferTarget) {
+        byte[] targetBytes = transferTarget == null ? new byte[0] : transferTarget.getBytes(UTF_8);
+        ByteBuffer token = ByteBuffer.allocate(BODY_BYTES + targetBytes.length + SIGNATURE_BYTES)
+                .put(transferTarget == null ? FORMAT_VERSION : TRANSFER_TARGET_FORMAT_VERSION)
                 .put((byte) (writable ? 1 : 0))
                 .putLong(blockId)
                 .putLong(maxGenerationStamp)
                 .putChar((char) minReplicaCount)
-                .putLong(getIssueMillis() + lifetimeMillis);
+                .putLong(getIssueMillis() + lifetimeMillis)
+                .put(targetBytes);
         return token.put(computeSignature(token.array())).array();
     }
 
@@ -143,7 +170,7 @@ public final class BlockTokens implements TokenVerifier {
 
     private byte[] computeSignature(byte[] token) {
         Mac mac = macs.get();
-        mac.update(token, 0, BODY_BYTES);
+        mac.update(token, 0, token.length - SIGNATURE_BYTES);
         return Arrays.copyOf(mac.doFinal(), SIGNATURE_BYTES);
     }
 

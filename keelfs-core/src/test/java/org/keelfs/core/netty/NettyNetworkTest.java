@@ -1,11 +1,19 @@
 package org.keelfs.core.netty;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.StringValue;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
@@ -15,7 +23,9 @@ import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.libc.NativeFunctions;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.net.Listener;
@@ -28,6 +38,7 @@ import org.keelfs.core.version.FeatureVersion;
 
 class NettyNetworkTest {
     private static final int MAX_MESSAGE_BYTES = 4 << 20;
+    private static final int RLIMIT_NOFILE = 7;
 
     private final ProcessRuntime runtime = new ProcessRuntime("test", new ClusterSecret("right"));
     private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
@@ -120,6 +131,45 @@ class NettyNetworkTest {
             assertThat(socket.getInputStream().readAllBytes()).isEmpty();
         }
         assertThat(List.of(takeEvent(), takeEvent())).contains("resumed");
+    }
+
+    /** A failure on the event loop would halt this JVM. */
+    @Test
+    void failsAConnectionAndAcceptsAgainAfterDescriptorsRanOut() throws Throwable {
+        address = new NodeAddress("127.0.0.1", address.port());
+        // Loading a class needs a descriptor too.
+        connect(runtime, 2);
+        assertThat(takeEvent()).startsWith("closed");
+        try (Socket pendingSocket = new Socket()) {
+            pendingSocket.setSoTimeout(60_000);
+            runWithoutDescriptors(() -> {
+                pendingSocket.connect(new InetSocketAddress(address.host(), address.port()));
+                connect(runtime, 1);
+                assertThat(takeEvent()).startsWith("closed").contains("cannot create a socket");
+            });
+            assertThat(pendingSocket.getInputStream().read()).isNotNegative();
+        }
+        connect(runtime, 1);
+        assertThat(takeEvent()).isEqualTo("connected");
+    }
+
+    private static void runWithoutDescriptors(Executable action) throws Throwable {
+        FunctionDescriptor signature = FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS);
+        MethodHandle setLimit = NativeFunctions.findFunction("setrlimit", signature);
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment limits = arena.allocate(JAVA_LONG, 2);
+            assertThat((int)
+                            NativeFunctions.findFunction("getrlimit", signature).invokeExact(RLIMIT_NOFILE, limits))
+                    .isZero();
+            try {
+                assertThat((int) setLimit.invokeExact(
+                                RLIMIT_NOFILE, arena.allocateFrom(JAVA_LONG, 0, limits.getAtIndex(JAVA_LONG, 1))))
+                        .isZero();
+                action.execute();
+            } finally {
+                int _ = (int) setLimit.invokeExact(RLIMIT_NOFILE, limits);
+            }
+        }
     }
 
     private Listener listen() throws IOException {

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.Clock;
@@ -18,14 +20,17 @@ final class BlockTokensTest {
 
     @Test
     void returnsWhatWasGranted() throws InvalidTokenException {
-        assertThat(tokens.verifyToken(tokens.issueWriteToken(5, 9, 2), 5))
-                .isEqualTo(new BlockToken(5, true, 9, 2, 1000));
+        assertThat(tokens.verifyToken(tokens.issueWriteToken(5, 9, 2, null), 5))
+                .isEqualTo(new BlockToken(5, false, true, 9, 2, 1000, null));
+        assertThat(tokens.verifyToken(tokens.issueWriteToken(5, 9, 2, "node:1"), 5))
+                .isEqualTo(new BlockToken(5, false, true, 9, 2, 1000, "node:1"));
         assertThat(tokens.verifyToken(tokens.issueReadToken(5), 5).writable()).isFalse();
     }
 
-    @Test
-    void refusesTokenWithAnyByteChanged() {
-        byte[] token = tokens.issueReadToken(5);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesTokenWithAnyByteChanged(boolean writable) {
+        byte[] token = writable ? tokens.issueWriteToken(5, 9, 2, "node:1") : tokens.issueReadToken(5);
         for (int index = 0; index < token.length; index++) {
             byte[] changed = token.clone();
             changed[index] ^= 1;
@@ -50,7 +55,7 @@ final class BlockTokensTest {
     void acceptsAShortTokenOnlyUnchangedForItsBlockClusterAndLifetime() throws InvalidTokenException {
         byte[] token = tokens.issueShortReadToken(5);
 
-        assertThat(tokens.verifyToken(token, 5)).isEqualTo(new BlockToken(5, false, 0, 0, 1000));
+        assertThat(tokens.verifyToken(token, 5)).isEqualTo(new BlockToken(5, true, false, 0, 0, 1000, null));
         assertThatThrownBy(() -> tokens.verifyToken(token, 6)).hasMessageContaining("not issued");
         assertThatThrownBy(() -> createTokens(SECRET, 1001).verifyToken(token, 5))
                 .hasMessageContaining("expired");

@@ -1,10 +1,8 @@
 package org.keelfs.hdfs.datanode;
 
 import java.io.IOException;
-import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hdfs.protocol.proto.ClientDatanodeProtocolProtos.GetDatanodeInfoRequestProto;
@@ -13,13 +11,12 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientDatanodeProtocolProtos.GetRep
 import org.apache.hadoop.hdfs.protocol.proto.ClientDatanodeProtocolProtos.GetReplicaVisibleLengthResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeLocalInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
-import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.keelfs.hdfs.rpc.RpcCall;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.transfer.ReplicaAccess;
+import org.keelfs.hdfs.transfer.VisibleLengths;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaException.Reason;
-import org.keelfs.storage.replica.ReplicaReader;
 
 /**
  * Hadoop's ClientDatanodeProtocol. A client asks a block's locations in turn, takes the first length that it gets,
@@ -28,13 +25,9 @@ import org.keelfs.storage.replica.ReplicaReader;
 public final class ClientDatanodeService {
     private static final String PROTOCOL_NAME = "org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol";
     private static final String RETRY_CLASS_NAME = "org.apache.hadoop.ipc.RetriableException";
-    private static final int MAX_DEFERRAL_COUNT = 1024;
-
-    private record Deferral(ByteString clientId, long blockId) {}
 
     private final ReplicaAccess replicas;
     private final long startNanos = System.nanoTime();
-    private final SequencedSet<Deferral> deferrals = new LinkedHashSet<>();
 
     private ClientDatanodeService(ReplicaAccess replicas) {
         this.replicas = replicas;
@@ -67,7 +60,7 @@ public final class ClientDatanodeService {
 
     private void sendVisibleLength(RpcCall call, ExtendedBlockProto block) {
         try {
-            long length = getVisibleLength(call.getHeader().getClientId(), block);
+            long length = getVisibleLength(replicas, block);
             call.respond(() -> GetReplicaVisibleLengthResponseProto.newBuilder()
                     .setLength(length)
                     .build());
@@ -77,22 +70,21 @@ public final class ClientDatanodeService {
         }
     }
 
-    /**
-     * A restarted replica may have lost flushed bytes that another member still has. It answers only when the client
-     * asks again, which means that no member with a better answer is left.
-     */
-    private long getVisibleLength(ByteString clientId, ExtendedBlockProto block) throws IOException {
-        try (ReplicaReader reader = replicas.openReaderOnce(block, 0)) {
-            OptionalLong visibleLength =
-                    replicas.store().getVisibleLength(block.getBlockId(), block.getGenerationStamp());
-            if (visibleLength.isEmpty() && deferAnswer(new Deferral(clientId, block.getBlockId()))) {
-                throw new ReplicaException(Reason.NOT_READY, reader.getReplica() + " was restarted while it was open");
-            }
-            long length = visibleLength.orElse(reader.getReplica().length());
+    /** A restarted replica can have unacknowledged bytes, or be an old copy, so it answers only what the server has decided. */
+    public static long getVisibleLength(ReplicaAccess replicas, ExtendedBlockProto block) throws IOException {
+        OptionalLong decidedLength = VisibleLengths.decodeDecidedLength(block.getNumBytes());
+        if (decidedLength.isPresent()) {
+            return decidedLength.getAsLong();
+        }
+        try {
+            long length = replicas.getVisibleLength(block)
+                    .orElseThrow(() -> new IOException(
+                            "The replica of block " + block.getBlockId() + " was restarted while it was open"));
             if (length < block.getNumBytes()) {
                 throw new ReplicaException(
                         Reason.MISMATCH,
-                        reader.getReplica() + " is shorter than the recorded " + block.getNumBytes() + " bytes");
+                        "Block " + block.getBlockId() + " has " + length + " of the recorded " + block.getNumBytes()
+                                + " bytes");
             }
             return length;
         } catch (ReplicaException e) {
@@ -103,16 +95,5 @@ public final class ClientDatanodeService {
             }
             throw e;
         }
-    }
-
-    /** Returns true for a client's first request for a block, and false for its second. */
-    private synchronized boolean deferAnswer(Deferral deferral) {
-        if (deferrals.remove(deferral)) {
-            return false;
-        }
-        if (deferrals.size() == MAX_DEFERRAL_COUNT) {
-            deferrals.removeFirst();
-        }
-        return deferrals.add(deferral);
     }
 }

@@ -17,6 +17,7 @@ import org.apache.hadoop.util.CrcComposer;
 import org.apache.hadoop.util.DataChecksum;
 import org.keelfs.core.token.InvalidTokenException;
 import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.ProgressListener;
 import org.keelfs.storage.replica.ReplicaReader;
 
 /**
@@ -36,7 +37,7 @@ final class BlockChecksum {
             throws IOException {
         OpBlockChecksumResponseProto checksum;
         try {
-            checksum = computeChecksum(context.replicas(), request);
+            checksum = computeChecksum(context.replicas(), request, socket::sendKeepalive);
         } catch (IOException e) {
             // After ERROR_ACCESS_TOKEN, Hadoop's client repeats the block but counts its length twice, and so
             // returns the checksum of a shorter range.
@@ -48,9 +49,9 @@ final class BlockChecksum {
                 WireFormat.SUCCESS.toBuilder().setChecksumResponse(checksum).build());
     }
 
-    private static OpBlockChecksumResponseProto computeChecksum(ReplicaAccess replicas, OpBlockChecksumProto request)
-            throws IOException {
-        replicas.verifyToken(request.getHeader());
+    private static OpBlockChecksumResponseProto computeChecksum(
+            ReplicaAccess replicas, OpBlockChecksumProto request, ProgressListener listener) throws IOException {
+        replicas.verifyReadToken(request.getHeader());
         long length = request.getHeader().getBlock().getNumBytes();
         BlockChecksumOptionsProto options = request.getBlockChecksumOptions();
         if (length == 0) {
@@ -64,6 +65,8 @@ final class BlockChecksum {
                     "Cannot checksum " + length + " bytes with a stripe length of " + options.getStripeLength());
         }
         try (ReplicaReader reader = replicas.openReader(request.getHeader().getBlock(), length)) {
+            // Only the data can show that a stored checksum is damaged.
+            ReplicaAccess.verifyPrefix(reader, length, listener);
             ChecksumFormat format = reader.getChecksumFormat();
             byte[] digest = options.getBlockChecksumType() == BlockChecksumTypeProto.COMPOSITE_CRC
                     ? composeCrcs(reader, length)

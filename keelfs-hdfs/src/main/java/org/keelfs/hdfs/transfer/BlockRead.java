@@ -72,7 +72,7 @@ final class BlockRead {
             throws IOException {
         BaseHeaderProto header = request.getHeader().getBaseHeader();
         try {
-            replicas.verifyToken(header);
+            replicas.verifyReadToken(header);
             if (request.getOffset() < 0 || request.getLen() < 0 || requestedEnd < 0) {
                 throw new ProtocolException(
                         "Cannot read " + request.getLen() + " bytes at offset " + request.getOffset());

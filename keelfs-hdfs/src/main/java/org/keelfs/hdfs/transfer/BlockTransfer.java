@@ -13,6 +13,8 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.token.BlockToken;
+import org.keelfs.core.token.InvalidTokenException;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
@@ -40,9 +42,14 @@ final class BlockTransfer {
         try {
             BaseHeaderProto header = request.getHeader().getBaseHeader();
             ExtendedBlockProto block = header.getBlock();
-            context.replicas().verifyWriteToken(header, block.getGenerationStamp());
+            BlockToken token = context.replicas().verifyWriteToken(header, block.getGenerationStamp());
             if (request.getTargetsCount() != 1) {
                 throw new ProtocolException("A transfer needs 1 target, got " + request.getTargetsCount());
+            }
+            String targetAddress = WireFormat.getAddress(request.getTargets(0).getId());
+            if (!token.permitsTransferTo(targetAddress)) {
+                throw new InvalidTokenException(
+                        "The token for block " + token.blockId() + " does not permit a transfer to " + targetAddress);
             }
             boolean rustClient = RUST_CLIENT_NAME
                     .matcher(request.getHeader().getClientName())
@@ -89,7 +96,7 @@ final class BlockTransfer {
             try (ReplicaWriter writer = context.replicas()
                             .store()
                             .createCopy(block.getBlockId(), block.getGenerationStamp(), format);
-                    PacketReceiver receiver = new PacketReceiver(source, format, context)) {
+                    PacketReceiver receiver = new PacketReceiver(source, format, context, 0)) {
                 source.writeMessage(WireFormat.SUCCESS);
                 Packet packet;
                 do {
@@ -133,7 +140,7 @@ final class BlockTransfer {
                 DiskWatch disk = context.disks().openWatch()) {
             requireSuccess(target, targetId);
             new PacketSender(target.getSocket(), disk, reader, ByteBuffer.allocate(0), PACKET_DATA_BYTES)
-                    .sendRange(0, length, /* verifiesData= */ false);
+                    .sendRange(0, length, /* verifiesData= */ true);
             requireSuccess(target, targetId);
         }
     }

@@ -11,6 +11,7 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpReadBlockProto
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpTransferBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage;
+import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
 import org.keelfs.core.runtime.StallScope;
@@ -72,8 +73,15 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
             }
             case WireFormat.PROBE ->
                 PeerMonitor.serveProbe(socket, context.disks().getPeakWaitMillis());
-            case WireFormat.BLOCK_CHECKSUM ->
-                BlockChecksum.serveRequest(context, socket, readRequest(OpBlockChecksumProto.parser()));
+            case WireFormat.MEMBER_LENGTH ->
+                socket.writeMessage(
+                        MemberLength.createResponse(context.replicas(), readRequest(ExtendedBlockProto.parser())));
+            case WireFormat.BLOCK_CHECKSUM -> {
+                OpBlockChecksumProto request = readRequest(OpBlockChecksumProto.parser());
+                try (var _ = context.limiter().awaitPermit(socket)) {
+                    BlockChecksum.serveRequest(context, socket, request);
+                }
+            }
             case WireFormat.TRANSFER_BLOCK -> {
                 try (var _ = trackTransfer()) {
                     BlockTransfer.serveRequest(context, socket, readRequest(OpTransferBlockProto.parser()));

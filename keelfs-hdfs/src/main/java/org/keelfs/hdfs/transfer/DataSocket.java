@@ -11,10 +11,13 @@ import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.apache.hadoop.thirdparty.protobuf.CodedOutputStream;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.storage.replica.ProgressListener;
 import org.keelfs.storage.replica.ReplicaReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +29,7 @@ final class DataSocket implements Closeable {
     private static final long NOT_BLOCKED = Long.MAX_VALUE;
 
     private static final long PROBE_DELAY_MILLIS = 200;
+    private static final long KEEPALIVE_INTERVAL_MILLIS = 400;
 
     private final SocketChannel channel;
     private final SocketWatchdog watchdog;
@@ -42,6 +46,8 @@ final class DataSocket implements Closeable {
     private volatile long silentMillis;
     private volatile boolean idle;
     private boolean usesSendfile;
+    private long keepaliveMillis;
+    private volatile @Nullable PaddedResponse startedResponse;
     private volatile BooleanSupplier silenceDetector = () -> false;
 
     DataSocket(SocketChannel channel, SocketWatchdog watchdog, Duration timeout) {
@@ -144,6 +150,23 @@ final class DataSocket implements Closeable {
 
     /** Reads a message that is preceded by its length as a varint. */
     <M> M readMessage(Parser<M> parser) throws IOException {
+        ByteBuffer message = ByteBuffer.allocate(readMessageLength());
+        readAtLeast(message, message.capacity());
+        return parser.parseFrom(message.array());
+    }
+
+    /** Reads a message that may be a {@link PaddedResponse}. Each of its keepalives restarts the timeout. */
+    <M> M readPaddedMessage(Parser<M> parser, ProgressListener keepaliveListener) throws IOException {
+        ByteBuffer message = ByteBuffer.allocate(readMessageLength());
+        readAtLeast(message, 0);
+        while (message.hasRemaining()) {
+            keepaliveListener.onProgress();
+            readAtLeast(message, message.position() + 1);
+        }
+        return parser.parseFrom(message.array());
+    }
+
+    private int readMessageLength() throws IOException {
         int length = 0;
         for (int shift = 0, next = 0x80; next >= 0x80; shift += 7) {
             next = readByte();
@@ -152,9 +175,7 @@ final class DataSocket implements Closeable {
                 throw new ProtocolException("A message exceeds " + MAX_MESSAGE_BYTES + " bytes");
             }
         }
-        ByteBuffer message = ByteBuffer.allocate(length);
-        readAtLeast(message, length);
-        return parser.parseFrom(message.array());
+        return length;
     }
 
     /** Returns {@code message} preceded by its length as a varint. */
@@ -165,7 +186,21 @@ final class DataSocket implements Closeable {
     }
 
     void writeMessage(MessageLite message) throws IOException {
-        writeFully(encodeMessage(message));
+        PaddedResponse response = startedResponse;
+        startedResponse = null;
+        writeFully(response == null ? encodeMessage(message) : response.encodeRemainder(message));
+    }
+
+    /** Restarts the timeout of a peer that waits for the next {@link #writeMessage}. A recent request needs and gets none. */
+    void sendKeepalive() throws IOException {
+        long nowMillis = watchdog.getNowMillis();
+        if (nowMillis - Math.max(timeoutSetMillis, keepaliveMillis) >= KEEPALIVE_INTERVAL_MILLIS) {
+            keepaliveMillis = nowMillis;
+            PaddedResponse response = Objects.requireNonNullElseGet(startedResponse, PaddedResponse::new);
+            ByteBuffer keepalive = response.encodeKeepalive();
+            startedResponse = response;
+            writeFully(keepalive);
+        }
     }
 
     void writeFully(ByteBuffer source) throws IOException {

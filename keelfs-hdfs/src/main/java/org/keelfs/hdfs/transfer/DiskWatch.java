@@ -51,6 +51,11 @@ final class DiskWatch implements AutoCloseable {
         });
     }
 
+    /** Records that the call in progress has completed a step, so that only the next step counts as its age. */
+    synchronized void recordProgress() {
+        startNanos = System.nanoTime();
+    }
+
     /** Returns the age of the call in progress, or 0. */
     synchronized long getWaitMillis() {
         return inCall ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) : 0;

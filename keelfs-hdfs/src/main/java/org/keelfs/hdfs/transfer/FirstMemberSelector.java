@@ -1,8 +1,6 @@
 package org.keelfs.hdfs.transfer;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,7 +11,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.CallContext;
-import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.LocatedBlock;
@@ -49,7 +46,8 @@ public final class FirstMemberSelector implements ClientService {
 
     @Override
     public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
-        delegate.submit(context, request, startsRustPipeline(request) ? new ReorderedReply<>(reply) : reply);
+        delegate.submit(
+                context, request, startsRustPipeline(request) ? new AmendedReply<>(reply, this::reorderResult) : reply);
     }
 
     private static boolean startsRustPipeline(ClientRequest<?> request) {
@@ -92,57 +90,21 @@ public final class FirstMemberSelector implements ClientService {
     }
 
     private boolean sendProbe(NodeLocation node) {
-        try (Socket socket = new Socket()) {
-            // A reset leaves no port in TIME_WAIT.
-            socket.setSoLinger(true, 0);
-            socket.setSoTimeout(probeTimeoutMillis);
-            socket.connect(new InetSocketAddress(node.host(), node.transferPort()), probeTimeoutMillis);
-            socket.getOutputStream().write(WireFormat.encodeProbe().array());
-            return socket.getInputStream().read() >= 0;
+        try {
+            DataPortClient.sendRequest(node, WireFormat.encodeProbe(), probeTimeoutMillis);
+            return true;
         } catch (IOException e) {
             LOG.debug("{} does not answer a probe: {}", node.name(), e.toString());
             return false;
         }
     }
 
-    private final class ReorderedReply<R> implements Reply<R> {
-        private final Reply<R> reply;
-
-        ReorderedReply(Reply<R> reply) {
-            this.reply = reply;
-        }
-
-        @Override
-        @SuppressWarnings("unchecked") // Each case keeps the class of the result.
-        public void succeed(R result) {
-            CompletableFuture<?> reordered = switch (result) {
-                case LocatedBlock block -> rotatePipeline(block, 0);
-                case AppendResult(LocatedBlock lastBlock, var status)
-                when lastBlock != null ->
-                    rotatePipeline(lastBlock, 0).thenApply(block -> new AppendResult(block, status));
-                default -> CompletableFuture.completedFuture(result);
-            };
-            var _ = reordered.thenAccept(value -> reply.succeed((R) value));
-        }
-
-        @Override
-        public void fail(ClientException error) {
-            reply.fail(error);
-        }
-
-        @Override
-        public boolean isAbandoned() {
-            return reply.isAbandoned();
-        }
-
-        @Override
-        public boolean isBackpressured() {
-            return reply.isBackpressured();
-        }
-
-        @Override
-        public void runWhenWritable(Runnable task) {
-            reply.runWhenWritable(task);
-        }
+    private CompletableFuture<?> reorderResult(Object result) {
+        return switch (result) {
+            case LocatedBlock block -> rotatePipeline(block, 0);
+            case AppendResult(LocatedBlock lastBlock, var status)
+            when lastBlock != null -> rotatePipeline(lastBlock, 0).thenApply(block -> new AppendResult(block, status));
+            default -> CompletableFuture.completedFuture(result);
+        };
     }
 }

@@ -2,6 +2,7 @@ package org.keelfs.hdfs.transfer;
 
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +26,12 @@ final class PacketLoop {
     private static final int MIN_STREAMING_PACKET_BYTES = 48 << 10;
 
     private static final long KEEPALIVE_INTERVAL_MILLIS = 2000;
+    private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
     private final TransferContext context;
     private final long blockId;
     private final boolean firstMember;
+    private final int downstreamCount;
     private final DataSocket upstream;
     private final @Nullable WriteTarget target;
     private final @Nullable DataSocket downstream;
@@ -55,6 +58,7 @@ final class PacketLoop {
         this.context = context;
         this.blockId = request.getHeader().getBaseHeader().getBlock().getBlockId();
         this.firstMember = !request.hasSource();
+        this.downstreamCount = request.getTargetsCount();
         this.upstream = upstream;
         this.target = target;
         this.downstream = target == null ? null : target.getSocket();
@@ -67,7 +71,7 @@ final class PacketLoop {
     /** Returns when the connections can be closed, and whether the upstream one can carry another request instead. */
     boolean run() {
         context.openPipelines().add(this);
-        try (PacketReceiver receiver = new PacketReceiver(upstream, format, context)) {
+        try (PacketReceiver receiver = new PacketReceiver(upstream, format, context, downstreamCount)) {
             try {
                 boolean expectingMore = true;
                 while (expectingMore) {
@@ -134,6 +138,13 @@ final class PacketLoop {
         if (next != null && (nextPacketStarted || packet.header().getDataLen() >= MIN_STREAMING_PACKET_BYTES)) {
             startAckThread(next);
         }
+        if (next != null && packet.header().getLastPacketInBlock() && acks.hasUnacknowledgedData()) {
+            // Readers see all bytes of a finalized replica, so the later members must have them first.
+            startAckThread(next);
+            if (!acks.awaitDataAcks()) {
+                return false;
+            }
+        }
         runDiskStep(() -> finishPacket(packet, nextPacketStarted));
         return (next == null || ackThreadStarted) ? !packet.header().getLastPacketInBlock() : acks.relayAck(next);
     }
@@ -151,7 +162,11 @@ final class PacketLoop {
     }
 
     private void writePacket(Packet packet) throws IOException {
-        if (!packet.isHeartbeat()) {
+        if (packet.isHeartbeat()) {
+            // Fails if the replica is corrupt, fenced or on a retired volume, so that an idle writer replaces this
+            // member.
+            writer.write(0, NO_BYTES, NO_BYTES, format);
+        } else {
             writer.write(packet.header().getOffsetInBlock(), packet.data(), packet.checksums(), format);
             context.counters().writtenBytes().add(packet.header().getDataLen());
             syncRequired |= packet.header().getSyncBlock() || context.settings().syncOnFlush();

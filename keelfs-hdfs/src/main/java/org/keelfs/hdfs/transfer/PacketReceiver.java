@@ -2,6 +2,7 @@ package org.keelfs.hdfs.transfer;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.storage.replica.ChecksumFormat;
 
 /** Reads packets into one direct buffer, normally with one system call each. Not thread-safe. */
@@ -9,14 +10,19 @@ final class PacketReceiver implements AutoCloseable {
     private final DataSocket socket;
     private final ChecksumFormat format;
     private final TransferContext context;
+    private final int downstreamCount;
     private ByteBuffer pooledBuffer;
 
     /** Holds the current packet, and behind it at most the prefix of the next one, up to its position. */
     private ByteBuffer buffer;
 
+    /** Owns {@link #buffer} while that is too large for the pool. */
+    private BufferPool.@Nullable Lease lease;
+
     private int frameBytes;
 
-    PacketReceiver(DataSocket socket, ChecksumFormat format, TransferContext context) {
+    PacketReceiver(DataSocket socket, ChecksumFormat format, TransferContext context, int downstreamCount) {
+        this.downstreamCount = downstreamCount;
         this.socket = socket;
         this.format = format;
         this.context = context;
@@ -26,7 +32,12 @@ final class PacketReceiver implements AutoCloseable {
 
     /** Returns the next packet, which is valid until the next call. */
     Packet receivePacket() throws IOException {
+
         buffer.flip().position(frameBytes).compact();
+        if (lease != null) {
+            pooledBuffer.clear().put(buffer.flip());
+            releaseLease();
+        }
         socket.readAtLeast(buffer.limit(Packet.PREFIX_BYTES), Packet.PREFIX_BYTES);
         frameBytes = Packet.readFrameLength(buffer, context.settings().maxPacketBytes());
         int readLimit = frameBytes + Packet.PREFIX_BYTES;
@@ -43,22 +54,36 @@ final class PacketReceiver implements AutoCloseable {
     }
 
     void drainInput() {
+        releaseLease();
         socket.drainInput(buffer);
     }
 
     @Override
     public void close() {
+        releaseLease();
         context.buffers().releaseBuffer(pooledBuffer);
     }
 
     private void growBuffer(int minCapacity) {
-        boolean poolable = minCapacity <= BufferPool.MAX_BUFFER_BYTES;
-        int capacity = poolable
-                ? BufferPool.MAX_BUFFER_BYTES
-                : Math.max(minCapacity, Integer.highestOneBit(minCapacity) / 2 * 3);
-        buffer = ByteBuffer.allocateDirect(capacity).put(buffer.flip());
-        if (poolable) {
-            pooledBuffer = buffer;
+        if (minCapacity <= BufferPool.MAX_BUFFER_BYTES) {
+            pooledBuffer =
+                    ByteBuffer.allocateDirect(BufferPool.MAX_BUFFER_BYTES).put(buffer.flip());
+            buffer = pooledBuffer;
+        } else {
+            BufferPool.Lease newLease = context.buffers().leaseMemory(minCapacity, downstreamCount);
+            lease = newLease;
+            socket.setSilenceDetector(
+                    () -> newLease.isOverdue(context.settings().pipelineTimeout()));
+            buffer = newLease.arena().allocate(minCapacity).asByteBuffer().put(buffer.flip());
+        }
+    }
+
+    private void releaseLease() {
+        if (lease != null) {
+            socket.setSilenceDetector(() -> false);
+            lease.close();
+            lease = null;
+            buffer = pooledBuffer;
         }
     }
 }

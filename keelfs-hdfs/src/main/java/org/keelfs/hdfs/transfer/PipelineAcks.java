@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.PipelineAckProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ final class PipelineAcks {
     /** Far above a client's window of 80 packets; it bounds memory when a sender never waits. */
     private static final int MAX_PENDING_COUNT = 65_536;
 
-    private record PendingPacket(long sequenceNumber, long endOffset, boolean last) {}
+    private record PendingPacket(long sequenceNumber, long endOffset, boolean hasData, boolean last) {}
 
     private final PipelineClient client;
     private final PeerMonitor peers;
@@ -82,6 +83,7 @@ final class PipelineAcks {
                 packet.isHeartbeat()
                         ? 0
                         : packet.header().getOffsetInBlock() + packet.header().getDataLen(),
+                packet.header().getDataLen() > 0,
                 packet.header().getLastPacketInBlock());
         unacknowledgedPackets.add(pending);
         hasReceivedData |= !packet.isHeartbeat();
@@ -123,16 +125,32 @@ final class PipelineAcks {
         }
     }
 
+    /** Returns whether the next member has yet to acknowledge a packet that has data. */
+    synchronized boolean hasUnacknowledgedData() {
+        return forwardedPackets.stream().anyMatch(PendingPacket::hasData);
+    }
+
+    /** Waits until the next member has acknowledged all data, and returns false if the pipeline has failed. */
+    synchronized boolean awaitDataAcks() {
+        waitWhile(this::hasUnacknowledgedData);
+        return !ended && !hasUnacknowledgedData();
+    }
+
     /** Waits for the last ack or a failure, and returns whether the block's last packet was acknowledged upstream. */
     synchronized boolean awaitEnd() {
+        waitWhile(() -> true);
+        return complete;
+    }
+
+    /** Waits until {@code condition} is false or the pipeline has ended. */
+    private synchronized void waitWhile(BooleanSupplier condition) {
         try {
-            while (!ended) {
+            while (!ended && condition.getAsBoolean()) {
                 wait();
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        return complete;
     }
 
     /** Sends an ack that no packet asked for. Clients skip it, and restart their timeout. */
@@ -175,6 +193,7 @@ final class PipelineAcks {
                     "Unexpected ack " + ack.getSeqno() + " with " + ack.getReplyList() + " for " + packet);
         }
         forwardedPackets.remove();
+        notifyAll();
         restartDownstreamTimeout();
         if (endOfBatch || packet.last()) {
             sendReadyAcks();

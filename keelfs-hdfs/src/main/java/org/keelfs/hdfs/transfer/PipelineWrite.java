@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.token.BlockToken;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaException;
+import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.slf4j.Logger;
@@ -36,6 +37,7 @@ final class PipelineWrite implements AutoCloseable {
     private final OpWriteBlockProto request;
     private final ExtendedBlockProto block;
     private @Nullable WriteTarget downstream;
+    private boolean verifiesReplica;
 
     private PipelineWrite(TransferContext context, DataSocket upstream, DiskWatch disk, PipelineClient client) {
         this.context = context;
@@ -65,6 +67,8 @@ final class PipelineWrite implements AutoCloseable {
         Authorization authorization = validateRequest();
         ChecksumFormat format = authorization.format();
         boolean replaceable = client.canRecover() && request.getPipelineSize() > authorization.minReplicaCount();
+        // A pipeline that may have left out a holder makes that replica stale, although it can be the only intact one.
+        verifiesReplica = client.isRecovering() || request.getPipelineSize() <= authorization.minReplicaCount();
         forwardRequest();
         disk.setStallHandler(replaceable && !client.isRecovering() ? this::refuseForStalledDisk : null);
         try (ReplicaWriter writer = openWriter(format)) {
@@ -173,7 +177,18 @@ final class PipelineWrite implements AutoCloseable {
         }
     }
 
+    private void reportProgress() throws IOException {
+        disk.recordProgress();
+        upstream.sendKeepalive();
+    }
+
     private ReplicaWriter resumeReplica(long maxLength) throws IOException {
+        if (verifiesReplica) {
+            try (ReplicaReader reader =
+                    context.replicas().store().openReader(block.getBlockId(), block.getGenerationStamp())) {
+                ReplicaAccess.verifyPrefix(reader, reader.getReplica().length(), this::reportProgress);
+            }
+        }
         return context.replicas()
                 .store()
                 .resumeReplica(
@@ -181,13 +196,14 @@ final class PipelineWrite implements AutoCloseable {
                         block.getGenerationStamp(),
                         request.getLatestGenerationStamp(),
                         request.getMinBytesRcvd(),
-                        maxLength);
+                        maxLength,
+                        this::reportProgress);
     }
 
     private void awaitDownstreamSetup() throws IOException {
         BlockOpResponseProto response;
         try {
-            response = downstream == null ? WireFormat.SUCCESS : downstream.readResponse();
+            response = downstream == null ? WireFormat.SUCCESS : downstream.readResponse(upstream::sendKeepalive);
         } catch (IOException e) {
             throw refuseForFailedConnection(e);
         }

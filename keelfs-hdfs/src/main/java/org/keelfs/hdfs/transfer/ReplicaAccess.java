@@ -3,12 +3,14 @@ package org.keelfs.hdfs.transfer;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BaseHeaderProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.keelfs.core.token.BlockToken;
 import org.keelfs.core.token.InvalidTokenException;
 import org.keelfs.core.token.TokenVerifier;
+import org.keelfs.storage.replica.ProgressListener;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaException.Reason;
@@ -24,8 +26,16 @@ import org.keelfs.storage.replica.ReplicaStore;
 public record ReplicaAccess(ReplicaStore store, TokenVerifier tokens, Predicate<Replica> readGate) {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
     private static final int MAX_RETRY_COUNT = 200;
+    private static final int VERIFICATION_STEP_BYTES = 256 << 10;
 
-    BlockToken verifyToken(BaseHeaderProto header) throws InvalidTokenException {
+    void verifyReadToken(BaseHeaderProto header) throws InvalidTokenException {
+        BlockToken token = verifyToken(header);
+        if (!token.readable()) {
+            throw new InvalidTokenException("The token for block " + token.blockId() + " does not permit reading");
+        }
+    }
+
+    private BlockToken verifyToken(BaseHeaderProto header) throws InvalidTokenException {
         return tokens.verifyToken(
                 header.getToken().getIdentifier().toByteArray(),
                 header.getBlock().getBlockId());
@@ -40,6 +50,16 @@ public record ReplicaAccess(ReplicaStore store, TokenVerifier tokens, Predicate<
         return token;
     }
 
+    /** Verifies the chunks that overlap the first {@code length} bytes. A damaged replica is marked corrupt. */
+    static void verifyPrefix(ReplicaReader reader, long length, ProgressListener listener) throws IOException {
+        for (long offset = 0; offset < length; offset += VERIFICATION_STEP_BYTES) {
+            if (offset > 0) {
+                listener.onProgress();
+            }
+            reader.verifyRange(offset, Math.min(VERIFICATION_STEP_BYTES, length - offset));
+        }
+    }
+
     /** Opens a replica that has at least {@code minLength} bytes, through {@link #retryUntilReady}. */
     ReplicaReader openReader(ExtendedBlockProto block, long minLength) throws IOException {
         return retryUntilReady(() -> openReaderOnce(block, minLength));
@@ -49,7 +69,7 @@ public record ReplicaAccess(ReplicaStore store, TokenVerifier tokens, Predicate<
      * A client can learn of a location, or of a length, just before this node is ready to serve it, so those refusals are
      * retried for two seconds.
      */
-    static ReplicaReader retryUntilReady(DiskWatch.DiskCall<ReplicaReader> opener) throws IOException {
+    static <T> T retryUntilReady(DiskWatch.DiskCall<T> opener) throws IOException {
         for (int retryCount = 0; ; retryCount++) {
             try {
                 return opener.run();
@@ -67,13 +87,26 @@ public record ReplicaAccess(ReplicaStore store, TokenVerifier tokens, Predicate<
         }
     }
 
+    /** Like {@link ReplicaStore#getVisibleLength}, for a replica that passes the read gate. It opens no file. */
+    public OptionalLong getVisibleLength(ExtendedBlockProto block) throws IOException {
+        Replica replica = store.findReplica(block.getBlockId());
+        if (replica != null && !readGate.test(replica)) {
+            throw createReadGateRefusal(replica);
+        }
+        return store.getVisibleLength(block.getBlockId(), block.getGenerationStamp());
+    }
+
+    private static ReplicaException createReadGateRefusal(Replica replica) {
+        return new ReplicaException(Reason.NOT_READY, "No active metadata server has accepted " + replica);
+    }
+
     /** Opens a replica without waiting; the reason NOT_READY marks a refusal that may soon end. */
-    public ReplicaReader openReaderOnce(ExtendedBlockProto block, long minLength) throws IOException {
+    ReplicaReader openReaderOnce(ExtendedBlockProto block, long minLength) throws IOException {
         ReplicaReader reader = store.openClientReader(block.getBlockId(), block.getGenerationStamp());
         Replica replica = reader.getReplica();
         if (!readGate.test(replica)) {
             reader.close();
-            throw new ReplicaException(Reason.NOT_READY, "No active metadata server has accepted " + replica);
+            throw createReadGateRefusal(replica);
         }
         if (replica.length() < minLength) {
             reader.close();

@@ -12,6 +12,7 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseP
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeIDProto;
 import org.keelfs.hdfs.rpc.RpcSettings;
+import org.keelfs.storage.replica.ProgressListener;
 
 /**
  * The node to which this one has sent a write request. The request uses an idle connection if there is one, and is sent
@@ -30,6 +31,9 @@ final class WriteTarget implements AutoCloseable {
     private DataSocket socket;
     private boolean possiblyClosed;
     private boolean reusable;
+
+    /** True while the node may be verifying or moving its replica, which delays its answer on a fast link too. */
+    private volatile boolean resuming;
 
     /** Sends {@code request} to {@code target}, which a client chose. With {@code probed}, a silent node times out early. */
     WriteTarget(TransferContext context, DatanodeIDProto target, OpWriteBlockProto request, boolean probed)
@@ -53,7 +57,8 @@ final class WriteTarget implements AutoCloseable {
         // The answer to a transfer follows a whole replica and its sync, so it is late on a fast link too.
         boolean lastMember = request.getTargetsCount() == 0
                 && request.getStage() != OpWriteBlockProto.BlockConstructionStage.TRANSFER_RBW;
-        this.silenceDetector = () -> probed && context.peers().isSilent(peer, lastMember);
+        this.resuming = request.getStage() != OpWriteBlockProto.BlockConstructionStage.PIPELINE_SETUP_CREATE;
+        this.silenceDetector = () -> probed && context.peers().isSilent(peer, lastMember && !resuming);
         DataSocket idleSocket = context.idleConnections().takeSocket(address);
         this.possiblyClosed = idleSocket != null;
         this.socket = idleSocket == null ? connectAndSend() : idleSocket;
@@ -75,13 +80,21 @@ final class WriteTarget implements AutoCloseable {
 
     /** Waits for the node's next response. */
     BlockOpResponseProto readResponse() throws IOException {
+        return readResponse(() -> {});
+    }
+
+    BlockOpResponseProto readResponse(ProgressListener keepaliveListener) throws IOException {
         try {
-            BlockOpResponseProto response = socket.readMessage(BlockOpResponseProto.parser());
+            BlockOpResponseProto response = socket.readPaddedMessage(BlockOpResponseProto.parser(), () -> {
+                possiblyClosed = false;
+                keepaliveListener.onProgress();
+            });
             possiblyClosed = false;
+            resuming = false;
             return response;
         } catch (IOException e) {
             replaceIdleSocket(e);
-            return socket.readMessage(BlockOpResponseProto.parser());
+            return readResponse(keepaliveListener);
         }
     }
 

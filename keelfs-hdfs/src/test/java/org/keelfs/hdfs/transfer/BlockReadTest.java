@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaReader;
+import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaStore;
 
 /** Reads and block checksums. */
@@ -115,23 +116,56 @@ final class BlockReadTest extends DataTransferTestBase {
     @Test
     void refusesChecksumRequestsThatWouldGiveAWrongFileChecksum() throws IOException {
         writeBlock();
-        OpBlockChecksumProto.Builder request =
-                OpBlockChecksumProto.newBuilder().setHeader(createHeader(1, 0).getBaseHeader());
+        OpBlockChecksumProto.Builder request = OpBlockChecksumProto.newBuilder()
+                .setHeader(createReadHeader(1, 0).getBaseHeader());
         assertThat(connect(0)
                         .sendRequest(WireFormat.BLOCK_CHECKSUM, request.build())
                         .getStatus())
                 .hasToString("ERROR_INVALID");
 
-        request.setHeader(createHeader(1, 512).getBaseHeader().toBuilder().clearToken());
+        request.setHeader(createReadHeader(1, 512).getBaseHeader().toBuilder().clearToken());
         assertThat(connect(0)
                         .sendRequest(WireFormat.BLOCK_CHECKSUM, request.build())
                         .getStatus())
                 .hasToString("ERROR");
     }
 
+    @Test
+    void refusesChecksumOfReplicaWithCorruptChecksumPage() throws IOException {
+        writeBlock();
+        corruptReplica(0, 4200);
+
+        assertThat(requestChecksum(BlockChecksumTypeProto.COMPOSITE_CRC, contents.length))
+                .isEmpty();
+        assertThat(stores.getFirst().findReplica(BLOCK_ID).state()).isEqualTo(ReplicaState.CORRUPT);
+    }
+
+    @Test
+    void refusesReadAndChecksumWithWriteToken() throws IOException {
+        writeBlock();
+        var header = createHeader(1, 512);
+
+        assertThat(connect(0)
+                        .sendRequest(
+                                WireFormat.READ_BLOCK,
+                                createRead(1, 0, 512).toBuilder()
+                                        .setHeader(header)
+                                        .build())
+                        .getMessage())
+                .contains("does not permit reading");
+        assertThat(connect(0)
+                        .sendRequest(
+                                WireFormat.BLOCK_CHECKSUM,
+                                OpBlockChecksumProto.newBuilder()
+                                        .setHeader(header.getBaseHeader())
+                                        .build())
+                        .getMessage())
+                .contains("does not permit reading");
+    }
+
     private byte[] requestChecksum(BlockChecksumTypeProto type, int length) throws IOException {
         OpBlockChecksumProto request = OpBlockChecksumProto.newBuilder()
-                .setHeader(createHeader(1, length).getBaseHeader())
+                .setHeader(createReadHeader(1, length).getBaseHeader())
                 .setBlockChecksumOptions(BlockChecksumOptionsProto.newBuilder().setBlockChecksumType(type))
                 .build();
         return connect(0)

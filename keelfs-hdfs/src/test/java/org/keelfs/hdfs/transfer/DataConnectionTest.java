@@ -45,7 +45,12 @@ final class DataConnectionTest extends DataTransferTestBase {
                 .isEqualTo(ERROR_ACCESS_TOKEN);
 
         token = new byte[0];
-        assertThat(connect(0).sendRequest(WireFormat.READ_BLOCK, createRead(1, 0, 1)))
+        assertThat(connect(0)
+                        .sendRequest(
+                                WireFormat.READ_BLOCK,
+                                createRead(1, 0, 1).toBuilder()
+                                        .setHeader(createHeader(1, 0))
+                                        .build()))
                 .matches(response ->
                         response.getStatus() == ERROR && response.getMessage().contains("token"));
         assertThat(stores).allMatch(store -> store.findReplica(BLOCK_ID) == null);

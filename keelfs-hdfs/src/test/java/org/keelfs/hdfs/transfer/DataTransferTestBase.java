@@ -13,6 +13,7 @@ import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.Channels;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +21,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BaseHeaderProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.ClientOperationHeaderProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpReadBlockProto;
@@ -37,6 +42,12 @@ import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.core.token.BlockTokens;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.api.Reply;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.volume.DiskReplicaStore;
@@ -57,9 +68,10 @@ abstract class DataTransferTestBase {
     final List<DataTransferServer.Listener> listeners = new ArrayList<>();
     final List<InetSocketAddress> addresses = new ArrayList<>();
     final List<AutoCloseable> resources = new ArrayList<>(List.of(runtime));
-    byte[] token = tokens.issueWriteToken(BLOCK_ID, 5, 2);
+    byte[] token = tokens.issueWriteToken(BLOCK_ID, 5, 2, null);
     volatile boolean readGateOpen = true;
     DataTransferServer sharedServer;
+    final List<Path> volumeDirectories = new ArrayList<>();
 
     @BeforeEach
     void startNodes(@TempDir Path directory) throws IOException {
@@ -67,6 +79,7 @@ abstract class DataTransferTestBase {
         sharedServer = closeLater(new DataTransferServer(CONFIGURATION));
         for (int index = 0; index < 3; index++) {
             List<Path> volumes = List.of(directory.resolve("node-" + index));
+            volumeDirectories.addAll(volumes);
             VolumeFormatter.format(runtime, CONFIGURATION, volumes);
             DiskReplicaStore store = closeLater(DiskReplicaStore.open(runtime, CONFIGURATION, volumes));
             await().pollDelay(Duration.ZERO)
@@ -142,13 +155,21 @@ abstract class DataTransferTestBase {
 
     OpReadBlockProto createRead(long stamp, int offset, int length) {
         return OpReadBlockProto.newBuilder()
-                .setHeader(createHeader(stamp, 0))
+                .setHeader(createReadHeader(stamp, 0))
                 .setOffset(offset)
                 .setLen(length)
                 .build();
     }
 
+    ClientOperationHeaderProto createReadHeader(long stamp, long length) {
+        return createHeader(stamp, length, tokens.issueReadToken(BLOCK_ID));
+    }
+
     ClientOperationHeaderProto createHeader(long stamp, long length) {
+        return createHeader(stamp, length, token);
+    }
+
+    private static ClientOperationHeaderProto createHeader(long stamp, long length, byte[] token) {
         ExtendedBlockProto.Builder block = ExtendedBlockProto.newBuilder()
                 .setPoolId("test")
                 .setBlockId(BLOCK_ID)
@@ -185,8 +206,20 @@ abstract class DataTransferTestBase {
         return listener;
     }
 
+    /** Inverts the byte at {@code position} in the replica file of {@code node}. */
+    void corruptReplica(int node, int position) throws IOException {
+        try (Stream<Path> files = Files.walk(volumeDirectories.get(node))) {
+            Path file = files.filter(path -> path.getFileName().toString().startsWith(BLOCK_ID + "_"))
+                    .findAny()
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(file);
+            bytes[position] ^= -1;
+            Files.write(file, bytes);
+        }
+    }
+
     interface CallObserver<T> {
-        void observeCall(T target, String methodName) throws Exception;
+        void observeCall(T target, String methodName, Object[] arguments) throws Exception;
     }
 
     /** Runs {@code observer} after each call of a reader or writer of {@code type} that node 0's store returns. */
@@ -199,11 +232,47 @@ abstract class DataTransferTestBase {
                             ? target
                             : createProxy(type, (_, method, arguments) -> {
                                 Object result = invokeMethod(method, target, arguments);
-                                observer.observeCall(type.cast(target), method.getName());
+                                observer.observeCall(type.cast(target), method.getName(), arguments);
                                 return result;
                             });
                 }),
                 settings);
+    }
+
+    /** Returns the nodes, named by their indexes. */
+    List<NodeLocation> getLocations() {
+        return IntStream.range(0, 3)
+                .mapToObj(index -> new NodeLocation(
+                        Integer.toString(index),
+                        LOOPBACK.getHostAddress(),
+                        addresses.get(index).getPort(),
+                        1,
+                        "/rack"))
+                .toList();
+    }
+
+    /** Returns the reply of {@code decorator} around a service that answers {@code request} with {@code serviceResult}. */
+    static <T> T submitRequest(UnaryOperator<ClientService> decorator, ClientRequest<T> request, T serviceResult) {
+        ClientService service = new ClientService() {
+            @Override
+            @SuppressWarnings("unchecked")
+            public <R> void submit(CallContext context, ClientRequest<R> submitted, Reply<R> reply) {
+                reply.succeed((R) serviceResult);
+            }
+        };
+        CompletableFuture<T> result = new CompletableFuture<>();
+        decorator.apply(service).submit(new CallContext("user", 0, 0, 0, 0, ""), request, new Reply<>() {
+            @Override
+            public void succeed(T value) {
+                result.complete(value);
+            }
+
+            @Override
+            public void fail(ClientException error) {
+                result.completeExceptionally(error);
+            }
+        });
+        return result.join();
     }
 
     static <T> T createProxy(Class<T> type, InvocationHandler handler) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -149,6 +150,28 @@ final class PipelineFailureTest extends DataTransferTestBase {
         sharedServer.listen(addresses.get(1), new ReplicaAccess(stores.get(1), tokens, _ -> true));
 
         await().until(() -> listeners.getFirst().describeDataPath().getUnreachablePeersCount() == 0);
+    }
+
+    @Test
+    void namesMemberWhoseVolumeFailsWhileStreamIsIdle() throws IOException {
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2);
+        pipeline.sendPacket(contents, 0, 700);
+        Files.delete(volumeDirectories.get(1).resolve("identity"));
+        await().until(() -> !stores.get(1).getVolumes().getFirst().state().isServing());
+
+        assertThat(pipeline.sendHeartbeat().getReplyList()).containsExactly(SUCCESS, ERROR);
+    }
+
+    /** The Go and Rust clients send the last packet before the earlier ones are acknowledged. */
+    @Test
+    void keepsBytesInvisibleThatNextMemberLacksAtLastPacket() throws Exception {
+        Future<Socket> setup = acceptSetupAsSecondMember(closeLater(new ServerSocket(0, 1, LOOPBACK)));
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1);
+        closeLater(setup.get());
+        pipeline.sendBytes(pipeline.encodePacket(contents, 0, 65_536));
+
+        assertThat(pipeline.sendPacket(contents, 65_536, 65_536).getReplyList()).containsExactly(SUCCESS, ERROR);
+        assertThat(stores.getFirst().getVisibleLength(BLOCK_ID, 1)).hasValue(0);
     }
 
     private Future<Socket> acceptSetupAsSecondMember(ServerSocket listener) {

@@ -12,13 +12,17 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpTransferBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.ReplicaState;
 
 /** Transfers to a replacement, resumed pipelines and fencing. */
@@ -152,6 +156,83 @@ final class PipelineRecoveryTest extends DataTransferTestBase {
         await().pollDelay(Duration.ZERO).until(() -> sharedServer.getWriteCount() == 0);
 
         assertThat(stores.get(2).getVisibleLength(BLOCK_ID, 1)).hasValue(700);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "PIPELINE_SETUP_APPEND, 2",
+        "PIPELINE_SETUP_APPEND_RECOVERY, 3",
+        "PIPELINE_SETUP_STREAMING_RECOVERY, 3",
+        "PIPELINE_CLOSE_RECOVERY, 3"
+    })
+    void refusesNewStampForCorruptReplica(BlockConstructionStage stage, int memberCount) throws IOException {
+        writeBlock();
+        corruptReplica(0, 300_000);
+
+        assertThat(connect(0)
+                        .sendRequest(
+                                WireFormat.WRITE_BLOCK,
+                                createWrite(stage, 2, contents.length, addresses.subList(1, memberCount)))
+                        .getStatus())
+                .isEqualTo(ERROR);
+        assertThat(stores.getFirst().findReplica(BLOCK_ID))
+                .returns(ReplicaState.CORRUPT, Replica::state)
+                .returns(1L, Replica::generationStamp);
+    }
+
+    @Test
+    void marksCorruptSourceOfTransfer() throws IOException {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1).sendPacket(contents, 0, 65_536);
+        corruptReplica(0, 30_000);
+
+        assertThat(requestTransfer("DFSClient_1", 65_536).getStatus()).isEqualTo(ERROR);
+        assertThat(stores.getFirst().findReplica(BLOCK_ID).state()).isEqualTo(ReplicaState.CORRUPT);
+    }
+
+    /** The second member's verification ends only after the client has received bytes, which restart its timeout. */
+    @Test
+    void relaysKeepalivesDuringLongSetup() throws IOException {
+        writeBlock();
+        CountDownLatch keepaliveArrival = new CountDownLatch(1);
+        closeLater(keepaliveArrival::countDown);
+        observeFirstNode(ReplicaReader.class, Map.of(), (_, methodName, _) -> {
+            if (methodName.equals("verifyRange")) {
+                Thread.sleep(1000);
+            } else if (methodName.equals("close")) {
+                keepaliveArrival.await();
+            }
+        });
+        WireClient client = connect(1);
+        client.sendBytes(WireFormat.encodeRequest(
+                        WireFormat.WRITE_BLOCK,
+                        createWrite(PIPELINE_SETUP_STREAMING_RECOVERY, 2, contents.length, addresses.subList(0, 1)))
+                .array());
+
+        await().until(() -> client.getAvailableByteCount() > 0);
+        assertThat(stores.getFirst().findReplica(BLOCK_ID).generationStamp()).isEqualTo(1);
+        keepaliveArrival.countDown();
+
+        assertThat(client.readResponse().getStatus()).isEqualTo(SUCCESS);
+        assertThat(client.sendHeartbeat().getReplyList()).containsExactly(SUCCESS, SUCCESS);
+    }
+
+    @Test
+    void transfersReplicaOnlyToTargetInToken() throws IOException {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1).sendPacket(contents, 0, 700);
+        token = tokens.issueWriteToken(
+                BLOCK_ID,
+                5,
+                2,
+                WireFormat.getAddress(describeNode(addresses.get(1)).getId()));
+        assertThat(requestTransfer("DFSClient_1", 700).getMessage()).contains("does not permit a transfer");
+        assertThat(stores.get(2).findReplica(BLOCK_ID)).isNull();
+
+        token = tokens.issueWriteToken(
+                BLOCK_ID,
+                5,
+                2,
+                WireFormat.getAddress(describeNode(addresses.get(2)).getId()));
+        transferReplica(700);
     }
 
     /** Has node 0 seed node 2. */

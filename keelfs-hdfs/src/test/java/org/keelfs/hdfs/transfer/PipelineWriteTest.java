@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -140,10 +142,40 @@ final class PipelineWriteTest extends DataTransferTestBase {
         assertThat(stores.getFirst().findReplica(BLOCK_ID)).isNull();
     }
 
+    @Test
+    void freesLargePacketBufferWhileStreamIsIdle() throws IOException {
+        List<MemorySegment> buffers = new CopyOnWriteArrayList<>();
+        observeFirstNode(ReplicaWriter.class, Map.of(), (_, methodName, arguments) -> {
+            if (methodName.equals("write")) {
+                buffers.add(MemorySegment.ofBuffer((ByteBuffer) arguments[1]));
+            }
+        });
+        WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1);
+        pipeline.sendPacket(contents, 0, contents.length);
+
+        await().until(() -> !buffers.getFirst().scope().isAlive());
+        assertThat(pipeline.sendHeartbeat().getReplyList()).containsExactly(SUCCESS, SUCCESS);
+    }
+
+    @Test
+    void largePacketWaitsOnlyForMembersWithEqualDownstreamCount() throws Exception {
+        BufferPool pool = new BufferPool();
+        FutureTask<Void> waitingLease =
+                new FutureTask<>(() -> pool.leaseMemory(1, 2).close(), null);
+        try (BufferPool.Lease wholeBudget = pool.leaseMemory(1 << 30, 2)) {
+            pool.leaseMemory(1 << 30, 1).close();
+            assertThat(wholeBudget.isOverdue(Duration.ZERO)).isFalse();
+            Thread.ofPlatform().start(waitingLease);
+            await().until(() -> wholeBudget.isOverdue(Duration.ZERO));
+            assertThat(waitingLease).isNotDone();
+        }
+        waitingLease.get();
+    }
+
     /** Returns node 0's length at each sync. Its writes return only after {@code writePermission}. */
     private List<Long> recordSyncs(CountDownLatch writePermission) throws IOException {
         List<Long> syncedLengths = new CopyOnWriteArrayList<>();
-        observeFirstNode(ReplicaWriter.class, Map.of(), (writer, methodName) -> {
+        observeFirstNode(ReplicaWriter.class, Map.of(), (writer, methodName, _) -> {
             if (methodName.equals("write")) {
                 writePermission.await();
             } else if (methodName.equals("sync")) {

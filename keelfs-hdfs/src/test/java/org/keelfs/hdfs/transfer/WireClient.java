@@ -27,7 +27,7 @@ final class WireClient implements Closeable {
 
     BlockOpResponseProto sendRequest(int operation, MessageLite request) throws IOException {
         sendBytes(WireFormat.encodeRequest(operation, request).array());
-        return BlockOpResponseProto.parseDelimitedFrom(input);
+        return readResponse();
     }
 
     void sendBytes(byte[] bytes) throws IOException {
@@ -54,6 +54,29 @@ final class WireClient implements Closeable {
     PipelineAckProto sendPacket(byte[] contents, int start, int end) throws IOException {
         sendBytes(encodePacket(contents, start, end));
         return readAck();
+    }
+
+    PipelineAckProto sendHeartbeat() throws IOException {
+        ByteBuffer frame = ByteBuffer.allocate(Packet.PREFIX_BYTES + Packet.MAX_HEADER_BYTES);
+        Packet.putHeader(
+                frame,
+                PacketHeaderProto.newBuilder()
+                        .setSeqno(Packet.HEARTBEAT_SEQUENCE_NUMBER)
+                        .setOffsetInBlock(0)
+                        .setDataLen(0)
+                        .setLastPacketInBlock(false)
+                        .build(),
+                ChecksumFormat.DEFAULT);
+        socket.getOutputStream().write(frame.array(), 0, frame.position());
+        return readAck();
+    }
+
+    int getAvailableByteCount() throws IOException {
+        return input.available();
+    }
+
+    BlockOpResponseProto readResponse() throws IOException {
+        return BlockOpResponseProto.parseDelimitedFrom(input);
     }
 
     PipelineAckProto readAck() throws IOException {

@@ -29,4 +29,8 @@ public record LocatedBlocks(
     public LocatedBlocks withBlocks(List<LocatedBlock> newBlocks, @Nullable SharedBlockList newSharedList) {
         return new LocatedBlocks(fileLength, underConstruction, newBlocks, lastBlock, lastBlockComplete, newSharedList);
     }
+
+    public LocatedBlocks withLastBlock(LocatedBlock newLastBlock) {
+        return new LocatedBlocks(fileLength, underConstruction, blocks, newLastBlock, lastBlockComplete, sharedList);
+    }
 }

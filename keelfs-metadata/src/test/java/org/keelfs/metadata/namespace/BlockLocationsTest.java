@@ -10,6 +10,7 @@ import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.ReportBadBlocks;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
@@ -202,5 +203,28 @@ class BlockLocationsTest extends NamespaceFixture {
                 new ReportBadBlocks.BadBlock(block, List.of("2", "unknown")),
                 new ReportBadBlocks.BadBlock(new BlockVersion(-1, 0, 0), List.of("1")))));
         assertThat(cluster.verifiedNodes).containsExactly(2);
+    }
+
+    @Test
+    void passesClaimOfCorruptionInOpenBlockToTheNode() {
+        call(new ReportBadBlocks(List.of(new ReportBadBlocks.BadBlock(startFile("/f"), List.of("2")))));
+        assertThat(cluster.verifiedNodes).containsExactly(2);
+    }
+
+    @Test
+    void listsSuspectedMemberOfOpenBlockLast() {
+        startFile("/f");
+        cluster.suspectedNodes.add(0);
+        assertThat(call(new GetBlockLocations("/f", 0, 1)).lastBlock().nodes())
+                .extracting(NodeLocation::name)
+                .containsExactly("1", "2", "0");
+    }
+
+    /** Placement offers every excluded node again but the last, which is the one that has just failed. */
+    @Test
+    void keepsRepeatedlyExcludedNodeAtItsLastPosition() {
+        call(new ClientRequest.GetAdditionalNodes(
+                "/f", 0, WRITER, startFile("/f"), List.of("2"), List.of("0", "1", "0"), 1));
+        assertThat(cluster.lastExcludedNodes).containsExactly(1, 0);
     }
 }

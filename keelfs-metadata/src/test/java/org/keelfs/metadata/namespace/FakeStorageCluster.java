@@ -26,11 +26,13 @@ final class FakeStorageCluster implements StorageCluster {
 
     final Map<Long, int[]> nodesByBlock = new HashMap<>();
     final Set<Integer> silentNodes = new HashSet<>();
+    final Set<Integer> suspectedNodes = new HashSet<>();
     final Deque<Recovery> recoveries = new ArrayDeque<>();
     final Deque<Consumer<int[]>> prefixCopies = new ArrayDeque<>();
     final List<Integer> verifiedNodes = new ArrayList<>();
     final long[] processStartNanos = new long[NODE_COUNT];
     final List<Long> cancelledBlockIds = new ArrayList<>();
+    int[] lastExcludedNodes = {};
     boolean safeMode;
     boolean unaccountedVolume;
     int reconnectingNodeCount;
@@ -71,7 +73,7 @@ final class FakeStorageCluster implements StorageCluster {
 
     @Override
     public boolean isSuspected(int nodeIndex) {
-        return false;
+        return suspectedNodes.contains(nodeIndex);
     }
 
     @Override
@@ -113,6 +115,7 @@ final class FakeStorageCluster implements StorageCluster {
     @Override
     public int[] chooseTargets(
             int count, long blockBytes, int[] existingNodes, int[] excludedNodes, String clientHost) {
+        lastExcludedNodes = excludedNodes;
         return IntStream.range(0, NODE_COUNT)
                 .filter(node -> !IntList.of(existingNodes).contains(node)
                         && !IntList.of(excludedNodes).contains(node))

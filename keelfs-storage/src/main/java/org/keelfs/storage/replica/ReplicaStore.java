@@ -22,6 +22,13 @@ public interface ReplicaStore extends ReplicaInventory {
     ReplicaWriter resumeReplica(long blockId, long minStamp, long newStamp, long minLength, long maxLength)
             throws IOException;
 
+    /** The same, with a listener for the time in which the replica is moved from a full volume. */
+    default ReplicaWriter resumeReplica(
+            long blockId, long minStamp, long newStamp, long minLength, long maxLength, ProgressListener listener)
+            throws IOException {
+        return resumeReplica(blockId, minStamp, newStamp, minLength, maxLength);
+    }
+
     /**
      * Starts a copy from another node. It is invisible until it is synced or finalized, and then replaces
      * any replica of the block, which goes to the trash. That step fails with EXISTS if

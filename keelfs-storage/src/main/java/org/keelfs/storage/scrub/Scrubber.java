@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Verifies every finalized replica at a limited rate. The store marks a damaged one corrupt, which is reported like any
+ * Verifies every replica at a limited rate. The store marks a damaged one corrupt, which is reported like any
  * other change; nothing is deleted here (I10). The first pass starts at a random replica, so frequent restarts leave none
  * unvisited. Every method is called on the control loop.
  */
@@ -67,7 +67,7 @@ public final class Scrubber {
 
     private void verifyNextReplica(InventorySnapshot cursor, int remainingVolumeCount) {
         while (cursor.advance()) {
-            if (cursor.getState() == ReplicaState.FINALIZED) {
+            if (cursor.getState() != ReplicaState.CORRUPT) {
                 verifyCurrentReplica(cursor, remainingVolumeCount);
                 return;
             }

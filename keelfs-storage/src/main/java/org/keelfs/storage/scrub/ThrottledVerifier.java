@@ -10,11 +10,14 @@ import org.keelfs.storage.copy.ThrottledIo;
 import org.keelfs.storage.replica.ReplicaReader;
 
 /**
- * Verifies the checksums of finalized replicas at a limited rate. The store marks a damaged one corrupt. Every method and
+ * Verifies the checksums of replicas at a limited rate. The store marks a damaged one corrupt. Every method and
  * callback runs on the control loop.
  */
 public final class ThrottledVerifier {
     private static final int STEP_BYTES = 1 << 20;
+
+    /** The outcome of one step: the replica's bytes after it, which are 0 after a failure. */
+    private record StepResult(long remainingBytes, Optional<IOException> failure) {}
 
     private final ThrottledIo context;
     private final int minChargedBytes;
@@ -26,9 +29,12 @@ public final class ThrottledVerifier {
         this.minChargedBytes = minChargedBytes;
     }
 
-    /** Passes the failure, if any, to {@code callback}. It is a failure too if the replica is not {@code version}. */
+    /**
+     * Passes the failure, if any, to {@code callback}. An open or newer replica is verified too, but it is a failure that it is
+     * not {@code version}.
+     */
     public void verifyReplica(ReplicaVersion version, Consumer<Optional<IOException>> callback) {
-        verifyFrom(0, version, callback);
+        verifyFrom(0, version.getLength(), version, callback);
     }
 
     /** Ends the running verifications without a call to their callbacks. */
@@ -36,47 +42,53 @@ public final class ThrottledVerifier {
         closed = true;
     }
 
-    private void verifyFrom(long offset, ReplicaVersion version, Consumer<Optional<IOException>> callback) {
-        long remainingBytes = version.getLength() - offset;
+    private void verifyFrom(
+            long offset, long remainingBytes, ReplicaVersion version, Consumer<Optional<IOException>> callback) {
+
         context.limiter()
                 .runWhenAllowed(
                         Math.clamp(remainingBytes, minChargedBytes, STEP_BYTES),
-                        () -> startStep(version, offset, failure -> {
+                        () -> startStep(version, offset, result -> {
                             if (closed) {
                                 return;
                             }
-                            if (failure.isEmpty() && remainingBytes > STEP_BYTES) {
-                                verifyFrom(offset + STEP_BYTES, version, callback);
+                            if (result.remainingBytes() > 0) {
+                                verifyFrom(offset + STEP_BYTES, result.remainingBytes(), version, callback);
                             } else {
-                                callback.accept(failure);
+                                callback.accept(result.failure());
                             }
                         }));
     }
 
     /** A step on a hung volume fails when the volume times out, so that the other volumes are still verified. */
-    private void startStep(ReplicaVersion version, long offset, Consumer<Optional<IOException>> callback) {
-        Consumer<Optional<IOException>> loopCallback =
-                failure -> context.loop().execute(() -> callback.accept(failure));
+    private void startStep(ReplicaVersion version, long offset, Consumer<StepResult> callback) {
+        Consumer<StepResult> loopCallback = result -> context.loop().execute(() -> callback.accept(result));
         context.workers().execute(() -> {
-            StallScope scope = StallScope.open(() -> loopCallback.accept(Optional.of(
-                    new IOException("the volume of block " + version.getBlockId() + " is out of service"))));
-            Optional<IOException> failure;
+            StallScope scope = StallScope.open(() -> loopCallback.accept(new StepResult(
+                    0,
+                    Optional.of(
+                            new IOException("the volume of block " + version.getBlockId() + " is out of service")))));
+            StepResult result;
             try (scope) {
-                failure = verifyStep(version, offset);
+                result = verifyStep(version, offset);
             }
             if (!scope.isStalled()) {
-                loopCallback.accept(failure);
+                loopCallback.accept(result);
             }
         });
     }
 
     /** Opens the replica for each step, so that a slow verification never keeps a deleted one's space in use. */
-    private Optional<IOException> verifyStep(ReplicaVersion version, long offset) {
-        try (ReplicaReader reader = FinalizedReplicas.openExactly(context.store(), version)) {
+    private StepResult verifyStep(ReplicaVersion version, long offset) {
+        try (ReplicaReader reader = context.store().openReader(version.getBlockId(), version.getGenerationStamp())) {
             reader.verifyRange(offset, STEP_BYTES);
-            return Optional.empty();
+            long remainingBytes = Math.max(0, reader.getReplica().length() - offset - STEP_BYTES);
+            if (remainingBytes == 0) {
+                FinalizedReplicas.openExactly(context.store(), version).close();
+            }
+            return new StepResult(remainingBytes, Optional.empty());
         } catch (IOException e) {
-            return Optional.of(e);
+            return new StepResult(0, Optional.of(e));
         }
     }
 }

@@ -18,6 +18,7 @@ import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.FencedReplica;
 import org.keelfs.storage.replica.InventoryListener;
 import org.keelfs.storage.replica.InventorySnapshot;
+import org.keelfs.storage.replica.ProgressListener;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaException.Reason;
@@ -116,6 +117,13 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     @Override
     public ReplicaWriter resumeReplica(long blockId, long minStamp, long newStamp, long minLength, long maxLength)
             throws IOException {
+        return resumeReplica(blockId, minStamp, newStamp, minLength, maxLength, () -> {});
+    }
+
+    @Override
+    public ReplicaWriter resumeReplica(
+            long blockId, long minStamp, long newStamp, long minLength, long maxLength, ProgressListener listener)
+            throws IOException {
         try (var _ = catalog.lockBlock(blockId)) {
             catalog.requireUnfenced(blockId, newStamp);
             Replica replica = catalog.getUsableReplica(blockId, minStamp, newStamp);
@@ -128,7 +136,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
                         Reason.MISMATCH, replica + " does not have a length from " + minLength + " to " + maxLength);
             }
             if (replica.state() == ReplicaState.FINALIZED) {
-                moveFromFullVolume(replica);
+                moveFromFullVolume(replica, listener);
                 replica = catalog.getUsableReplica(blockId, minStamp, newStamp);
             }
             DiskFile file = catalog.openFile(replica, Disk.OpenMode.WRITE);
@@ -160,7 +168,10 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
         ReplicaName name = new ReplicaName(blockId, generationStamp, copyCount.incrementAndGet(), Kind.COPY);
         OpenReplica copy = new OpenReplica(volume, name, ReplicaHeader.createEmpty(blockId, generationStamp, format));
         return new DiskReplicaWriter(
-                catalog, copy, volume.runChecked(() -> volume.openFile(name, Disk.OpenMode.CREATE_NEW)));
+                catalog,
+                copy,
+                volume.runChecked(
+                        () -> volume.runAllocating(0, () -> volume.openFile(name, Disk.OpenMode.CREATE_NEW))));
     }
 
     @Override
@@ -178,6 +189,14 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
 
     @Override
     public OptionalLong getVisibleLength(long blockId, long minStamp) throws IOException {
+        // A writer holds the block's lock while it syncs, which can outlast a reader's timeout.
+        OpenReplica written = catalog.findOpenReplica(blockId);
+        if (written != null
+                && written.getVolume().isServing()
+                && written.toReplica().generationStamp() >= minStamp
+                && !written.isRestarted()) {
+            return OptionalLong.of(written.getVisibleLength());
+        }
         try (var _ = catalog.lockBlock(blockId)) {
             RecentDeletions.Deletion deletion = catalog.findDeletion(blockId, minStamp);
             Replica replica =
@@ -250,7 +269,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
             }
             ChecksumFormat format = source.getChecksumFormat();
             try (ReplicaWriter target = createCopy(targetBlockId, targetStamp, format)) {
-                return copyAndFinalize(source, length, target);
+                return copyAndFinalize(source, length, target, () -> {});
             }
         }
     }
@@ -340,7 +359,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     }
 
     /** A failed move does not fail the append, which can still use the volume's reserve. */
-    private void moveFromFullVolume(Replica replica) {
+    private void moveFromFullVolume(Replica replica, ProgressListener listener) {
         chooser.findVolumeForAppend(replica).ifPresent(volume -> {
             long stamp = replica.generationStamp();
             try (DiskReplicaReader source = DiskReplicaReader.open(catalog, replica.blockId(), stamp, stamp);
@@ -349,20 +368,21 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
                             replica.blockId(),
                             stamp,
                             source.getChecksumFormat())) {
-                copyAndFinalize(source, replica.length(), target);
+                copyAndFinalize(source, replica.length(), target, listener);
             } catch (IOException e) {
                 LOG.warn("Cannot move {} to volume {}: {}", replica, volume.volumeIndex(), e.toString());
             }
         });
     }
 
-    private static Replica copyAndFinalize(DiskReplicaReader source, long length, ReplicaWriter target)
-            throws IOException {
+    private static Replica copyAndFinalize(
+            DiskReplicaReader source, long length, ReplicaWriter target, ProgressListener listener) throws IOException {
         ChecksumFormat format = source.getChecksumFormat();
         source.scanRange(0, length, (offset, byteCount, data, checksums) -> {
             source.readVerified(offset, byteCount, data, checksums);
             data.flip().limit((int) Math.min(byteCount, length - offset));
             target.write(offset, data, format.computeChecksums(data), format);
+            listener.onProgress();
         });
         return target.finalizeReplica();
     }

@@ -14,16 +14,16 @@ import org.keelfs.storage.volume.ReplicaName.Kind;
 
 /**
  * A replica that is not finalized, and the order of the disk operations that change it. Callers hold the block's
- * lock, except to read the length or raise the visible length.
+ * lock, except to read the state or raise the visible length.
  */
 final class OpenReplica {
     private final Volume volume;
     private final AtomicLong visibleLength = new AtomicLong();
-    private ReplicaName name;
-    private ReplicaHeader savedHeader;
+    private volatile ReplicaName name;
+    private volatile ReplicaHeader savedHeader;
     private volatile long length;
     private int tailChecksum;
-    private boolean restarted;
+    private volatile boolean restarted;
     private boolean adoptedSpareFile;
 
     OpenReplica(Volume volume, ReplicaName name, ReplicaHeader savedHeader) {

@@ -102,24 +102,31 @@ final class Trash {
                 : new Entry(volumeIndex, Long.parseLong(matcher.group(1)), name, directory.resolve(fileName));
     }
 
-    /** Deletes the expired entries, and further ones, oldest first, until {@code neededBytes} are freed. Returns the bytes freed. */
-    long purgeEntries(long neededBytes) throws IOException {
+    /**
+     * Deletes the expired entries, and further ones, oldest first, until {@code neededBytes} and {@code neededInodeCount} are
+     * freed. Returns the number of deleted entries.
+     */
+    long purgeEntries(long neededBytes, long neededInodeCount) throws IOException {
         long expiryMillis = getExpiryMillis();
         try (var _ = removalLock.acquire(volumeIndex)) {
-            if (!beginPurge(expiryMillis, neededBytes)) {
+            if (!beginPurge(expiryMillis, neededBytes > 0 || neededInodeCount > 0)) {
                 return 0;
             }
             long freedBytes = 0;
+            long deletedCount = 0;
             for (Entry entry : listEntries()) {
-                if (entry.deletedAtMillis() > expiryMillis && freedBytes >= neededBytes) {
+                if (entry.deletedAtMillis() > expiryMillis
+                        && freedBytes >= neededBytes
+                        && deletedCount >= neededInodeCount) {
                     recordEntry(entry.deletedAtMillis(), 0);
                     break;
                 }
                 freedBytes += disk.getSize(entry.file());
                 disk.delete(entry.file());
                 releaseEntry(entry);
+                deletedCount++;
             }
-            return freedBytes;
+            return deletedCount;
         }
     }
 
@@ -135,9 +142,8 @@ final class Trash {
     }
 
     /** Listing a large trash is costly, so entries may outlive their retention by a hundredth of it. */
-    private synchronized boolean beginPurge(long expiryMillis, long neededBytes) {
-
-        if (neededBytes <= 0 && oldestDeletionMillis > expiryMillis - retentionMillis / 100) {
+    private synchronized boolean beginPurge(long expiryMillis, boolean needsSpace) {
+        if (!needsSpace && oldestDeletionMillis > expiryMillis - retentionMillis / 100) {
             return false;
         }
         oldestDeletionMillis = Long.MAX_VALUE;

@@ -22,6 +22,7 @@ final class VolumeMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(VolumeMonitor.class);
     private static final int SLOW_TICK_COUNT = TICKS_PER_TIMEOUT / 10;
     private static final int PROBE_BYTES = 4096;
+    private static final int MAX_RESERVED_INODE_COUNT = 16_384;
 
     private final int index;
     private final VolumeLayout layout;
@@ -137,13 +138,18 @@ final class VolumeMonitor {
         }
     }
 
-    /** Empties the trash until twice the reserve and {@code neededBytes} are free, and publishes the free space. */
+    /** Empties the trash until twice the reserves and {@code neededBytes} are free, and publishes the free space. */
     void refreshSpace(long neededBytes) throws IOException {
         Disk.Space space = readSpace();
-        if (trash.purgeEntries(2 * getReservedBytes(space) + neededBytes - space.availableBytes()) > 0) {
+        if (trash.purgeEntries(
+                        2 * getReservedBytes(space) + neededBytes - space.availableBytes(),
+                        2 * getReservedInodeCount(space) - space.availableInodeCount())
+                > 0) {
             space = readSpace();
         }
-        long usableBytes = Math.max(0, space.availableBytes() - getReservedBytes(space));
+        long usableBytes = space.availableInodeCount() < getReservedInodeCount(space)
+                ? 0
+                : Math.max(0, space.availableBytes() - getReservedBytes(space));
         inventory.updateSpace(index, space.capacityBytes(), usableBytes + trash.getUsedBytes(), usableBytes == 0);
     }
 
@@ -165,5 +171,9 @@ final class VolumeMonitor {
 
     private long getReservedBytes(Disk.Space space) {
         return Math.min(maxReservedBytes, space.capacityBytes() / 10);
+    }
+
+    private static long getReservedInodeCount(Disk.Space space) {
+        return Math.min(MAX_RESERVED_INODE_COUNT, space.inodeCount() / 16);
     }
 }

@@ -2,6 +2,7 @@ package org.keelfs.storage.volume;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.keelfs.storage.volume.StoreFixture.DATA_POSITION;
 import static org.keelfs.storage.volume.StoreFixture.assertRefused;
 import static org.keelfs.storage.volume.StoreFixture.createBytes;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.keelfs.storage.replica.ChecksumFormat;
@@ -291,5 +293,18 @@ final class DiskReplicaStoreTest {
             }
         });
         return changes;
+    }
+
+    @Test
+    void answersVisibleLengthWhileWriterSyncs() throws IOException {
+        ReplicaWriter writer = fixture.writeOpen(BLOCK_ID, 1, new byte[700]);
+        writer.markAcknowledged(512);
+        List<OptionalLong> lengths = new ArrayList<>();
+        fixture.disk.setChangeListener(_ -> lengths.add(
+                assertTimeoutPreemptively(Duration.ofSeconds(30), () -> fixture.store.getVisibleLength(BLOCK_ID, 1))));
+
+        writer.sync();
+
+        assertThat(lengths).containsOnly(OptionalLong.of(512));
     }
 }

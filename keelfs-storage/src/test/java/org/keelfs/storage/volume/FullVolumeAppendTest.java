@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.keelfs.storage.replica.ReplicaWriter;
 
@@ -39,6 +41,22 @@ class FullVolumeAppendTest {
 
             assertThat(fixture.readBlock(1)).startsWith(Arrays.copyOf(CONTENTS, OLD_LENGTH));
         }
+    }
+
+    @Test
+    void reportsProgressWhileItMovesTheReplica() throws IOException {
+        StoreFixture fixture = createStoreWithFullVolume(1);
+        List<Integer> volumeIndexes = new ArrayList<>();
+
+        fixture.store.resumeReplica(
+                1,
+                1,
+                2,
+                OLD_LENGTH,
+                OLD_LENGTH,
+                () -> volumeIndexes.add(fixture.store.findReplica(1).volumeIndex()));
+
+        assertThat(volumeIndexes).hasSizeGreaterThan(1).containsOnly(0);
     }
 
     private static StoreFixture createStoreWithFullVolume(long seed) throws IOException {

@@ -2,6 +2,7 @@ package org.keelfs.metadata.namespace.location;
 
 import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,24 +92,19 @@ public final class BlockLocator {
     /** Returns {@code block} with its pipeline, and a token for writing it under its generation stamp. */
     public LocatedBlock locateForWriting(Lease lease, BlockVersion block, long offset, int[] pipeline) {
         int minReplicaCount = lease.getMinReplicaCount();
+        List<NodeLocation> members =
+                Arrays.stream(pipeline).mapToObj(cluster::getLocation).toList();
+
         BlockTokenSource writeTokens = version -> UnsafeByteOperations.unsafeWrap(
-                tokens.issueWriteToken(version.blockId(), version.generation(), minReplicaCount));
-        return new LocatedBlock(
-                block,
-                offset,
-                Arrays.stream(pipeline).mapToObj(cluster::getLocation).toList(),
-                writeTokens);
+                tokens.issueWriteToken(version.blockId(), version.generation(), minReplicaCount, null));
+        return new LocatedBlock(block, offset, members, writeTokens);
     }
 
-    /** Returns the indexes of the named nodes, without repeats. Unknown names are ignored. */
+    /** Returns the indexes of the named nodes, each at its last position. Unknown names are ignored. */
     public int[] findNodes(List<String> names) {
-        return names.isEmpty()
-                ? new int[0]
-                : names.stream()
-                        .mapToInt(cluster::findNode)
-                        .filter(node -> node >= 0)
-                        .distinct()
-                        .toArray();
+        IntLinkedOpenHashSet nodes = new IntLinkedOpenHashSet(names.size());
+        names.stream().mapToInt(cluster::findNode).filter(node -> node >= 0).forEach(nodes::addAndMoveToLast);
+        return nodes.toIntArray();
     }
 
     /** Returns the holders of a closed block, silent ones last, and fails if there are too few to change it. */
@@ -132,7 +128,7 @@ public final class BlockLocator {
     public Done verifyReplicas(ReportBadBlocks request) {
         for (ReportBadBlocks.BadBlock badBlock : request.blocks()) {
             long blockId = badBlock.block().blockId();
-            if (blocks.findOwner(blockId) != 0 && !blocks.isOpen(blockId)) {
+            if (blocks.findOwner(blockId) != 0) {
                 for (int node : findNodes(badBlock.nodes())) {
                     cluster.verifyReplica(blocks.getVersion(blockId), node);
                 }
@@ -211,16 +207,18 @@ public final class BlockLocator {
         }
     }
 
-    /**
-     * Orders an open block's members by the start of their processes, silent ones last. A reader takes the first length
-     * that it gets, and a member that restarted while the block was open may have lost flushed bytes.
-     */
+    /** Orders an open block's members by the start of their processes, suspected and silent ones last. */
     private List<NodeLocation> locateMembers(long blockId) {
-        record Member(NodeLocation location, boolean silent, long processStartNanos) {}
+        record Member(NodeLocation location, boolean silent, boolean suspected, long processStartNanos) {}
         return Arrays.stream(blocks.getMembers(blockId))
                 .mapToObj(node -> new Member(
-                        cluster.getLocation(node), cluster.isSilent(node), cluster.getProcessStartNanos(node)))
-                .sorted(Comparator.comparing(Member::silent).thenComparingLong(Member::processStartNanos))
+                        cluster.getLocation(node),
+                        cluster.isSilent(node),
+                        cluster.isSuspected(node),
+                        cluster.getProcessStartNanos(node)))
+                .sorted(Comparator.comparing(Member::silent)
+                        .thenComparing(Member::suspected)
+                        .thenComparingLong(Member::processStartNanos))
                 .map(Member::location)
                 .toList();
     }

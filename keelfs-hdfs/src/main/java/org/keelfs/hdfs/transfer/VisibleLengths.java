@@ -1,0 +1,83 @@
+package org.keelfs.hdfs.transfer;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.keelfs.hdfs.transfer.MemberLength.Kind;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.api.NodeLocation;
+
+/**
+ * Decides how a reader learns the length of an open block. That length includes every acknowledged byte, and none that a
+ * recovery can drop. A reader sends the located block to its nodes in turn, and takes the first length that it gets.
+ */
+public final class VisibleLengths {
+    private VisibleLengths() {}
+
+    /** Returns the length that the server has decided, if the block of a reader's request carries one in {@code numBytes}. */
+    public static OptionalLong decodeDecidedLength(long numBytes) {
+        return numBytes < 0 ? OptionalLong.of(~numBytes) : OptionalLong.empty();
+    }
+
+    /** Returns {@code block} as a reader must get it. {@code answers} are those of its nodes, in their order. */
+    static LocatedBlock applyAnswers(LocatedBlock block, List<MemberLength> answers) {
+        long recordedLength = block.block().length();
+        long[] acknowledgedLengths = getSortedLengths(answers, Kind.ACKNOWLEDGED);
+        long[] storedLengths = getSortedLengths(answers, Kind.STORED);
+        List<NodeLocation> nodes = IntStream.range(0, answers.size())
+                .boxed()
+                .sorted(Comparator.comparing(
+                        answers::get,
+                        Comparator.comparing(MemberLength::kind)
+                                .thenComparingLong(answer -> answer.kind() == Kind.STORED ? -answer.length() : 0)))
+                .map(block.nodes()::get)
+                .toList();
+        if (recordedLength == 0 && acknowledgedLengths.length > 1) {
+            // HBase's log records no length, and each of its members acknowledges without the others.
+            return replaceLocations(block, ~acknowledgedLengths[0], nodes);
+        }
+        if (storedLengths.length == 0 || answers.stream().anyMatch(MemberLength::canAnswerReader)) {
+            return replaceLocations(block, recordedLength, nodes);
+        }
+        OptionalLong length = findSafeLength(answers, storedLengths, recordedLength);
+        // Without locations Hadoop's client asks again and then fails, unless the length is 0.
+        return length.isPresent()
+                ? replaceLocations(block, ~length.getAsLong(), nodes)
+                : replaceLocations(block, Math.max(1, recordedLength), List.of());
+    }
+
+    /**
+     * The second shortest replica has every acknowledged byte even if one disk is old. A recovery of restarted members keeps the
+     * longest of at least two replicas, so at most one member may be shorter or unknown. A silent one may not have restarted.
+     */
+    private static OptionalLong findSafeLength(List<MemberLength> answers, long[] storedLengths, long recordedLength) {
+        int requiredCount = Math.min(2, answers.size());
+        if (storedLengths.length < requiredCount) {
+            return OptionalLong.empty();
+        }
+        long length = storedLengths[requiredCount - 1];
+        long holderCount =
+                Arrays.stream(storedLengths).filter(stored -> stored >= length).count();
+        boolean survivesRecovery = holderCount >= answers.size() - 1 && !answers.contains(MemberLength.NO_ANSWER);
+        return length == recordedLength || (length > recordedLength && survivesRecovery)
+                ? OptionalLong.of(length)
+                : OptionalLong.empty();
+    }
+
+    private static long[] getSortedLengths(List<MemberLength> answers, Kind kind) {
+        return answers.stream()
+                .filter(answer -> answer.kind() == kind)
+                .mapToLong(MemberLength::length)
+                .sorted()
+                .toArray();
+    }
+
+    private static LocatedBlock replaceLocations(LocatedBlock block, long numBytes, List<NodeLocation> nodes) {
+        BlockVersion version =
+                new BlockVersion(block.block().blockId(), block.block().generation(), numBytes);
+        return new LocatedBlock(version, block.offset(), nodes, block.tokenSource());
+    }
+}

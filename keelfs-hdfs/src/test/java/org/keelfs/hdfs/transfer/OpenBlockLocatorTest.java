@@ -1,0 +1,151 @@
+package org.keelfs.hdfs.transfer;
+
+import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage.PIPELINE_SETUP_CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.keelfs.hdfs.datanode.ClientDatanodeService;
+import org.keelfs.metadata.api.BlockTokenSource;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.api.LocatedBlocks;
+import org.keelfs.storage.replica.ReplicaStore;
+import org.keelfs.storage.replica.ReplicaWriter;
+
+/** The length that a reader of an open block gets from the first node that the server lists. */
+final class OpenBlockLocatorTest extends DataTransferTestBase {
+    @Test
+    void skipsOldDiskForMemberThatStayedInPipeline() throws IOException {
+        writeRestartedReplica(0, 1000);
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 1, 2).sendPacket(contents, 0, 5000);
+
+        assertThat(requestLength(locateBlock(1000))).isEqualTo(5000);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatIOException().isThrownBy(() -> requestLength(0, 1000)).withMessageContaining("restarted");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 5000, 5000", "9000, 5000, 5000", "9000, 5000, 3000"})
+    void ignoresOldDiskAndUnacknowledgedTailAfterRestartOfEveryMember(int first, int second, int third)
+            throws IOException {
+        writeRestartedReplica(0, first);
+        writeRestartedReplica(1, second);
+        writeRestartedReplica(2, third);
+
+        assertThat(requestLength(locateBlock(1000))).isEqualTo(5000);
+    }
+
+    @Test
+    void needsTwoEqualRestartedReplicasWhileThirdMemberIsStopped() throws IOException {
+        addresses.set(2, (InetSocketAddress) reserveRefusingPort().getLocalSocketAddress());
+        writeRestartedReplica(0, 5000);
+        writeRestartedReplica(1, 1000);
+        assertThat(locateBlock(1000).nodes()).isEmpty();
+        assertThat(locateBlock(0).block().length())
+                .as("0 would pass for an empty block")
+                .isPositive();
+
+        writeRestartedReplica(1, 5000);
+        assertThat(requestLength(locateBlock(1000))).isEqualTo(5000);
+    }
+
+    @Test
+    void hidesBytesThatRecoveryOnSilentMemberCouldDrop() throws IOException {
+        writeRestartedReplica(0, 5000);
+        writeRestartedReplica(1, 5000);
+        silenceNode(2);
+
+        assertThat(locateBlock(1000).nodes()).isEmpty();
+    }
+
+    @Test
+    void listsAnsweringMemberBeforeSilentOne() throws IOException {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2).sendPacket(contents, 0, 1000);
+        silenceNode(0);
+
+        assertThat(locateBlock(1000).nodes().getFirst().name()).isNotEqualTo("0");
+    }
+
+    @Test
+    void waitsForMemberThatIsSlowerThanClientTimeout() throws IOException {
+        replaceFirstNode(
+                createProxy(ReplicaStore.class, (_, method, _) -> {
+                    if (!method.getName().equals("getVisibleLength")) {
+                        return null;
+                    }
+                    Thread.sleep(2000);
+                    return OptionalLong.of(1000);
+                }),
+                Map.of());
+        addresses.set(2, addresses.getFirst());
+        silenceNode(0);
+        silenceNode(1);
+
+        assertThat(locateBlock(1000).nodes().getFirst().name()).isEqualTo("2");
+    }
+
+    /** HBase's log has a pipeline of one to each member, and records no length. */
+    @Test
+    void showsOnlyBytesThatEveryMemberOfFanOutWriterHas() throws IOException {
+        token = tokens.issueWriteToken(BLOCK_ID, 1, 1, null);
+        for (int node = 0; node < 3; node++) {
+            openPipeline(PIPELINE_SETUP_CREATE, 0, 0, node).sendPacket(contents, 0, node == 0 ? 5000 : 1000);
+        }
+
+        assertThat(requestLength(locateBlock(0))).isEqualTo(1000);
+    }
+
+    private Socket reserveRefusingPort() throws IOException {
+        Socket socket = closeLater(new Socket());
+        socket.bind(new InetSocketAddress(LOOPBACK, 0));
+        return socket;
+    }
+
+    private void silenceNode(int node) throws IOException {
+        addresses.set(node, (InetSocketAddress)
+                closeLater(new ServerSocket(0, 50, LOOPBACK)).getLocalSocketAddress());
+    }
+
+    /** A synced copy is in the same state as an open replica after a restart. */
+    private void writeRestartedReplica(int node, int length) throws IOException {
+        try (ReplicaWriter writer = stores.get(node).createCopy(BLOCK_ID, 1, FORMAT)) {
+            ByteBuffer data = ByteBuffer.wrap(contents, 0, length);
+            writer.write(0, data, FORMAT.computeChecksums(data), FORMAT);
+            writer.sync();
+        }
+    }
+
+    private LocatedBlock locateBlock(long recordedLength) {
+        LocatedBlock block = new LocatedBlock(
+                new BlockVersion(BLOCK_ID, 1, recordedLength), 0, getLocations(), BlockTokenSource.NONE);
+        return submitRequest(
+                        OpenBlockLocator::new,
+                        new ClientRequest.GetBlockLocations("/file", 0, 1),
+                        new LocatedBlocks(0, true, List.of(block), block, false))
+                .lastBlock();
+    }
+
+    private long requestLength(LocatedBlock block) throws IOException {
+        return requestLength(
+                Integer.parseInt(block.nodes().getFirst().name()), block.block().length());
+    }
+
+    private long requestLength(int node, long numBytes) throws IOException {
+        return ClientDatanodeService.getVisibleLength(
+                new ReplicaAccess(stores.get(node), tokens, _ -> true),
+                createHeader(1, numBytes).getBaseHeader().getBlock());
+    }
+}
