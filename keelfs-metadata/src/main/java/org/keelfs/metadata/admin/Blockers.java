@@ -2,6 +2,7 @@ package org.keelfs.metadata.admin;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.keelfs.journal.client.JournalStatus;
 import org.keelfs.journal.client.JournalStatus.NodeState;
@@ -14,9 +15,10 @@ public final class Blockers {
     private static final String UNVERIFIED_JOURNAL = "unverified_journal";
     private static final String FOREIGN_NAMESPACE = "foreign_namespace";
     private static final String FOREIGN_JOURNAL = "foreign_journal";
+    private static final String UNRECOVERABLE_BLOCKS = "unrecoverable_blocks";
 
-    public static final List<String> NAMES =
-            List.of(UNLOADABLE_CHECKPOINTS, UNVERIFIED_JOURNAL, FOREIGN_NAMESPACE, FOREIGN_JOURNAL);
+    public static final List<String> NAMES = List.of(
+            UNLOADABLE_CHECKPOINTS, UNVERIFIED_JOURNAL, FOREIGN_NAMESPACE, FOREIGN_JOURNAL, UNRECOVERABLE_BLOCKS);
 
     private Blockers() {}
 
@@ -34,7 +36,20 @@ public final class Blockers {
 
     /** Returns whether {@code blocker} also appears briefly while all nodes start at once. */
     public static boolean canEndByItself(Blocker blocker) {
-        return blocker.getName().equals(UNVERIFIED_JOURNAL);
+        return blocker.getName().equals(UNVERIFIED_JOURNAL) || blocker.getName().equals(UNRECOVERABLE_BLOCKS);
+    }
+
+    /** {@code lossRisks} holds, by block id, why recovery leaves each block open. */
+    public static Optional<Blocker> findUnrecoverableBlocks(SortedMap<Long, String> lossRisks) {
+        return Optional.ofNullable(lossRisks.firstEntry())
+                .map(
+                        first -> createBlocker(
+                                UNRECOVERABLE_BLOCKS,
+                                lossRisks.size()
+                                        + " files stay open, because closing them could lose saved bytes. For block "
+                                        + first.getKey() + ", " + first.getValue() + ".",
+                                "'keelfs admin fsck --block " + first.getKey()
+                                        + "' names the file. Bring back its storage nodes or their disks. If they are gone, run 'keelfs admin declare-lost --blocks', or delete the file."));
     }
 
     private static Blocker describeLoadFailure(String failure) {

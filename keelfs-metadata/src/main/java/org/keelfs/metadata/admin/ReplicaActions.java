@@ -36,19 +36,19 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders, 
                 Locale.ROOT,
                 "%,d blocks have no reported replica; 'keelfs admin fsck' lists them. Safe mode will stop waiting for"
                         + " them. Their files stay, and are readable again if a replica returns.%n"
-                        + "%,d open blocks cannot be recovered. Each that has one restarted pipeline member left closes"
-                        + " at that member's length. If its disk is an old copy, synced bytes are lost.",
+                        + "%,d open blocks cannot be recovered. Each closes at its longest usable replica, even if saved bytes are"
+                        + " lost. One that has no such replica loses all bytes of its last writer.",
                 status.expectedBlockCount() - status.coveredBlockCount(),
-                recovery.getFailedBlockCount()));
+                recovery.getLossRisks().size()));
     }
 
     void declareBlocksLost(Operator operator, Reply<ActionResult> reply) throws ClientException {
         operator.requireReason("declaring blocks lost");
         requireAllVolumesAccounted();
-        int openBlockCount = recovery.trustSingleMembers();
+        int openBlockCount = recovery.acceptLosses();
         if (openBlockCount > 0) {
             editLog.append(RepairOperations.createRecord(
-                    cluster, operator, "declare-lost other members of " + openBlockCount + " open blocks"));
+                    cluster, operator, "declare-lost missing replicas of " + openBlockCount + " open blocks"));
         }
         declareNextBlocksLost(operator, 0, reply);
     }

@@ -5,13 +5,21 @@ import java.util.OptionalLong;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.metadata.lease.proto.Lease;
 
-/** When each lease holder last renewed. Every lease counts as renewed when a server becomes active. */
+/**
+ * When each lease holder last renewed. Every lease counts as renewed when a server becomes active, and throughout a time
+ * in which the server cannot take renewals: it has no journal majority, or its process is paused.
+ */
 public final class LeaseRenewals {
+    /** A longer interval between two calls of {@link #recordTick} means that the server was not running. */
+    private static final long MAX_TICK_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+
     private final LeaseTable leases;
     private final Clock clock;
     private final long softLimitNanos;
     private final long hardLimitNanos;
-    private final long startNanos;
+    private long startNanos;
+    private long lastTickNanos;
+    private boolean quorumReached = true;
 
     public LeaseRenewals(LeaseTable leases, Clock clock, Duration softLimit, Duration hardLimit) {
         this.leases = leases;
@@ -19,6 +27,19 @@ public final class LeaseRenewals {
         this.softLimitNanos = softLimit.toNanos();
         this.hardLimitNanos = hardLimit.toNanos();
         this.startNanos = clock.nowNanos();
+        this.lastTickNanos = startNanos;
+    }
+
+    /** Called once a second. */
+    public void recordTick() {
+        restartAgesDuringOutage();
+        lastTickNanos = clock.nowNanos();
+    }
+
+    /** Called when the server loses or regains its journal majority. */
+    public void setQuorumReached(boolean quorumReached) {
+        restartAgesDuringOutage();
+        this.quorumReached = quorumReached;
     }
 
     public void renewLeases(String clientName) {
@@ -38,7 +59,14 @@ public final class LeaseRenewals {
         return getAgeNanos(lease) > hardLimitNanos;
     }
 
+    private void restartAgesDuringOutage() {
+        if (!quorumReached || clock.nowNanos() - lastTickNanos > MAX_TICK_INTERVAL_NANOS) {
+            startNanos = clock.nowNanos();
+        }
+    }
+
     private long getAgeNanos(Lease lease) {
+        restartAgesDuringOutage();
         LeaseTable.Holder holder = leases.findHolder(lease.getClientName());
         long renewalNanos = holder == null ? startNanos : holder.renewalNanos.orElse(startNanos);
         return Math.min(clock.nowNanos() - startNanos, clock.nowNanos() - renewalNanos);

@@ -4,32 +4,32 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.List;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.keelfs.core.runtime.EventLoop;
-import org.keelfs.metadata.block.ClassifiedReplica;
-import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
+import org.keelfs.metadata.replication.ClusterView;
 
 /**
  * Recovers the open blocks of writers that have gone, with at most one attempt per block. Active server only; every
  * method and callback runs on the apply thread.
  */
 public final class BlockRecovery implements AutoCloseable {
-    private final EventLoop applyLoop;
+    private final ClusterView cluster;
     private final OrderSender orderSender;
-    private final Roster roster;
     private final BlockPlacement placement;
+    private final NodeSessions sessions;
     private final Long2ObjectMap<RecoveryAttempt> attemptsByBlockId = new Long2ObjectOpenHashMap<>();
-    private final LongSet failedBlockIds = new LongOpenHashSet();
-    private final LongSet trustedBlockIds = new LongOpenHashSet();
+    private final SortedMap<Long, String> lossRisksByBlockId = new TreeMap<>();
+    private final LongSet lossAcceptedBlockIds = new LongOpenHashSet();
 
-    public BlockRecovery(EventLoop applyLoop, OrderSender orderSender, Roster roster, BlockPlacement placement) {
-        this.placement = placement;
-        this.applyLoop = applyLoop;
+    public BlockRecovery(ClusterView cluster, OrderSender orderSender, BlockPlacement placement) {
+        this.cluster = cluster;
         this.orderSender = orderSender;
-        this.roster = roster;
+        this.placement = placement;
+        sessions = new NodeSessions(cluster);
     }
 
     /**
@@ -37,49 +37,52 @@ public final class BlockRecovery implements AutoCloseable {
      * the attempt is cancelled. The attempt has no timeout of its own: it resends lost orders, and waits for a member
      * that may hold the only complete replica until that member answers or is declared lost.
      */
-    public void recoverBlock(
-            RecoveryRequest request, List<ClassifiedReplica> reportedReplicas, Consumer<RecoveryOutcome> callback) {
+    public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
         cancelAttempt(request.blockId());
         RecoveryAttempt attempt = new RecoveryAttempt(
-                applyLoop,
+                cluster,
                 orderSender,
-                roster,
+                sessions,
                 placement,
                 request,
-                reportedReplicas,
-                trustedBlockIds.contains(request.blockId()),
+                lossAcceptedBlockIds.contains(request.blockId()),
                 outcome -> {
-                    attemptsByBlockId.remove(request.blockId());
-                    if (outcome instanceof RecoveryOutcome.Failed) {
-                        failedBlockIds.add(request.blockId());
-                    } else {
-                        failedBlockIds.remove(request.blockId());
-                        trustedBlockIds.remove(request.blockId());
-                    }
+                    recordOutcome(request.blockId(), outcome);
                     callback.accept(outcome);
                 });
         attemptsByBlockId.put(request.blockId(), attempt);
         attempt.start();
     }
 
-    /** Returns the number of blocks that {@link #trustSingleMembers} would affect. */
-    public int getFailedBlockCount() {
-        return failedBlockIds.size();
+    /** Returns the blocks that stay open because closing them could lose saved bytes, each with the reason. */
+    public SortedMap<Long, String> getLossRisks() {
+        return Collections.unmodifiableSortedMap(lossRisksByBlockId);
     }
 
-    /** Lets each block whose recovery has failed close on the evidence of one restarted member, and counts them. */
-    public int trustSingleMembers() {
-        int blockCount = failedBlockIds.size();
-        trustedBlockIds.addAll(failedBlockIds);
-        failedBlockIds.clear();
+    /** Lets each block of {@link #getLossRisks} close with the replicas that are left, and counts them. */
+    public int acceptLosses() {
+        int blockCount = lossRisksByBlockId.size();
+        lossAcceptedBlockIds.addAll(lossRisksByBlockId.keySet());
+        lossRisksByBlockId.clear();
         return blockCount;
     }
 
     /** Abandons the block's attempt, if there is one, and discards the state of its earlier ones. */
     public void cancelRecovery(long blockId) {
-        failedBlockIds.remove(blockId);
-        trustedBlockIds.remove(blockId);
+        lossRisksByBlockId.remove(blockId);
+        lossAcceptedBlockIds.remove(blockId);
         cancelAttempt(blockId);
+    }
+
+    private void recordOutcome(long blockId, RecoveryOutcome outcome) {
+        RecoveryAttempt attempt = attemptsByBlockId.remove(blockId);
+        if (!(outcome instanceof RecoveryOutcome.Failed(String reason))) {
+            cancelRecovery(blockId);
+        } else if (attempt.isUndecidable()) {
+            lossRisksByBlockId.put(blockId, reason);
+        } else {
+            lossRisksByBlockId.remove(blockId);
+        }
     }
 
     private void cancelAttempt(long blockId) {
@@ -93,5 +96,6 @@ public final class BlockRecovery implements AutoCloseable {
     public void close() {
         attemptsByBlockId.values().forEach(RecoveryAttempt::cancel);
         attemptsByBlockId.clear();
+        sessions.close();
     }
 }

@@ -17,14 +17,13 @@ import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.Cancellable;
-import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.metadata.block.ClassifiedReplica;
-import org.keelfs.metadata.membership.Roster;
+import org.keelfs.metadata.block.StampCounter;
+import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.keelfs.metadata.replication.ClusterView;
 
 /**
  * One run of block recovery: fences the pipeline members, finalizes the longest replicas under the recovery stamp, and
@@ -36,47 +35,43 @@ import org.slf4j.LoggerFactory;
  * its disk is an old copy, which only a second member can reveal.
  */
 final class RecoveryAttempt {
-    private static final Logger LOG = LoggerFactory.getLogger(RecoveryAttempt.class);
-
     /** Also how long the attempt waits for slow members that it could do without. */
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
-    private final EventLoop applyLoop;
+    private final ClusterView cluster;
     private final OrderSender orderSender;
-    private final Roster roster;
+    private final NodeSessions sessions;
     private final BlockPlacement placement;
     private final RecoveryRequest request;
-    private final List<ClassifiedReplica> reportedReplicas;
-    private final boolean trustsSingleMember;
+    private final boolean lossAccepted;
     private final Consumer<RecoveryOutcome> callback;
     private final List<Member> members;
     private @Nullable Cancellable retryTimer;
     private boolean fencing = true;
     private boolean cancelled;
+    private boolean undecidable;
 
     RecoveryAttempt(
-            EventLoop applyLoop,
+            ClusterView cluster,
             OrderSender orderSender,
-            Roster roster,
+            NodeSessions sessions,
             BlockPlacement placement,
             RecoveryRequest request,
-            List<ClassifiedReplica> reportedReplicas,
-            boolean trustsSingleMember,
+            boolean lossAccepted,
             Consumer<RecoveryOutcome> callback) {
-        this.applyLoop = applyLoop;
+        this.cluster = cluster;
         this.orderSender = orderSender;
-        this.roster = roster;
+        this.sessions = sessions;
         this.placement = placement;
         this.request = request;
-        this.reportedReplicas = reportedReplicas;
-        this.trustsSingleMember = trustsSingleMember;
+        this.lossAccepted = lossAccepted;
         this.callback = callback;
         members = new ArrayList<>(
                 Arrays.stream(request.members()).mapToObj(Member::new).toList());
     }
 
     void start() {
-        retryTimer = applyLoop.scheduleRepeating(RETRY_INTERVAL, () -> {
+        retryTimer = cluster.applyLoop().scheduleRepeating(RETRY_INTERVAL, () -> {
             decideIfPossible();
             sendFenceOrders();
         });
@@ -86,6 +81,20 @@ final class RecoveryAttempt {
     void cancel() {
         cancelled = true;
         stopFencing();
+    }
+
+    /** Returns whether the attempt has failed because closing the block could lose saved bytes. */
+    boolean isUndecidable() {
+        return undecidable;
+    }
+
+    /** Fails the attempt if safe mode forbids its next order, and returns whether it did. */
+    private boolean abortInSafeMode() {
+        if (!cluster.safeMode().isOn()) {
+            return false;
+        }
+        finish(new RecoveryOutcome.Failed("the server is in safe mode"));
+        return true;
     }
 
     private void stopFencing() {
@@ -115,51 +124,129 @@ final class RecoveryAttempt {
     }
 
     private void decideIfPossible() {
+        if (abortInSafeMode()) {
+            return;
+        }
         List<Member> holders = members.stream().filter(this::hasUsableReplica).toList();
-        boolean hasCompleteReplica = holders.stream().anyMatch(member -> !member.result.getPossiblyShort());
+        boolean hasCompleteReplica = hasCompleteReplica(holders) || isUnwritten(holders);
         if (!hasCompleteReplica && members.stream().anyMatch(this::isAwaited)) {
             return;
         }
-        if (holders.isEmpty() && addFormerHolders()) {
+        long length = holders.stream().mapToLong(Member::getLength).max().orElse(0);
+        if (!hasCompleteReplica && (holders.isEmpty() || length < request.flushedLength()) && addOtherHolders()) {
             sendFenceOrders();
             return;
         }
         stopFencing();
-        long length = holders.stream().mapToLong(Member::getLength).max().orElse(0);
-        // A member that is declared lost can return with the missing bytes, which a commit would make stale (I2).
-        long answerCount = members.stream().filter(Member::hasResponded).count();
-        boolean mayLackBytes = !hasCompleteReplica && answerCount < members.size();
-        if (mayLackBytes && length < request.flushedLength()) {
-            finish(new RecoveryOutcome.Failed("the writer flushed " + request.flushedLength()
-                    + " bytes, but the members that answered have " + length));
-        } else if (mayLackBytes && answerCount == 1 && !trustsSingleMember) {
-            finish(new RecoveryOutcome.Failed("the only member that answered may have an old disk; start another, or"
-                    + " run 'keelfs admin declare-lost --blocks'"));
+        String lossRisk = hasCompleteReplica || lossAccepted ? null : findLossRisk(holders.size(), length);
+        if (lossRisk != null) {
+            undecidable = true;
+            finish(new RecoveryOutcome.Failed(lossRisk));
         } else if (length > 0) {
             finalizeReplicas(holders.stream().filter(member -> member.getLength() == length), length);
-        } else if (request.minimumLength() == 0 && members.stream().anyMatch(Member::isConclusive)) {
-            finish(new RecoveryOutcome.Empty());
         } else {
-            finish(new RecoveryOutcome.Failed("no pipeline member has a replica of at least " + request.minimumLength()
-                    + " bytes with generation stamp " + request.committedStamp() + " or later"));
+            finish(request.minimumLength() == 0 ? new RecoveryOutcome.Empty() : new RecoveryOutcome.Lost());
         }
     }
 
     /**
-     * An append can choose members that have lost their replicas unnoticed, for example to a trim. Until it commits a new
-     * stamp it has acknowledged nothing, so the replicas that it left out are complete. Returns whether any was added.
+     * Returns whether one of {@code holders} has every acknowledged byte. An append without a new stamp leaves no trace
+     * on an old disk or outside its pipeline, so a replica from before it needs a member without a restart, or two.
      */
-    private boolean addFormerHolders() {
-        return request.flushedLength() == request.minimumLength()
-                && members.addAll(reportedReplicas.stream()
-                        .filter(reported -> reported.replica().isFinalized()
-                                && reported.replica().stamp() >= request.committedStamp()
-                                && reported.replica().length() == request.minimumLength())
-                        .mapToInt(ClassifiedReplica::nodeIndex)
-                        .distinct()
-                        .filter(nodeIndex -> members.stream().noneMatch(member -> member.nodeIndex == nodeIndex))
-                        .mapToObj(Member::new)
-                        .toList());
+    private boolean hasCompleteReplica(List<Member> holders) {
+        List<Member> unchangedMembers = holders.stream()
+                .filter(member -> mayPredateAppend(member) && isInPipeline(member) && !member.result.getPossiblyShort())
+                .toList();
+        return holders.stream().anyMatch(member -> !member.result.getPossiblyShort() && !mayPredateAppend(member))
+                || unchangedMembers.size() >= 2
+                || unchangedMembers.stream().anyMatch(this::hasServedContinuously);
+    }
+
+    private boolean mayPredateAppend(Member member) {
+        return request.mayAppendWithoutNewStamp()
+                && request.minimumLength() > 0
+                && member.getLength() == request.minimumLength()
+                && member.result.getReplica().getGenerationStamp() == request.committedStamp();
+    }
+
+    /** Returns whether a member has never had a replica, so that the pipeline cannot have acknowledged a byte. */
+    private boolean isUnwritten(List<Member> holders) {
+        return request.flushedLength() == 0
+                && holders.stream().allMatch(member -> member.getLength() == 0)
+                && members.stream().noneMatch(Member::isCorrupt)
+                && cluster.locations().getReplicas(request.blockId()).stream()
+                        .allMatch(reported -> reported.replica().length() == 0)
+                && members.stream()
+                        .anyMatch(member -> member.result.getOutcome() == Outcome.OUTCOME_NOT_FOUND
+                                && isInPipeline(member)
+                                && hasServedContinuously(member));
+    }
+
+    /** Returns whether the member's process and volumes have been in service since the committed stamp was issued. */
+    private boolean hasServedContinuously(Member member) {
+        return sessions.isStartedBefore(
+                member.nodeIndex, member.result.getContinuousSessionId(), request.committedStamp());
+    }
+
+    private boolean isInPipeline(Member member) {
+        return IntList.of(request.members()).contains(member.nodeIndex);
+    }
+
+    /** Returns why the block may have more than {@code length} saved bytes, or null. No replica is known to be complete. */
+    private @Nullable String findLossRisk(int holderCount, long length) {
+        if (length < request.flushedLength()) {
+            return "the writer recorded " + request.flushedLength() + " bytes, but the longest usable replica has "
+                    + length;
+        }
+        // A lost member can return, and a corrupt replica be reinstated, with bytes that a commit makes stale (I2).
+        long answerCount = members.stream()
+                .filter(this::isInPipeline)
+                .filter(Member::hasResponded)
+                .count();
+        if (answerCount < Math.min(2, request.members().length)) {
+            return answerCount == 0
+                    ? "every pipeline member is lost"
+                    : "the only member that answered may have an old disk";
+        }
+        if (holderCount < 2 && members.stream().anyMatch(member -> member.isCorrupt() && mayBeLonger(member, length))) {
+            return "a corrupt replica may have more than the " + length + " usable bytes";
+        }
+        boolean restored = StampCounter.getIncarnation(request.committedStamp())
+                < StampCounter.getIncarnation(request.recoveryStamp());
+        if (length == 0 && restored && cluster.accounting().hasUnaccountedVolume()) {
+            return "the metadata was restored, and an unreported volume may hold the block";
+        }
+        return null;
+    }
+
+    private boolean mayBeLonger(Member corruptMember, long length) {
+        return length == 0
+                || cluster.locations().getReplicas(request.blockId()).stream()
+                        .noneMatch(reported -> reported.nodeIndex() == corruptMember.nodeIndex
+                                && reported.verdict() == Verdict.CORRUPT
+                                && reported.replica().length() <= length);
+    }
+
+    /**
+     * Adds the nodes outside the pipeline that have a finalized replica, and returns whether there were any. An append
+     * can choose members that have lost their replicas unnoticed, for example to a trim. A block that is open in restored
+     * metadata can have been closed and moved since.
+     */
+    private boolean addOtherHolders() {
+        // Until an append records more, a longer replica may hold the bytes of another append in a discarded history.
+        long maxLength = request.minimumLength() > 0 && request.flushedLength() == request.minimumLength()
+                ? request.minimumLength()
+                : Long.MAX_VALUE;
+        return members.addAll(cluster.locations().getReplicas(request.blockId()).stream()
+                .filter(reported -> reported.replica().isFinalized()
+                        && reported.replica().stamp() >= request.committedStamp()
+                        && reported.replica().length() >= request.flushedLength()
+                        && reported.replica().length() <= maxLength)
+                .mapToInt(ClassifiedReplica::nodeIndex)
+                .distinct()
+                .filter(nodeIndex -> members.stream().noneMatch(member -> member.nodeIndex == nodeIndex))
+                .mapToObj(Member::new)
+                .toList());
     }
 
     private boolean hasUsableReplica(Member member) {
@@ -174,8 +261,8 @@ final class RecoveryAttempt {
 
     private boolean isReplicaLost(Member member) {
         boolean volumeIsLost = member.result.getOutcome() == Outcome.OUTCOME_VOLUME_UNAVAILABLE
-                && roster.areOtherVolumesLost(member.nodeIndex, member.result.getSearchedVolumeIdsList());
-        return volumeIsLost || roster.isLost(member.nodeIndex);
+                && cluster.roster().areOtherVolumesLost(member.nodeIndex, member.result.getSearchedVolumeIdsList());
+        return volumeIsLost || cluster.roster().isLost(member.nodeIndex);
     }
 
     private void finalizeReplicas(Stream<Member> longest, long length) {
@@ -229,6 +316,9 @@ final class RecoveryAttempt {
             next.run();
             return;
         }
+        if (abortInSafeMode()) {
+            return;
+        }
         OrderGroup.sendToAll(
                 targets,
                 (nodeIndex, onResult) -> orderSender.sendCopyOrder(nodeIndex, "", holders.getInt(0), version, onResult),
@@ -242,9 +332,7 @@ final class RecoveryAttempt {
         if (cancelled) {
             return;
         }
-        if (outcome instanceof RecoveryOutcome.Failed failed) {
-            LOG.warn("Recovery of block {} failed: {}", request.blockId(), failed.reason());
-        }
+        cancel();
         callback.accept(outcome);
     }
 
@@ -258,7 +346,11 @@ final class RecoveryAttempt {
         }
 
         boolean hasResponded() {
-            return isConclusive() || result.getOutcome() == Outcome.OUTCOME_MISMATCH;
+            return isConclusive() || isCorrupt();
+        }
+
+        boolean isCorrupt() {
+            return result.getOutcome() == Outcome.OUTCOME_MISMATCH;
         }
 
         /** A corrupt replica is an answer, but says nothing about what was acknowledged. */

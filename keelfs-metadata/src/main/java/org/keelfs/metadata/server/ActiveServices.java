@@ -92,8 +92,8 @@ public final class ActiveServices implements AutoCloseable {
                 standing.getNodeHealth(),
                 new SpaceReservations(
                         runtime.getClock(), state.blocks(), state.namespace().getInodes()::getBlockSize));
-        recovery = new BlockRecovery(applyLoop, orders, state.roster(), placement);
         ClusterView view = standing.getClusterView();
+        recovery = new BlockRecovery(view, orders, placement);
         repair = new RepairManager(
                 view,
                 context.configuration(),
@@ -134,6 +134,10 @@ public final class ActiveServices implements AutoCloseable {
     /** Returns a recent snapshot whose records have all committed. */
     StatusSnapshot getCommittedSnapshot() {
         return committedSnapshot;
+    }
+
+    public BlockRecovery getBlockRecovery() {
+        return recovery;
     }
 
     RepairReports getRepairReports() {

@@ -36,6 +36,7 @@ import org.keelfs.metadata.proto.RosterEdit;
 import org.keelfs.metadata.recovery.BlockRecovery;
 import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.ReplicaVerifier;
+import org.keelfs.metadata.replication.ClusterView;
 import org.keelfs.metadata.safemode.SafeModeSettings;
 import org.keelfs.metadata.server.CallDispatcher.Route;
 import org.keelfs.metadata.table.TableMemory;
@@ -74,6 +75,7 @@ public final class ScratchServer implements AutoCloseable {
     private final MetadataState state;
     private final ReplicaUpdater updater;
     private final NamespaceService namespace;
+    private final BlockRecovery recovery;
     private final CommitGate gate;
     private final CallDispatcher dispatcher;
     private long routeCount;
@@ -109,6 +111,16 @@ public final class ScratchServer implements AutoCloseable {
                 new SpaceReservations(
                         runtime.getClock(), state.blocks(), state.namespace().getInodes()::getBlockSize));
         OrderSender orders = new DiscardingOrderSender();
+        ClusterView view = new ClusterView(
+                runtime,
+                loop,
+                state.blocks(),
+                state.locations(),
+                state.roster(),
+                liveness,
+                accounting,
+                state.safeMode());
+        recovery = new BlockRecovery(view, orders, placement);
         LiveStorageCluster cluster = new LiveStorageCluster(
                 state.roster(),
                 liveness,
@@ -117,7 +129,7 @@ public final class ScratchServer implements AutoCloseable {
                 state.locations(),
                 placement,
                 health,
-                new BlockRecovery(loop, orders, state.roster(), placement),
+                recovery,
                 new PrefixCopier(orders),
                 new ReplicaVerifier(orders));
         ClusterSecret secret = new ClusterSecret(
@@ -141,6 +153,7 @@ public final class ScratchServer implements AutoCloseable {
     public void close() {
         closed = true;
         namespace.close();
+        recovery.close();
         state.safeMode().close();
         memory.close();
     }

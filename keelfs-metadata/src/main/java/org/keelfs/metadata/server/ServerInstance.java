@@ -197,6 +197,9 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     public void onQuorumChanged(boolean quorumReached) {
         LOG.warn("The journal majority is {}", quorumReached ? "reachable again" : "unreachable");
         hasQuorum = quorumReached;
+        if (activeServices != null) {
+            activeServices.getClientService().setQuorumReached(quorumReached);
+        }
         server.handleQuorumChange(quorumReached);
     }
 

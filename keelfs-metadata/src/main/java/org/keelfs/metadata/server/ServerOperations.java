@@ -81,6 +81,8 @@ final class ServerOperations {
         ActiveServices activeServices = instance.getActiveServices();
         if (activeServices != null && instance.hasQuorum()) {
             activeServices.getRepairReports().fillStatus(status);
+            Blockers.findUnrecoverableBlocks(activeServices.getBlockRecovery().getLossRisks())
+                    .ifPresent(status::addBlockers);
         }
         return status.build();
     }

@@ -86,7 +86,8 @@ public final class StorageNode implements AutoCloseable {
         long repairBytesPerSecond = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
         duplicateRemover = new DuplicateRemover(runtime, controlLoop, store, readGate);
         copies = new CopyService(runtime, controlLoop, store, identity.address(), repairBytesPerSecond);
-        OrderExecutor orderExecutor = new OrderExecutor(runtime, controlLoop, store, copies, repairBytesPerSecond);
+        OrderExecutor orderExecutor =
+                new OrderExecutor(runtime, controlLoop, store, copies, repairBytesPerSecond, this::getSessionId);
         OrderReceiver orderReceiver = new OrderReceiver(identity.name(), positionStore, orderExecutor, orderLog);
         reports = new ReportService(
                 new ReportContext(

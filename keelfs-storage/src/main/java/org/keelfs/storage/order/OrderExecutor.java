@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ConfirmOrder;
 import org.keelfs.core.order.proto.CopyPrefixOrder;
@@ -20,6 +22,7 @@ import org.keelfs.core.order.proto.RestoreOrder;
 import org.keelfs.core.report.proto.RunningOrders;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.runtime.StallScope;
 import org.keelfs.storage.copy.BandwidthLimiter;
 import org.keelfs.storage.copy.CopyService;
 import org.keelfs.storage.copy.FinalizedReplicas;
@@ -37,6 +40,9 @@ import org.keelfs.storage.scrub.ThrottledVerifier;
 public final class OrderExecutor {
     private static final OrderResult DONE = OrderProtocol.createResult(Outcome.OUTCOME_DONE, "");
 
+    private static final OrderResult VOLUME_TIMED_OUT =
+            OrderProtocol.createResult(Outcome.OUTCOME_VOLUME_UNAVAILABLE, "the volume has timed out");
+
     private interface StoreTask {
         OrderResult run() throws IOException;
     }
@@ -44,6 +50,8 @@ public final class OrderExecutor {
     private final EventLoop loop;
     private final ReplicaStore store;
     private final CopyService copies;
+    private final LongSupplier sessionId;
+    private final VolumeContinuity volumeContinuity;
 
     /** Clients wait for recovery, so it does not queue behind verifications and bulk deletions. */
     private final Executor recoveryWorkers;
@@ -57,10 +65,17 @@ public final class OrderExecutor {
     private final Long2IntOpenHashMap deletionCounts = new Long2IntOpenHashMap(0);
 
     public OrderExecutor(
-            NodeRuntime runtime, EventLoop loop, ReplicaStore store, CopyService copies, long verifiedBytesPerSecond) {
+            NodeRuntime runtime,
+            EventLoop loop,
+            ReplicaStore store,
+            CopyService copies,
+            long verifiedBytesPerSecond,
+            LongSupplier sessionId) {
         this.loop = loop;
         this.store = store;
         this.copies = copies;
+        this.sessionId = sessionId;
+        volumeContinuity = new VolumeContinuity(store);
         recoveryWorkers = runtime.getWorkerPool("recovery", 8);
         cleanupWorkers = runtime.getWorkerPool("cleanup", 4);
         BandwidthLimiter limiter = new BandwidthLimiter(runtime.getClock(), loop, verifiedBytesPerSecond);
@@ -76,13 +91,15 @@ public final class OrderExecutor {
                 cancelCopy(order.getCancelCopy().getBlockId());
                 callback.accept(DONE);
             }
-            case FENCE -> runTask(recoveryWorkers, () -> fenceReplica(order.getFence()), callback);
+            case FENCE ->
+                runRecoveryTask(
+                        () -> fenceReplica(order.getFence()),
+                        result -> callback.accept(result.toBuilder()
+                                .setContinuousSessionId(volumeContinuity.isInterrupted() ? 0 : sessionId.getAsLong())
+                                .build()));
             case FINALIZE ->
-                runTask(
-                        recoveryWorkers,
-                        () -> finalizeReplica(order.getFinalize().getReplica()),
-                        callback);
-            case COPY_PREFIX -> runTask(recoveryWorkers, () -> copyPrefix(order.getCopyPrefix()), callback);
+                runRecoveryTask(() -> finalizeReplica(order.getFinalize().getReplica()), callback);
+            case COPY_PREFIX -> runRecoveryTask(() -> copyPrefix(order.getCopyPrefix()), callback);
             case RESTORE -> runTask(cleanupWorkers, () -> restoreReplicas(order.getRestore()), callback);
             case KIND_NOT_SET ->
                 callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "unknown kind of order"));
@@ -211,6 +228,25 @@ public final class OrderExecutor {
         return order.getStampRangesCount() == 0
                 || order.getStampRangesList().stream()
                         .anyMatch(range -> stamp >= range.getFirst() && stamp <= range.getLast());
+    }
+
+    /** Fails as soon as the task's volume times out, although its disk call has not returned, because a client waits. */
+    private void runRecoveryTask(StoreTask task, Consumer<OrderResult> callback) {
+        AtomicBoolean answered = new AtomicBoolean();
+        Consumer<OrderResult> firstResultCallback = result -> {
+            if (!answered.getAndSet(true)) {
+                callback.accept(result);
+            }
+        };
+        runTask(
+                recoveryWorkers,
+                () -> {
+                    try (var _ =
+                            StallScope.open(() -> loop.execute(() -> firstResultCallback.accept(VOLUME_TIMED_OUT)))) {
+                        return task.run();
+                    }
+                },
+                firstResultCallback);
     }
 
     private void runTask(Executor workers, StoreTask task, Consumer<OrderResult> callback) {

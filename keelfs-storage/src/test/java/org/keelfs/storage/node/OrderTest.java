@@ -7,17 +7,21 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ConfirmOrder;
 import org.keelfs.core.order.proto.DeleteOrder;
+import org.keelfs.core.order.proto.FenceOrder;
+import org.keelfs.core.order.proto.FinalizeOrder;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.order.proto.RestoreOrder;
+import org.keelfs.core.runtime.StallScope;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.Simulation;
 import org.keelfs.storage.replica.ReplicaState;
@@ -51,6 +55,21 @@ class OrderTest {
         OrderClient deposed = new OrderClient(simulation, storage);
         assertThat(deposed.runOrder(deposed.createOrder(1).setDelete(deletion))).isEqualTo(Outcome.OUTCOME_REFUSED);
         assertThat(storage.store.findReplica(1)).isNotNull();
+    }
+
+    /** A simulated disk call cannot block, so the test reports the stall from within one, as the watchdog would. */
+    @Test
+    void answersARecoveryOrderWhenItsDiskCallStalls() {
+        client.runOrder(client.createOrder(1)
+                .setFence(FenceOrder.newBuilder().setBlockId(1).setRecoveryStamp(11)));
+        storage.machine
+                .getDisk()
+                .setChangeListener(
+                        _ -> Optional.ofNullable(StallScope.findInnermost()).ifPresent(StallScope::reportStall));
+
+        FinalizeOrder.Builder order = FinalizeOrder.newBuilder().setReplica(OrderProtocol.createVersion(1, 11, 2000));
+        assertThat(client.runOrder(client.createOrder(1).setFinalize(order)))
+                .isEqualTo(Outcome.OUTCOME_VOLUME_UNAVAILABLE);
     }
 
     @Test

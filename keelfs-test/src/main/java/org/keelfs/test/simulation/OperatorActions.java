@@ -3,6 +3,7 @@ package org.keelfs.test.simulation;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.time.Duration;
+import java.util.Map;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.BalancerOperations;
@@ -17,6 +18,7 @@ import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StartBalancerRequest;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.proto.ServiceState;
+import org.keelfs.metadata.server.ActiveServices;
 import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.sim.SimulatedNode;
@@ -81,6 +83,20 @@ final class OperatorActions {
         return submit(
                 BalancerOperations.START,
                 StartBalancerRequest.newBuilder().setBytesPerSecond(10_000_000).build());
+    }
+
+    /** Runs {@code declare-lost --blocks} if recoveries are blocked, and each only by a replica that a fault has corrupted. */
+    void giveUpCorruptReplicas() {
+        MetadataServer server = cluster.findServer(cluster.guessActiveServer());
+        ActiveServices services = server == null ? null : server.getInstance().getActiveServices();
+        Map<Long, String> risks =
+                services == null ? Map.of() : services.getBlockRecovery().getLossRisks();
+        if (!risks.isEmpty()
+                && risks.entrySet().stream()
+                        .allMatch(risk -> reference.getFacts(risk.getKey()).damaged
+                                && risk.getValue().startsWith("a corrupt replica"))) {
+            submit(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        }
     }
 
     void declareNodeLost(SimulatedNode node) {

@@ -170,13 +170,13 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "Recovery takes a lost member for empty",
                     "metadata.recovery.RecoveryAttempt",
-                    "!hasCompleteReplica && answerCount < members.size()",
-                    "false"),
+                    "hasCompleteReplica || lossAccepted ? null : findLossRisk(holders.size(), length)",
+                    "null"),
             new PlantedBug(
                     "Recovery trusts a single restarted member",
                     "metadata.recovery.RecoveryAttempt",
-                    "answerCount == 1 && !trustsSingleMember",
-                    "false"),
+                    "answerCount < Math.min(2, request.members().length)",
+                    "answerCount == 0"),
             new PlantedBug(
                     "Recovery commits below the minimum count",
                     "metadata.recovery.RecoveryAttempt",

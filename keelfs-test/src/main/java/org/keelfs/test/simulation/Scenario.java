@@ -149,7 +149,10 @@ public final class Scenario {
                 awaitSuccess("a delete", () -> client.call(new ClientRequest.Delete(path, false)));
             }
         }
-        awaitProgress("every lease to end", () -> reference.state.namespace().getOpenFileCount() == 0);
+        awaitProgress("every lease to end", () -> {
+            operator.giveUpCorruptReplicas();
+            return reference.state.namespace().getOpenFileCount() == 0;
+        });
         awaitSuccess("a write", () -> workload.createFile(client, Workload.PATHS.getFirst(), true));
         awaitProgress(
                 "the balancer to finish",

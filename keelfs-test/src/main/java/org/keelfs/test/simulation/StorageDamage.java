@@ -51,9 +51,12 @@ final class StorageDamage {
         return findBlocksOn(node).stream().allMatch(facts -> mayDamageReplica(node, facts));
     }
 
-    /** Takes the copy of the disk that a later fault restores, if there is none yet. */
+    /** Takes the copies that later faults restore, of every storage node that has none yet. */
     boolean mayRestoreOldDisk(SimulatedNode node) {
-        return oldDisks.putIfAbsent(node, node.getDisk().createSnapshot()) != null && mayDamageNode(node);
+        boolean hasOldDisk = oldDisks.containsKey(node);
+        cluster.storageMachines.forEach(machine ->
+                oldDisks.computeIfAbsent(machine, _ -> machine.getDisk().createSnapshot()));
+        return hasOldDisk && mayDamageNode(node);
     }
 
     /** Returns the saved length of all open blocks in whose pipelines the node is. */

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
@@ -298,6 +299,24 @@ class BlockRecoveryTest {
     }
 
     @Test
+    void sendsNoOrderInSafeMode() throws IOException {
+        writeReplicas(1400, 1400, 1400);
+        cluster.getStorageNode(0).crash();
+        cluster.getStorageNode(1).crash();
+        cluster.getStorageNode(2).pause();
+        startRecovery();
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+
+        cluster.getStorageNode(2).resume();
+        cluster.runSeconds(5);
+        assertThat(cluster.orders).allMatch(received -> received.order().hasFence());
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.runSeconds(5);
+
+        assertClosedWithLength(1400);
+    }
+
+    @Test
     void dropsABlockThatNoMemberHas() {
         startRecovery();
         cluster.runSeconds(2);
@@ -396,10 +415,6 @@ class BlockRecoveryTest {
     }
 
     private void assertClosedWithLength(long length) {
-        assertThat(isClosed()).isTrue();
-        assertThat(cluster.call(new ClientRequest.GetFileInfo("/file", false, false))
-                        .orElseThrow()
-                        .length())
-                .isEqualTo(length);
+        cluster.assertClosedWithLength("/file", length);
     }
 }

@@ -289,6 +289,14 @@ final class ScriptedCluster {
         }
     }
 
+    void assertClosedWithLength(String path, long length) {
+        assertThat(call(new ClientRequest.IsFileClosed(path))).isTrue();
+        assertThat(call(new ClientRequest.GetFileInfo(path, false, false))
+                        .orElseThrow()
+                        .length())
+                .isEqualTo(length);
+    }
+
     /** Damages the last byte of the block's file on {@code node}. */
     void corruptReplica(SimulatedNode node, long blockId) throws IOException {
         corruptReplica(node, blockId, 1);
@@ -296,11 +304,15 @@ final class ScriptedCluster {
 
     /** Damages the byte at {@code distanceFromEnd} in the block's file on {@code node}. */
     void corruptReplica(SimulatedNode node, long blockId, int distanceFromEnd) throws IOException {
-        Path file = node.getDisk().findFiles(SimulatedCluster.DATA_DIRECTORY).stream()
+        Path file = getReplicaFile(node, blockId);
+        node.getDisk().corrupt(file, node.getDisk().getSize(file) - distanceFromEnd);
+    }
+
+    Path getReplicaFile(SimulatedNode node, long blockId) {
+        return node.getDisk().findFiles(SimulatedCluster.DATA_DIRECTORY).stream()
                 .filter(path -> path.getFileName().toString().startsWith(blockId + "_"))
                 .findFirst()
                 .orElseThrow();
-        node.getDisk().corrupt(file, node.getDisk().getSize(file) - distanceFromEnd);
     }
 
     List<Order> getOrders(Order.KindCase kind) {

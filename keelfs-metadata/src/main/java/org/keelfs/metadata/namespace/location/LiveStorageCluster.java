@@ -179,7 +179,7 @@ public final class LiveStorageCluster implements StorageCluster {
 
     @Override
     public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
-        recovery.recoverBlock(request, locations.getReplicas(request.blockId()), callback);
+        recovery.recoverBlock(request, callback);
     }
 
     @Override

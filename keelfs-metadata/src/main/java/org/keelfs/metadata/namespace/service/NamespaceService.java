@@ -206,6 +206,11 @@ public final class NamespaceService implements AutoCloseable {
                 : null;
     }
 
+    /** Called when the server loses or regains its journal majority. */
+    public void setQuorumReached(boolean quorumReached) {
+        leaseManager.getRenewals().setQuorumReached(quorumReached);
+    }
+
     public BlockReplacer getBlockReplacer() {
         return blockReplacer;
     }
@@ -373,6 +378,7 @@ public final class NamespaceService implements AutoCloseable {
     }
 
     private void runMaintenance() {
+        leaseManager.getRenewals().recordTick();
         reports.refresh();
         if (cluster.findSafeModeReason() == null) {
             leaseManager.checkLeases();

@@ -16,6 +16,7 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.RecoverLease;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.lease.LeaseRenewals;
 import org.keelfs.metadata.lease.LeaseTable;
 import org.keelfs.metadata.lease.proto.Lease;
@@ -88,6 +89,10 @@ public final class LeaseManager {
     public Done renewLeases(String clientName) {
         renewals.renewLeases(clientName);
         return Done.INSTANCE;
+    }
+
+    public LeaseRenewals getRenewals() {
+        return renewals;
     }
 
     /** Returns the inode that a writer's call names, or 0. A file id outlasts renames; old clients send only a path. */
@@ -203,7 +208,8 @@ public final class LeaseManager {
                     lease.getSavedBlockLength(),
                     blocks.getLength(blockId),
                     blocks.getMembers(blockId),
-                    lease.getMinReplicaCount());
+                    lease.getMinReplicaCount(),
+                    ClientLibrary.of(lease).mayAppendWithoutNewStamp());
             recoveringBlockIds.add(blockId);
             attemptedBlockIds.add(blockId);
             cluster.recoverBlock(request, outcome -> finishRecovery(request, outcome));
@@ -224,6 +230,11 @@ public final class LeaseManager {
                         .setLastLength(length)
                         .addAllMembers(IntList.of(nodeIndexes));
             case RecoveryOutcome.Empty _ -> edit.setLastLength(0);
+            case RecoveryOutcome.Lost _ -> {
+                CloseEdit.Builder close = CloseEdit.newBuilder().setInode(file).setLastLength(request.minimumLength());
+                edits.appendServerEdit(NamespaceEdit.newBuilder().setClose(close));
+                return;
+            }
             case RecoveryOutcome.Failed(String reason) -> {
                 LOG.warn("The recovery of block {} failed, and will be repeated: {}", request.blockId(), reason);
                 return;

@@ -1,0 +1,236 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Empty;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.DiskFile;
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.Blocker;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.sim.SimulatedDisk;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ReplicaWriter;
+import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
+
+/** Which answers let a recovery close a block, and what happens to saved bytes when there are too few. */
+class RecoveryEvidenceTest {
+    private static final String GO_CLIENT = "go-hdfs-1";
+
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 5, Map.of());
+    private final OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
+    private final long blockId = file.block().blockId();
+    private final long stamp = file.block().generation();
+
+    @Test
+    void keepsABlockWhoseOnlyReplicaFailsVerificationUntilItIsReinstated() throws IOException {
+        SimulatedNode holder = cluster.getStorageNode(0);
+        cluster.writeReplica(holder, file.block(), 1400).sync();
+        cluster.corruptReplica(holder, blockId);
+
+        assertRecoveryBlocked("corrupt replica");
+        try (DiskFile replicaFile =
+                holder.getDisk().open(cluster.getReplicaFile(holder, blockId), Disk.OpenMode.WRITE)) {
+            ByteBuffer lastByte = ByteBuffer.wrap(ScriptedCluster.createContents(blockId, 1400), 1399, 1);
+            replicaFile.write(lastByte, replicaFile.getSize() - 1);
+        }
+        cluster.runSeconds(60);
+
+        cluster.assertClosedWithLength("/file", 1400);
+        assertThat(cluster.getStatus().getBlockersList()).isEmpty();
+    }
+
+    @Test
+    void closesShortOfTheRecordedLengthOnlyWhenTheOperatorAcceptsTheLoss() throws IOException {
+        for (SimulatedNode member : file.members()) {
+            ReplicaWriter writer = cluster.writeReplica(member, file.block(), 1400);
+            writer.sync();
+        }
+        cluster.call(new ClientRequest.Fsync("/file", 0, ScriptedCluster.WRITER, 1400));
+        for (SimulatedNode member : file.members()) {
+            cluster.getStore(member).deleteReplica(blockId, stamp);
+            cluster.writeReplica(member, file.block(), 700).sync();
+            restartNode(member);
+        }
+
+        assertRecoveryBlocked("recorded 1400 bytes");
+        acceptLoss();
+
+        cluster.assertClosedWithLength("/file", 700);
+    }
+
+    @Test
+    void staysOpenWhileACorruptReplicaIsLongerThanTheOnlyUsableOne() throws IOException {
+        writeRestartedAndCorruptReplicas(700, 1400);
+
+        assertRecoveryBlocked("corrupt replica");
+    }
+
+    @Test
+    void closesOnOneRestartedMemberIfTheCorruptReplicaIsNoLonger() throws IOException {
+        writeRestartedAndCorruptReplicas(1400, 1400);
+
+        runRecovery();
+
+        cluster.assertClosedWithLength("/file", 1400);
+    }
+
+    /** The state after a restore of metadata in which the block was still open. */
+    @Test
+    void recoversABlockThatWasFinalizedAndMovedOffItsMembers() throws IOException {
+        cluster.call(new ClientRequest.Fsync("/file", 0, ScriptedCluster.WRITER, 700));
+        for (int index : List.of(3, 4)) {
+            cluster.writeReplica(cluster.getStorageNode(index), file.block(), 1400)
+                    .finalizeReplica();
+        }
+        cluster.runSeconds(1);
+
+        runRecovery();
+
+        cluster.assertClosedWithLength("/file", 1400);
+        cluster.assertReplicas(blockId, 3, 1400);
+    }
+
+    @Test
+    void keepsTheSavedLengthOfAnAppendedBlockThatTheOperatorGivesUp() throws IOException {
+        startAppend(GO_CLIENT);
+        for (SimulatedNode member : file.members()) {
+            cluster.getStore(member).deleteReplica(blockId, stamp);
+        }
+
+        assertRecoveryBlocked("recorded 700 bytes");
+        acceptLoss();
+
+        cluster.assertClosedWithLength("/file", 700);
+    }
+
+    @Test
+    void distrustsAnOldDiskFromBeforeAnAppendWithoutANewStamp() throws IOException {
+        startAppend(GO_CLIENT);
+        for (int index : List.of(1, 2)) {
+            ReplicaWriter writer = resumeReplica(cluster.getStorageNode(index), stamp);
+            ScriptedCluster.writeBytes(writer, blockId, 1400);
+            writer.sync();
+            cluster.getStorageNode(index).crash();
+        }
+        restartNode(cluster.getStorageNode(0));
+
+        runRecovery();
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(15);
+
+        cluster.assertClosedWithLength("/file", 1400);
+    }
+
+    @Test
+    void closesAnUnusedAppendOnOneMemberThatHasNotRestarted() throws IOException {
+        startAppend(GO_CLIENT);
+        cluster.getStorageNode(1).crash();
+        cluster.getStorageNode(2).crash();
+
+        runRecovery();
+
+        cluster.assertClosedWithLength("/file", 700);
+    }
+
+    @Test
+    void closesAnUnusedAppendOnTwoRestartedMembers() throws IOException {
+        startAppend(GO_CLIENT);
+        file.members().forEach(this::restartNode);
+        cluster.getStorageNode(2).crash();
+
+        runRecovery();
+
+        cluster.assertClosedWithLength("/file", 700);
+    }
+
+    @Test
+    void dropsAnUnwrittenBlockWithoutWaitingForADeadMember() {
+        cluster.getStorageNode(0).crash();
+
+        runRecovery();
+
+        cluster.assertClosedWithLength("/file", 0);
+    }
+
+    @Test
+    void waitsForADeadMemberWhenTheEmptyOnesHaveRestarted() throws IOException {
+        restartNode(cluster.getStorageNode(1));
+        restartNode(cluster.getStorageNode(2));
+
+        assertRecoveryWaitsForFirstMember();
+    }
+
+    @Test
+    void waitsForADeadMemberWhenTheVolumesOfTheEmptyOnesWereOutOfService() throws IOException {
+        for (int index : List.of(1, 2)) {
+            SimulatedDisk disk = cluster.getStorageNode(index).getDisk();
+            SimulatedCluster.VOLUMES.forEach(volume -> disk.hangOperations(volume, 1));
+            cluster.runSeconds(20);
+            disk.clearFaults();
+        }
+        cluster.runSeconds(70);
+
+        assertRecoveryWaitsForFirstMember();
+    }
+
+    private void writeRestartedAndCorruptReplicas(int restartedLength, int corruptLength) throws IOException {
+        cluster.writeReplica(cluster.getStorageNode(0), file.block(), restartedLength)
+                .sync();
+        restartNode(cluster.getStorageNode(0));
+        cluster.writeReplica(cluster.getStorageNode(1), file.block(), corruptLength)
+                .sync();
+        cluster.corruptReplica(cluster.getStorageNode(1), blockId);
+    }
+
+    private void assertRecoveryWaitsForFirstMember() throws IOException {
+        cluster.writeReplica(cluster.getStorageNode(0), file.block(), 1400).sync();
+        cluster.getStorageNode(0).crash();
+        runRecovery();
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(15);
+        cluster.assertClosedWithLength("/file", 1400);
+    }
+
+    /** Closes the file with 700 bytes, and reopens it for {@code clientName}. */
+    private void startAppend(String clientName) throws IOException {
+        cluster.finishFile(file, file.members(), 700);
+        cluster.runSeconds(1);
+        cluster.call(new ClientRequest.Append("/file", clientName, false));
+    }
+
+    private ReplicaWriter resumeReplica(SimulatedNode node, long newStamp) throws IOException {
+        return cluster.getStore(node).resumeReplica(blockId, stamp, newStamp, 700, 700);
+    }
+
+    private void restartNode(SimulatedNode node) {
+        node.crash();
+        cluster.nodes.startNode(node);
+        cluster.runSeconds(2);
+    }
+
+    private void runRecovery() {
+        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
+        cluster.runSeconds(15);
+    }
+
+    private void assertRecoveryBlocked(String expectedReason) {
+        runRecovery();
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/file"))).isFalse();
+        assertThat(cluster.getStatus().getBlockersList())
+                .map(Blocker::getCause)
+                .singleElement()
+                .asString()
+                .contains("block " + blockId, expectedReason);
+    }
+
+    private void acceptLoss() {
+        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.runSeconds(5);
+    }
+}
