@@ -48,8 +48,7 @@ public final class BlockTokens implements TokenVerifier {
     private final ClusterSecret secret;
     private final Clock clock;
     private final long lifetimeMillis;
-    private final long startWallMillis;
-    private final long startNanos;
+    private final IssueClock issueClock;
 
     /** A {@link Mac} is costly to create and not thread-safe. */
     @SuppressWarnings("ThreadLocalUsage")
@@ -65,8 +64,7 @@ public final class BlockTokens implements TokenVerifier {
         this.secret = secret;
         this.clock = clock;
         this.lifetimeMillis = configuration.get(LIFETIME).toMillis();
-        this.startWallMillis = clock.wallTimeMillis();
-        this.startNanos = clock.nowNanos();
+        this.issueClock = new IssueClock(clock);
     }
 
     public byte[] issueReadToken(long blockId) {
@@ -75,7 +73,7 @@ public final class BlockTokens implements TokenVerifier {
 
     /** Issues a read token that is cheaper to sign and to send, and that nodes of feature version 1 refuse. */
     public byte[] issueShortReadToken(long blockId) {
-        long expiryMillis = Math.min(getIssueMillis() + lifetimeMillis, MAX_SHORT_EXPIRY_MILLIS);
+        long expiryMillis = Math.min(issueClock.getTimeMillis() + lifetimeMillis, MAX_SHORT_EXPIRY_MILLIS);
         return encryptors
                 .get()
                 .update(ByteBuffer.allocate(SHORT_TOKEN_BYTES)
@@ -158,14 +156,9 @@ public final class BlockTokens implements TokenVerifier {
                 .putLong(blockId)
                 .putLong(maxGenerationStamp)
                 .putChar((char) minReplicaCount)
-                .putLong(getIssueMillis() + lifetimeMillis)
+                .putLong(issueClock.getTimeMillis() + lifetimeMillis)
                 .put(targetBytes);
         return token.put(computeSignature(token.array())).array();
-    }
-
-    /** Ignores a backward jump of the wall clock, which storage nodes learn of only with their next heartbeat. */
-    private long getIssueMillis() {
-        return Math.max(clock.wallTimeMillis(), startWallMillis + (clock.nowNanos() - startNanos) / 1_000_000);
     }
 
     private byte[] computeSignature(byte[] token) {

@@ -3,6 +3,7 @@ package org.keelfs.core.token;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -16,6 +17,7 @@ import org.keelfs.core.runtime.Clock;
 final class BlockTokensTest {
     private static final String SECRET = "the secret of this cluster";
 
+    private long elapsedNanos;
     private final BlockTokens tokens = createTokens(SECRET, 0);
 
     @Test
@@ -81,15 +83,29 @@ final class BlockTokensTest {
                 .isEqualTo(51_000);
     }
 
-    private static BlockTokens createTokens(String secret, long nowMillis) {
+    @Test
+    void stopsLengtheningTokensAfterItsClockWasCorrected() throws InvalidTokenException {
+        AtomicLong wallMillis = new AtomicLong(Duration.ofDays(1).toMillis());
+        BlockTokens issuer = createTokens(SECRET, wallMillis::get);
+        wallMillis.set(0);
+        issuer.issueReadToken(5);
+
+        elapsedNanos = Duration.ofMinutes(11).toNanos();
+        wallMillis.set(660_000);
+
+        assertThat(tokens.verifyToken(issuer.issueReadToken(5), 5).expiryMillis())
+                .isEqualTo(661_000);
+    }
+
+    private BlockTokens createTokens(String secret, long nowMillis) {
         return createTokens(secret, () -> nowMillis);
     }
 
-    private static BlockTokens createTokens(String secret, LongSupplier wallMillis) {
+    private BlockTokens createTokens(String secret, LongSupplier wallMillis) {
         Clock clock = new Clock() {
             @Override
             public long nowNanos() {
-                return 0;
+                return elapsedNanos;
             }
 
             @Override

@@ -17,9 +17,10 @@ public record TransferSettings(
                     + " further requests wait for up to transfer.pipeline-timeout.");
     public static final ConfigKey<Long> MAX_PACKET_BYTES = ConfigKey.ofBytes(
             "transfer.max-packet-size",
-            "2MiB",
+            "16MiB",
             128 << 10,
-            "A larger packet fails its write. It must exceed every client's dfs.client-write-packet-size.");
+            "A larger packet fails its write. It must exceed every client's dfs.client-write-packet-size, and"
+                    + " HBase's log sends up to 12 MiB.");
     public static final ConfigKey<Duration> PIPELINE_TIMEOUT = ConfigKey.ofPositiveDuration(
             "transfer.pipeline-timeout",
             "5s",

@@ -172,6 +172,16 @@ final class PipelineWriteTest extends DataTransferTestBase {
         waitingLease.get();
     }
 
+    /** HBase's log sends a whole flush of up to 12 MiB as one packet. */
+    @Test
+    void acceptsLargestPacketOfHBase() throws IOException {
+        byte[] data = new byte[12 << 20];
+        assertThat(openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1)
+                        .sendPacket(data, 0, data.length)
+                        .getReplyList())
+                .containsExactly(SUCCESS, SUCCESS);
+    }
+
     /** Returns node 0's length at each sync. Its writes return only after {@code writePermission}. */
     private List<Long> recordSyncs(CountDownLatch writePermission) throws IOException {
         List<Long> syncedLengths = new CopyOnWriteArrayList<>();

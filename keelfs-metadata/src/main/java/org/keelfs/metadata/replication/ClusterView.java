@@ -36,6 +36,11 @@ public record ClusterView(
                 && getVersion(version.getBlockId()).equals(version);
     }
 
+    /** Returns whether the volume is in service and reporting, so that a deletion on it can succeed. */
+    boolean isVolumeStreaming(int volumeIndex) {
+        return accounting.getReportState(volumeIndex) == VolumeAccounting.ReportState.STREAMING;
+    }
+
     long nowNanos() {
         return runtime.getClock().nowNanos();
     }

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.stream.IntStream;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.DeleteOrder;
 import org.keelfs.core.order.proto.Order;
@@ -84,15 +85,19 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
             return;
         }
         BitSet skippedNodes = (BitSet) busyNodes.clone();
+        BitSet streamingVolumes = new BitSet();
+        IntStream.range(0, cluster.roster().getVolumeCount())
+                .filter(cluster::isVolumeStreaming)
+                .forEach(streamingVolumes::set);
         cluster.runtime().getWorkerPool("obsolete-replicas", 1).execute(() -> {
-            Int2ObjectMap<DeleteOrder.Builder> ordersByNode = collectOrders(skippedNodes);
+            Int2ObjectMap<DeleteOrder.Builder> ordersByNode = collectOrders(skippedNodes, streamingVolumes);
             boolean hasBacklog = (nextSlot != 0 && !ordersByNode.isEmpty())
                     || ordersByNode.values().stream().anyMatch(ObsoleteReplicaDeleter::isFull);
             cluster.applyLoop().execute(() -> finishPass(ordersByNode, hasBacklog));
         });
     }
 
-    private Int2ObjectMap<DeleteOrder.Builder> collectOrders(BitSet skippedNodes) {
+    private Int2ObjectMap<DeleteOrder.Builder> collectOrders(BitSet skippedNodes, BitSet streamingVolumes) {
         if (cluster.nowNanos() - rotationNanos > REORDER_INTERVAL_NANOS
                 || recentlyOrdered.size() > MAX_RECENT_ORDER_COUNT) {
             rotationNanos = cluster.nowNanos();
@@ -109,6 +114,7 @@ final class ObsoleteReplicaDeleter implements AutoCloseable {
                 visitedObsoleteCount += classified.verdict() == Verdict.OBSOLETE ? 1 : 0;
                 if (classified.verdict() == Verdict.OBSOLETE
                         && !skippedNodes.get(classified.nodeIndex())
+                        && streamingVolumes.get(classified.replica().volumeIndex())
                         && cluster.liveness().isResponsive(classified.nodeIndex())) {
                     addToOrder(classified, ordersByNode);
                 }

@@ -99,7 +99,8 @@ final class ReplicaTrimmer {
             victimsByNode.put(victim, version);
         }
         for (ClassifiedReplica classified : block.findOutdatedReplicas()) {
-            if (cluster.liveness().isResponsive(classified.nodeIndex())) {
+            if (cluster.liveness().isResponsive(classified.nodeIndex())
+                    && cluster.isVolumeStreaming(classified.replica().volumeIndex())) {
                 victimsByNode.put(
                         classified.nodeIndex(),
                         OrderProtocol.createVersion(

@@ -227,4 +227,11 @@ class BlockLocationsTest extends NamespaceFixture {
                 "/f", 0, WRITER, startFile("/f"), List.of("2"), List.of("0", "1", "0"), 1));
         assertThat(cluster.lastExcludedNodes).containsExactly(1, 0);
     }
+
+    @Test
+    void namesReplacementAsTransferTargetInWriteToken() {
+        LocatedBlock block = call(new ClientRequest.GetAdditionalNodes(
+                "/f", 0, WRITER, startFile("/f"), List.of("0", "2"), List.of("1"), 1));
+        assertThat(block.issueToken().toStringUtf8()).contains("host-3:1");
+    }
 }

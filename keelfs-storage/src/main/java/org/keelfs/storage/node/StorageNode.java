@@ -22,6 +22,7 @@ import org.keelfs.core.report.proto.HeartbeatReply;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.storage.copy.CopyService;
 import org.keelfs.storage.order.LogPositionStore;
@@ -73,7 +74,7 @@ public final class StorageNode implements AutoCloseable {
         heartbeatLoop = runtime.getEventLoop("heartbeat");
         heartbeatLoop.raisePriority();
         positionStore = new LogPositionStore(runtime, controlLoop, store);
-        tokenClock = new TokenClock(runtime.getClock());
+        tokenClock = new TokenClock(runtime.getClock(), configuration.get(BlockTokens.LIFETIME));
         orderLog = new OrderLog(runtime.getClock());
         List<NodeAddress> servers = configuration.get(ClusterSettings.METADATA_SERVERS);
         Duration heartbeatInterval = configuration.get(StorageNodeSettings.HEARTBEAT_INTERVAL);

@@ -1,25 +1,41 @@
 package org.keelfs.storage.node;
 
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.keelfs.core.runtime.Clock;
 
 /**
- * The time at which a node checks the expiry of block tokens: the earliest of its own wall clock and those of the metadata
- * servers. So a token that was just issued is valid whichever clock is wrong. Thread-safe.
+ * The time at which a node checks the expiry of block tokens: the earliest of its own wall clock and any that a metadata
+ * server has had within a token's lifetime. So a token stays valid whichever clock is wrong or is corrected. Thread-safe.
  */
 final class TokenClock implements Clock {
     private final Clock localClock;
 
-    /** Each server's wall time minus the local monotonic time. */
-    private final Map<Integer, Long> offsetMillisByServer = new ConcurrentHashMap<>();
+    private final long lifetimeMillis;
 
-    TokenClock(Clock localClock) {
+    /** Each server's wall time minus the local monotonic time. */
+    private final Map<Integer, Long> offsetMillisByServer = new HashMap<>();
+
+    /** The offsets that servers had earlier, and the monotonic time at which the last token of each expires. */
+    private final NavigableMap<Long, Long> expiryMillisByOffset = new TreeMap<>();
+
+    TokenClock(Clock localClock, Duration tokenLifetime) {
         this.localClock = localClock;
+        this.lifetimeMillis = tokenLifetime.toMillis();
     }
 
-    void recordServerTime(int serverIndex, long wallTimeMillis) {
-        offsetMillisByServer.put(serverIndex, wallTimeMillis - getMonotonicMillis());
+    synchronized void recordServerTime(int serverIndex, long wallTimeMillis) {
+        long monotonicMillis = getMonotonicMillis();
+        Long previousOffsetMillis = offsetMillisByServer.put(serverIndex, wallTimeMillis - monotonicMillis);
+        if (previousOffsetMillis != null) {
+            // Higher offsets expire sooner, so they can never be the lowest.
+            expiryMillisByOffset.tailMap(previousOffsetMillis).clear();
+            expiryMillisByOffset.put(previousOffsetMillis, monotonicMillis + lifetimeMillis);
+        }
+        removeExpiredOffsets(monotonicMillis);
     }
 
     @Override
@@ -28,13 +44,23 @@ final class TokenClock implements Clock {
     }
 
     @Override
-    public long wallTimeMillis() {
+    public synchronized long wallTimeMillis() {
         long monotonicMillis = getMonotonicMillis();
         long earliestMillis = localClock.wallTimeMillis();
         for (long offsetMillis : offsetMillisByServer.values()) {
             earliestMillis = Math.min(earliestMillis, monotonicMillis + offsetMillis);
         }
-        return earliestMillis;
+        removeExpiredOffsets(monotonicMillis);
+        return expiryMillisByOffset.isEmpty()
+                ? earliestMillis
+                : Math.min(earliestMillis, monotonicMillis + expiryMillisByOffset.firstKey());
+    }
+
+    private void removeExpiredOffsets(long monotonicMillis) {
+        while (!expiryMillisByOffset.isEmpty()
+                && expiryMillisByOffset.firstEntry().getValue() < monotonicMillis) {
+            expiryMillisByOffset.pollFirstEntry();
+        }
     }
 
     private long getMonotonicMillis() {

@@ -63,7 +63,8 @@ final class Trash {
 
     /** Returns the file's new path. */
     Path addFile(Path file, ReplicaName name) throws IOException {
-        long nowMillis = Math.max(0, clock.wallTimeMillis());
+        // An entry that a backward jump of the wall clock had dated would expire when the clock is corrected.
+        long nowMillis = Math.max(0, Math.max(clock.wallTimeMillis(), startWallMillis + getUptimeMillis()));
         Path trashFile = directory.resolve(nowMillis + "-" + name);
         disk.rename(file, trashFile);
         recordEntry(nowMillis, name.length());
@@ -135,10 +136,14 @@ final class Trash {
      * expires before the volume has been in service for the retention. That costs no space, which is freed on demand.
      */
     private long getExpiryMillis() {
-        long uptimeMillis = (clock.nowNanos() - startNanos) / 1_000_000;
+        long uptimeMillis = getUptimeMillis();
         return uptimeMillis < retentionMillis
                 ? -1
                 : Math.min(clock.wallTimeMillis(), startWallMillis + uptimeMillis) - retentionMillis;
+    }
+
+    private long getUptimeMillis() {
+        return (clock.nowNanos() - startNanos) / 1_000_000;
     }
 
     /** Listing a large trash is costly, so entries may outlive their retention by a hundredth of it. */

@@ -192,12 +192,27 @@ class ReportTest {
         long startMillis = tokenClock.wallTimeMillis();
         long dayMillis = Duration.ofDays(1).toMillis();
 
-        assertThat(getTokenTimeAfterReply(startMillis - dayMillis)).isCloseTo(startMillis - dayMillis, within(2_000L));
         assertThat(getTokenTimeAfterReply(startMillis + dayMillis)).isCloseTo(startMillis, within(10_000L));
 
         getTokenTimeAfterReply(startMillis);
         storage.machine.jumpWallClock(Duration.ofDays(1));
         assertThat(tokenClock.wallTimeMillis()).isCloseTo(startMillis, within(2_000L));
+        assertThat(getTokenTimeAfterReply(startMillis - dayMillis)).isCloseTo(startMillis - dayMillis, within(2_000L));
+    }
+
+    @Test
+    void keepsTheTimeOfACorrectedServerClockForOneTokenLifetime() {
+        long startMillis = storage.node.getTokenClock().wallTimeMillis();
+        long wrongMillis = startMillis - Duration.ofDays(1).toMillis();
+        getTokenTimeAfterReply(wrongMillis);
+
+        assertThat(getTokenTimeAfterReply(startMillis)).isCloseTo(wrongMillis, within(10_000L));
+
+        Duration delay = Duration.ofHours(10).plusMinutes(1);
+        heartbeatReply = HeartbeatReply.getDefaultInstance();
+        simulation.runFor(delay);
+        assertThat(storage.node.getTokenClock().wallTimeMillis())
+                .isCloseTo(startMillis + delay.toMillis(), within(10_000L));
     }
 
     @Test

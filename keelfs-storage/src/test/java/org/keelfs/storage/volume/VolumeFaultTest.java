@@ -155,6 +155,18 @@ final class VolumeFaultTest {
     }
 
     @Test
+    void keepsTrashThatWasAddedWhileTheClockWasBehind() throws IOException {
+        fixture.simulation.runFor(Duration.ofHours(25));
+        fixture.node.jumpWallClock(Duration.ofDays(-2));
+        fixture.store.deleteReplica(1, 1);
+        fixture.node.jumpWallClock(Duration.ofDays(2));
+
+        fixture.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(fixture.store.listTrash()).hasSize(1);
+    }
+
+    @Test
     void detectsFailureOfIdleVolume() {
         fixture.disk.failOperations(firstVolume);
         fixture.simulation.runUntil(() -> fixture.getVolumeStates().contains(FAILED));

@@ -77,6 +77,40 @@ class VolumeOutageTest {
         cluster.assertReplicas(blockId, 3, ScriptedCluster.BLOCK_LENGTH);
     }
 
+    @Test
+    void ordersDeletionOfObsoleteReplicaOnlyWhenItsVolumeReturns() {
+        hangVolume();
+        cluster.call(new ClientRequest.Delete("/file", false));
+
+        assertDeletionAwaitsVolume(2);
+    }
+
+    @Test
+    void ordersDeletionOfStaleReplicaOnlyWhenItsVolumeReturns() throws IOException {
+        // The node uses its two volumes in turn.
+        cluster.writeFile("/second-volume", 3, 0, 1, 2);
+        ScriptedCluster.OpenFile file = cluster.createFile("/stale", 3, 0, 1, 2);
+        cluster.writeReplica(node, file.block(), 100).sync();
+        cluster.runSeconds(1);
+        hangVolume();
+        cluster.runSeconds(5);
+        cluster.call(new ClientRequest.SetReplication("/stale", 2));
+        blockId = cluster.finishFile(
+                file, List.of(cluster.getStorageNode(1), cluster.getStorageNode(2)), ScriptedCluster.BLOCK_LENGTH);
+
+        assertDeletionAwaitsVolume(0);
+    }
+
+    private void assertDeletionAwaitsVolume(int otherDeleteCount) {
+        cluster.runSeconds(120);
+        cluster.assertOrderCounts(0, otherDeleteCount);
+
+        node.getDisk().clearFaults();
+        cluster.runSeconds(120);
+        cluster.assertOrderCounts(0, otherDeleteCount + 1);
+        assertThat(cluster.findHolders(blockId)).doesNotContain(node);
+    }
+
     private void hangVolume() {
         node.getDisk().hangOperations(VOLUME, 1);
         cluster.runSeconds(2);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.token.BlockTokens;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
@@ -37,8 +38,15 @@ public final class BlockLocator {
     private final StorageCluster cluster;
     private final BlockTokens tokens;
     private final ReportProgress reports;
+    private final FeatureVersion featureVersion;
 
-    public BlockLocator(NamespaceState state, StorageCluster cluster, BlockTokens tokens, ReportProgress reports) {
+    public BlockLocator(
+            NamespaceState state,
+            StorageCluster cluster,
+            BlockTokens tokens,
+            ReportProgress reports,
+            FeatureVersion featureVersion) {
+        this.featureVersion = featureVersion;
         this.reports = reports;
         this.state = state;
         this.inodes = state.getInodes();
@@ -95,8 +103,13 @@ public final class BlockLocator {
         List<NodeLocation> members =
                 Arrays.stream(pipeline).mapToObj(cluster::getLocation).toList();
 
+        // A writer that could choose the target of a transfer could read the block. A replacement is the last member.
+        String lastAddress = members.isEmpty()
+                ? ""
+                : members.getLast().host() + ":" + members.getLast().transferPort();
+        String transferTarget = featureVersion.isAtLeast(FeatureVersion.V3) ? lastAddress : null;
         BlockTokenSource writeTokens = version -> UnsafeByteOperations.unsafeWrap(
-                tokens.issueWriteToken(version.blockId(), version.generation(), minReplicaCount, null));
+                tokens.issueWriteToken(version.blockId(), version.generation(), minReplicaCount, transferTarget));
         return new LocatedBlock(block, offset, members, writeTokens);
     }
 

@@ -148,7 +148,7 @@ public final class NamespaceService implements AutoCloseable {
         edits = new EditWriter(state, editLog, loop);
         attempts = new CallAttempts(state.getRetryCache(), edits);
         reports = new ReportProgress(cluster, clock);
-        locator = new BlockLocator(state, cluster, tokens, reports);
+        locator = new BlockLocator(state, cluster, tokens, reports, editLog.getFeatureVersion());
         Permissions permissions = new Permissions(state);
         PathResolver resolver = new PathResolver(state.getTree(), permissions);
         CallSupport support = new CallSupport(configuration, state, cluster, permissions, resolver, locator, edits);
