@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.router;
 
+import java.util.stream.IntStream;
 import static org.keelfs.hdfs.router.ServerSelector.NONE;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -53,10 +54,22 @@ final class CallForwarder {
     static final Duration STORED_RESPONSE_LIFETIME = Duration.ofSeconds(2);
     /** How long a stopping router waits for a client to stop sending. */
     private static final Duration MAX_DRAIN_HOLD = Duration.ofMillis(200);
+    /** How long a stopping router waits for a pause in a Rust client's calls. */
+    private static final Duration MAX_IDLE_WAIT = Duration.ofMillis(700);
+
+    /**
+     * The calls of a Rust client that are refused in advance, relative to its next call id. The likeliest are repeated, because a
+     * refused thread can make further calls before the client has read the rest.
+     */
+    private static final int[] CROSSING_CALL_OFFSETS = IntStream.concat(
+            IntStream.of(32, 8, 8).flatMap(count -> IntStream.range(0, count)), IntStream.of(3, 2, 1, 0)).toArray();
+
     /** Bounds the load that refused calls put on a server whose state does not change. */
     private static final int MAX_REPEATS_PER_CHECK = 64;
 
-    private final LongSupplier nanoClock;
+    private static final String STOPPING_MESSAGE = "This router is stopping";
+
+ private final LongSupplier nanoClock;
     private final Servers servers;
     private final ServerSelector selector;
     private final int ownServerIndex;
@@ -71,6 +84,7 @@ final class CallForwarder {
     private long cutOffNumber;
     private int callCount;
     private boolean draining;
+ private long drainStartNanos;
 
     /** {@code ownServerIndex} is the server at whose address the router listens, or {@link ServerSelector#NONE}. */
     CallForwarder(LongSupplier nanoClock, Servers servers, ServerSelector selector, int ownServerIndex) {
@@ -126,9 +140,11 @@ final class CallForwarder {
         call.arrivalNanos = nanoClock.getAsLong();
         call.session.callsById.put(call.callId, call);
         callCount++;
-        if (draining) {
-            holdCall(call);
-        } else {
+        if (isAwaitingIdleClient(call.session)) {
+ refuseCall(call, ErrorKind.STANDBY, STOPPING_MESSAGE);
+ } else if (draining) {
+ holdCall(call);
+ } else {
             sendOrHold(call);
         }
     }
@@ -219,14 +235,13 @@ final class CallForwarder {
     /** From now on, sends clients to another router as soon as that is safe. */
     void startDraining() {
         draining = true;
+ drainStartNanos = nanoClock.getAsLong();
+ sessionsById.values().forEach(session -> session.lastAnswerNanos = drainStartNanos);
     }
 
     /** Ends the connections of a stopping router. */
     void closeSessions() {
-        List.copyOf(sessionsById.values()).forEach(session -> {
-            findRedirectableCalls(session).forEach(this::refuseDrainedCall);
-            session.client.closeWhenWritten();
-        });
+        List.copyOf(sessionsById.values()).forEach(this::closeSession);
     }
 
     /** Refuses the calls that have waited too long, and repeats some that were refused. */
@@ -262,30 +277,51 @@ final class CallForwarder {
     }
 
     /**
-     * The Rust client keeps sending reads to an address that refuses them, and hangs if the connection closes with one in
-     * flight. So the connection is closed together with the refusals, once all of the client's threads wait for them.
+     * The Rust client keeps sending reads to an address that refuses them, and loses a call that it starts just before it reads
+     * the end of the connection. So the connection is closed while none of the client's threads is active. If that moment does
+     * not come, it is closed together with the refusals, once all of the threads wait for them.
      */
     private void drainSession(Session session) {
         List<RoutedCall> calls = findRedirectableCalls(session);
         long nowNanos = nanoClock.getAsLong();
-        if (!calls.isEmpty()
+        if (session.callsById.isEmpty()) {
+            if (session.isRustClient() && nowNanos - session.lastAnswerNanos >= CHECK_INTERVAL.toNanos()) {
+                closeSession(session);
+            }
+        } else if (!calls.isEmpty()
                 && (nowNanos - calls.getLast().arrivalNanos >= CHECK_INTERVAL.toNanos()
                         || nowNanos - calls.getFirst().arrivalNanos >= MAX_DRAIN_HOLD.toNanos())) {
-            calls.forEach(this::refuseDrainedCall);
-            if (session.callsById.isEmpty()) {
-                session.client.closeWhenWritten();
+            if (calls.size() == session.callsById.size()) {
+                closeSession(session);
+            } else {
+                calls.forEach(call -> refuseCall(call, ErrorKind.STANDBY, STOPPING_MESSAGE));
             }
         }
+    }
+
+    private boolean isAwaitingIdleClient(Session session) {
+        return draining && session.isRustClient() && nanoClock.getAsLong() - drainStartNanos < MAX_IDLE_WAIT.toNanos();
+    }
+
+    /**
+     * The Rust client's call ids are consecutive, and it ignores a response to an unknown one. So the calls that may be on their
+     * way are refused in advance.
+     */
+    private void closeSession(Session session) {
+        if (session.isRustClient()) {
+ for (int offset : CROSSING_CALL_OFFSETS) {
+            sendError(new RoutedCall(session, session.nextRustCallId + offset, 0, RoutedCall.Kind.QUERY, new byte[0]), ErrorKind.STANDBY, STOPPING_MESSAGE);
+ }
+        }
+        findRedirectableCalls(session).forEach(call -> refuseCall(call, ErrorKind.STANDBY, STOPPING_MESSAGE));
+        session.client.closeWhenWritten();
+        session.nextRustCallId = -1;
     }
 
     private static List<RoutedCall> findRedirectableCalls(Session session) {
         return session.callsById.values().stream()
                 .filter(call -> !call.isInFlight() && call.canRedirect())
                 .toList();
-    }
-
-    private void refuseDrainedCall(RoutedCall call) {
-        refuseCall(call, ErrorKind.STANDBY, "This router is stopping");
     }
 
     private void followActiveServer() {
@@ -416,11 +452,21 @@ final class CallForwarder {
         }
         long ageNanos = nanoClock.getAsLong() - call.arrivalNanos;
         if (call.retryCountOmitted) {
-            return ageNanos >= GO_REDIRECT_DELAY.toNanos();
+            return ageNanos >= GO_REDIRECT_DELAY.toNanos() || redirectsGoAtOnce();
         }
         // The Rust client returns with every read until a change has succeeded elsewhere, so it waits only once.
         return call.session.redirectedCutOffNumber == cutOffNumber
                 || ageNanos >= FIRST_ATTEMPT_REDIRECT_DELAY.toNanos();
+    }
+
+    /**
+     * The Go client returns to its first address after 5 s, so it reaches a third only if the routers in between refuse it
+     * sooner. Its call fails if the later addresses are down. So unless a standby knows of an active server, that is risked only
+     * after {@link #MAX_HOLD}.
+     */
+    private boolean redirectsGoAtOnce() {
+        return ownServerIndex > 0 && ownServerIndex < selector.getServerCount() - 1
+                && (selector.findRelay() != NONE || CHECK_INTERVAL.multipliedBy(cutOffCheckCount).compareTo(MAX_HOLD) >= 0);
     }
 
     private void redirectCall(RoutedCall call, String reason) {
@@ -445,7 +491,10 @@ final class CallForwarder {
         if (!call.isInFlight()) {
             heldCalls.remove(call);
         }
-        callCount--;
+        if (draining) {
+ call.session.lastAnswerNanos = nanoClock.getAsLong();
+ }
+ callCount--;
         call.session.callsById.remove(call.callId);
         call.session.account.release(call.request.length);
         if (call.response != null) {

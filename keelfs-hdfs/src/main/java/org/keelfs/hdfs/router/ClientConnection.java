@@ -47,9 +47,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     /** Shorter than the time after which a server closes a session that reads nothing. */
     private static final Duration READ_STALL_THRESHOLD = Duration.ofSeconds(1);
 
-    /** How many calls of a Rust client may cross the end of its connection. */
-    private static final int MAX_CROSSING_CALL_COUNT = 64;
-
     /** Closing a socket with unread input resets it, so the input is discarded for this long after the output has ended. */
     private static final Duration CLOSE_DELAY = Duration.ofMillis(500);
 
@@ -64,9 +61,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     private boolean frameReserved;
 
     private boolean flushPending;
-    /** The id of the next call while the client looks like hdfs-native, and otherwise -1. */
-    private int nextRustCallId;
-
     /** The response whose start keeps a waiting {@code dfsadmin} from timing out. */
     private @Nullable PaddedResponse paddedResponse;
 
@@ -141,25 +135,18 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
         writeBytes(paddedResponse.encodePadding(), channel.voidPromise());
     }
 
-    /**
-     * hdfs-native 0.12 never completes a call that crosses the end of its connection. Its call ids are consecutive, and it
-     * ignores a response to an unknown one. So its next calls are refused in advance, in the same segment as the end.
-     */
     @Override
     public void closeWhenWritten() {
         if (closing || !channel.isActive()) {
             return;
         }
         closing = true;
-        if (nextRustCallId <= 0) {
+        if (session == null || !session.isRustClient()) {
             runWhenWritten(channel::close);
             return;
         }
-        channel.config().setOption(EpollChannelOption.TCP_CORK, true);
-        // A call is lost if it starts after the client has read its refusal, so the likeliest id comes last.
-        for (int offset = MAX_CROSSING_CALL_COUNT - 1; offset >= 0; offset--) {
-            sendError(nextRustCallId + offset, 0, ErrorKind.STANDBY, "This router is stopping");
-        }
+        // The last refusals and the end of the stream travel in one segment.
+ channel.config().setOption(EpollChannelOption.TCP_CORK, true);
         runWhenWritten(() -> {
             ((SocketChannel) channel).shutdownOutput();
             channel.eventLoop()
@@ -303,7 +290,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
             RoutedCall call =
                     new RoutedCall(session, callId, header.getRetryCount(), RoutedCall.Kind.ofMethod(method), frame);
             call.retryCountOmitted = !header.hasRetryCount();
-            nextRustCallId = callId == nextRustCallId && isRustHeader(header) ? callId + 1 : -1;
+            session.nextRustCallId = callId == session.nextRustCallId && isRustHeader(header) ? callId + 1 : -1;
             thread.addCall(call);
         } else if (callId == RpcFrames.PING_CALL_ID) {
             session.account.release(frame.length);

@@ -36,6 +36,12 @@ final class Session {
     @Nullable
     RoutedCall paddedCall;
 
+    /** The id of the next call while the client looks like hdfs-native, and otherwise -1. */
+    int nextRustCallId;
+
+    /** When a stopping router last answered a call, or began to stop. */
+    long lastAnswerNanos;
+
     /** In the order of arrival. */
     final Int2ObjectLinkedOpenHashMap<RoutedCall> callsById = new Int2ObjectLinkedOpenHashMap<>(4);
     /** The indexes of the servers on which the session is open. */
@@ -53,4 +59,8 @@ final class Session {
         this.client = client;
         this.account = account;
     }
+
+    boolean isRustClient() {
+ return nextRustCallId > 0;
+ }
 }

@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.router;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -148,6 +149,22 @@ class CallForwarderTest {
         assertThat(refusals).extracting(Refusal::kind).containsOnly(ErrorKind.STANDBY);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, STANDBY, 2, 1", "1, ISOLATED, 2, 0", "1, ISOLATED, 30, 1", "2, STANDBY, 30, 0"})
+    void letsGoClientReachItsThirdAddress(int ownServerIndex, Role role, int cutOffSeconds, int expectedRefusalCount) {
+        ServerSelector threeServers = new ServerSelector(3);
+        forwarder = new CallForwarder(() -> nowNanos, recorder, threeServers, ownServerIndex);
+        forwarder.addSession(session);
+        announceRole(ownServerIndex, role);
+        threeServers.setSilent(0, true);
+        advanceTime(Duration.ofSeconds(cutOffSeconds));
+
+        addCall(1, -1, Kind.QUERY).retryCountOmitted = true;
+        advanceTime(Duration.ofSeconds(1));
+
+        assertThat(refusals).hasSize(expectedRefusalCount);
+    }
+
     @Test
     void delaysRustClientOncePerPartitionOnMinoritySide() {
         for (int epoch = 2; epoch < 4; epoch++) {
@@ -280,6 +297,20 @@ class CallForwarderTest {
 
         assertThat(refusals).extracting(Refusal::callId).containsExactly(2, 3);
         assertThat(sentCalls).hasSize(1);
+        assertThat(sessionEvents).endsWith("disconnect");
+    }
+
+    @Test
+    void closesRustConnectionWhileItIsIdleAndRefusesItsNextCallInAdvance() {
+        session.nextRustCallId = 2;
+        forwarder.startDraining();
+        addCall(1, 0, Kind.QUERY);
+        assertThat(refusals).extracting(Refusal::callId).containsExactly(1);
+        assertThat(sessionEvents).doesNotContain("disconnect");
+
+        advanceTime(Duration.ofMillis(100));
+
+        assertThat(refusals).extracting(Refusal::callId).contains(33).endsWith(3, 2);
         assertThat(sessionEvents).endsWith("disconnect");
     }
 

@@ -169,7 +169,6 @@ class RouterTest {
             response = client.readResponse();
             assertThat(response.header().getExceptionClassName()).endsWith("StandbyException");
         } while (response.header().getCallId() != 1);
-        assertThat(client.isClosedByServer()).isTrue();
     }
 
     @Test
