@@ -40,7 +40,7 @@ import org.keelfs.metadata.namespace.access.User;
 
 /**
  * The calls of Hadoop's dfsadmin and haadmin. dfsadmin sends an action to every server in turn, while KeelFS's actions
- * apply to the whole cluster, so each server passes an action on to the active one, where repeating it is harmless.
+ * apply to the whole cluster, so each of those calls runs on the active server.
  */
 final class AdminCalls {
     private final AdminService localAdmin;
@@ -157,10 +157,17 @@ final class AdminCalls {
 
     private void changeSafeMode(RpcCall call, SafeModeRequest.Action action) {
 
-        clusterAdmin.submit(
+        SafeModeRequest.Builder request = SafeModeRequest.newBuilder().setAction(action);
+        CallContext context = CallRouter.createContext(
+                call, CallRouter.hashRequest(call.getUser(), "setSafeMode " + action, Empty.getDefaultInstance()));
+        if (context.hasCallIdentity()) {
+            request.setCall(context.createIdentity());
+        }
+        // A standby refuses it, and the router repeats it only while its client waits.
+        localAdmin.submit(
                 createOperator(call),
                 AdminOperation.SAFE_MODE,
-                SafeModeRequest.newBuilder().setAction(action).build(),
+                request.build(),
                 RpcReply.ofMessage(call, result -> encodeSafeMode(action == SafeModeRequest.Action.ENTER)));
     }
 

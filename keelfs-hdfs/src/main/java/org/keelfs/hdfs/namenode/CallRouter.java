@@ -56,7 +56,7 @@ record CallRouter(RpcProtocol protocol, ClientService service) {
     }
 
     /** The result is stored in the retry cache, so every release must compute the same. It is never 0. */
-    private static int hashRequest(String user, String methodName, MessageLite request) {
+    static int hashRequest(String user, String methodName, MessageLite request) {
         int hash = Hashing.murmur3_32_fixed()
                 .newHasher()
                 .putString(methodName + " " + user + " ", UTF_8)
@@ -66,7 +66,7 @@ record CallRouter(RpcProtocol protocol, ClientService service) {
         return hash == 0 ? 1 : hash;
     }
 
-    private static CallContext createContext(RpcCall call, int requestHash) {
+    static CallContext createContext(RpcCall call, int requestHash) {
         RpcRequestHeaderProto header = call.getHeader();
         ByteString clientId = header.getClientId();
         ByteBuffer clientIdBuffer = clientId.asReadOnlyByteBuffer();

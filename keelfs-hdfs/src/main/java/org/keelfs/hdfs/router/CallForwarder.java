@@ -1,6 +1,5 @@
 package org.keelfs.hdfs.router;
 
-import java.util.stream.IntStream;
 import static org.keelfs.hdfs.router.ServerSelector.NONE;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -13,6 +12,7 @@ import java.util.SequencedSet;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.hdfs.rpc.RpcCall;
 import org.keelfs.metadata.api.AttemptNumbers;
@@ -62,14 +62,15 @@ final class CallForwarder {
      * refused thread can make further calls before the client has read the rest.
      */
     private static final int[] CROSSING_CALL_OFFSETS = IntStream.concat(
-            IntStream.of(32, 8, 8).flatMap(count -> IntStream.range(0, count)), IntStream.of(3, 2, 1, 0)).toArray();
+                    IntStream.of(32, 8, 8).flatMap(count -> IntStream.range(0, count)), IntStream.of(3, 2, 1, 0))
+            .toArray();
 
     /** Bounds the load that refused calls put on a server whose state does not change. */
     private static final int MAX_REPEATS_PER_CHECK = 64;
 
     private static final String STOPPING_MESSAGE = "This router is stopping";
 
- private final LongSupplier nanoClock;
+    private final LongSupplier nanoClock;
     private final Servers servers;
     private final ServerSelector selector;
     private final int ownServerIndex;
@@ -84,7 +85,7 @@ final class CallForwarder {
     private long cutOffNumber;
     private int callCount;
     private boolean draining;
- private long drainStartNanos;
+    private long drainStartNanos;
 
     /** {@code ownServerIndex} is the server at whose address the router listens, or {@link ServerSelector#NONE}. */
     CallForwarder(LongSupplier nanoClock, Servers servers, ServerSelector selector, int ownServerIndex) {
@@ -141,10 +142,10 @@ final class CallForwarder {
         call.session.callsById.put(call.callId, call);
         callCount++;
         if (isAwaitingIdleClient(call.session)) {
- refuseCall(call, ErrorKind.STANDBY, STOPPING_MESSAGE);
- } else if (draining) {
- holdCall(call);
- } else {
+            refuseCall(call, ErrorKind.STANDBY, STOPPING_MESSAGE);
+        } else if (draining) {
+            holdCall(call);
+        } else {
             sendOrHold(call);
         }
     }
@@ -235,8 +236,8 @@ final class CallForwarder {
     /** From now on, sends clients to another router as soon as that is safe. */
     void startDraining() {
         draining = true;
- drainStartNanos = nanoClock.getAsLong();
- sessionsById.values().forEach(session -> session.lastAnswerNanos = drainStartNanos);
+        drainStartNanos = nanoClock.getAsLong();
+        sessionsById.values().forEach(session -> session.lastAnswerNanos = drainStartNanos);
     }
 
     /** Ends the connections of a stopping router. */
@@ -309,9 +310,12 @@ final class CallForwarder {
      */
     private void closeSession(Session session) {
         if (session.isRustClient()) {
- for (int offset : CROSSING_CALL_OFFSETS) {
-            sendError(new RoutedCall(session, session.nextRustCallId + offset, 0, RoutedCall.Kind.QUERY, new byte[0]), ErrorKind.STANDBY, STOPPING_MESSAGE);
- }
+            for (int offset : CROSSING_CALL_OFFSETS) {
+                sendError(
+                        new RoutedCall(session, session.nextRustCallId + offset, 0, RoutedCall.Kind.QUERY, new byte[0]),
+                        ErrorKind.STANDBY,
+                        STOPPING_MESSAGE);
+            }
         }
         findRedirectableCalls(session).forEach(call -> refuseCall(call, ErrorKind.STANDBY, STOPPING_MESSAGE));
         session.client.closeWhenWritten();
@@ -465,8 +469,10 @@ final class CallForwarder {
      * after {@link #MAX_HOLD}.
      */
     private boolean redirectsGoAtOnce() {
-        return ownServerIndex > 0 && ownServerIndex < selector.getServerCount() - 1
-                && (selector.findRelay() != NONE || CHECK_INTERVAL.multipliedBy(cutOffCheckCount).compareTo(MAX_HOLD) >= 0);
+        return ownServerIndex > 0
+                && ownServerIndex < selector.getServerCount() - 1
+                && (selector.findRelay() != NONE
+                        || CHECK_INTERVAL.multipliedBy(cutOffCheckCount).compareTo(MAX_HOLD) >= 0);
     }
 
     private void redirectCall(RoutedCall call, String reason) {
@@ -492,9 +498,9 @@ final class CallForwarder {
             heldCalls.remove(call);
         }
         if (draining) {
- call.session.lastAnswerNanos = nanoClock.getAsLong();
- }
- callCount--;
+            call.session.lastAnswerNanos = nanoClock.getAsLong();
+        }
+        callCount--;
         call.session.callsById.remove(call.callId);
         call.session.account.release(call.request.length);
         if (call.response != null) {

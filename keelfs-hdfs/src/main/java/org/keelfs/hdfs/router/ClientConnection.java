@@ -146,7 +146,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
             return;
         }
         // The last refusals and the end of the stream travel in one segment.
- channel.config().setOption(EpollChannelOption.TCP_CORK, true);
+        channel.config().setOption(EpollChannelOption.TCP_CORK, true);
         runWhenWritten(() -> {
             ((SocketChannel) channel).shutdownOutput();
             channel.eventLoop()

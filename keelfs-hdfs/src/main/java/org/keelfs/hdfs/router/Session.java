@@ -61,6 +61,6 @@ final class Session {
     }
 
     boolean isRustClient() {
- return nextRustCallId > 0;
- }
+        return nextRustCallId > 0;
+    }
 }

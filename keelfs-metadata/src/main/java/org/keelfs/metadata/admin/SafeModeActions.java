@@ -1,22 +1,76 @@
 package org.keelfs.metadata.admin;
 
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.namespace.proto.FenceCallEdit;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.proto.CallIdentity;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.SafeModeEdit;
+import org.keelfs.metadata.retry.CallOutcome;
+import org.keelfs.metadata.retry.RetryCache;
 import org.keelfs.metadata.safemode.RollbackDetector;
 import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.safemode.SafeModeStatus;
 
-/** Enters and leaves safe mode for an operator. A request that would change nothing succeeds without a record. */
-public record SafeModeActions(EditLog editLog, SafeMode safeMode, RollbackDetector rollbackDetector)
+/**
+ * Enters and leaves safe mode for an operator. A repeated entry succeeds without a record. A leave is always journaled,
+ * because a standby can be in its start-up safe mode while the active server is not.
+ */
+public record SafeModeActions(
+        EditLog editLog, SafeMode safeMode, RollbackDetector rollbackDetector, RetryCache retryCache)
         implements AdminHandlers.Handler<SafeModeRequest, ActionResult> {
+    /** The values of the fence records before and after the action of a Hadoop RPC call. */
+    private static final int STARTED = 0;
+
+    private static final int SUCCEEDED = 1;
+
     @Override
     public void handle(Operator operator, SafeModeRequest request, Reply<ActionResult> reply) throws ClientException {
+        if (request.hasCall()) {
+            runActionOnce(operator, request);
+        } else {
+            runAction(operator, request);
+        }
+        reply.succeed(ActionResult.newBuilder()
+                .setSummary(safeMode.isOn() ? "Safe mode is ON" : "Safe mode is OFF")
+                .build());
+    }
+
+    /** A delayed attempt must not end a safe mode that began after the call was answered, or begin one again. */
+    private void runActionOnce(Operator operator, SafeModeRequest request) throws ClientException {
+        CallIdentity call = editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)
+                ? request.getCall()
+                : request.getCall().toBuilder()
+                        .clearRequestHash()
+                        .clearConnectionId()
+                        .build();
+        CallOutcome earlier = retryCache.findOutcome(call);
+        if (earlier == null && !retryCache.mayBeEvicted(call)) {
+            appendFence(call, STARTED);
+            runAction(operator, request);
+            appendFence(call, SUCCEEDED);
+        } else if (earlier == null || earlier.detail() != SUCCEEDED) {
+            throw new ClientException(
+                    ErrorKind.IO,
+                    "call " + call.getCallId()
+                            + " has been attempted before; 'keelfs admin audit' shows whether it took effect");
+        }
+    }
+
+    private void appendFence(CallIdentity call, int value) {
+        editLog.append(EditRecord.newBuilder()
+                .setCall(call)
+                .setNamespace(NamespaceEdit.newBuilder()
+                        .setFenceCall(FenceCallEdit.newBuilder().setRetryCount(value))));
+    }
+
+    private void runAction(Operator operator, SafeModeRequest request) throws ClientException {
         SafeModeStatus status = safeMode.getStatus();
         switch (request.getAction()) {
             case ENTER -> {
@@ -31,9 +85,6 @@ public record SafeModeActions(EditLog editLog, SafeMode safeMode, RollbackDetect
                 throw new ClientException(
                         ErrorKind.INVALID_ARGUMENT, "unknown safe mode action " + request.getActionValue());
         }
-        reply.succeed(ActionResult.newBuilder()
-                .setSummary(safeMode.isOn() ? "Safe mode is ON" : "Safe mode is OFF")
-                .build());
     }
 
     private void leave(Operator operator, SafeModeStatus status) throws ClientException {
@@ -42,9 +93,7 @@ public record SafeModeActions(EditLog editLog, SafeMode safeMode, RollbackDetect
             throw new ClientException(
                     ErrorKind.IO, status.describe() + " See 'keelfs admin safemode override-rollback --help'.");
         }
-        if (status.isOn()) {
-            appendEdit(operator, "safemode leave", safeMode.createLeaveEdit(operator.user(), operator.reason()));
-        }
+        appendEdit(operator, "safemode leave", safeMode.createLeaveEdit(operator.user(), operator.reason()));
     }
 
     private void overrideRollback(Operator operator, SafeModeStatus status) throws ClientException {

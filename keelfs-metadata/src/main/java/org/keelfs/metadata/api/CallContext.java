@@ -1,6 +1,7 @@
 package org.keelfs.metadata.api;
 
 import java.util.Set;
+import org.keelfs.metadata.proto.CallIdentity;
 
 /**
  * Who sent a call, and the identity by which a retry of it is recognized.
@@ -42,5 +43,15 @@ public record CallContext(
 
     public CallContext withOrigin(CallOrigin newOrigin) {
         return new CallContext(user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, groups, newOrigin);
+    }
+
+    public CallIdentity createIdentity() {
+        return CallIdentity.newBuilder()
+                .setClientIdHigh(clientIdHigh)
+                .setClientIdLow(clientIdLow)
+                .setCallId(callId)
+                .setRequestHash(origin.requestHash())
+                .setConnectionId(origin.connectionId())
+                .build();
     }
 }

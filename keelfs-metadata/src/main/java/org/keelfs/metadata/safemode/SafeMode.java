@@ -57,6 +57,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
     private BooleanSupplier allVolumesAccounted = () -> false;
     private IntSupplier foreignMajorityCount = () -> 0;
     private boolean foreignNodesIgnored;
+    private boolean applyingInheritedRecords;
     private volatile boolean endingSoon;
 
     public SafeMode(
@@ -104,6 +105,11 @@ public final class SafeMode implements DurableState, AutoCloseable {
             enterPhase(StartupPhase.AWAITING_REPORTS);
             checkCoverage();
         }
+    }
+
+    /** Marks the records that were in the journal when this server started, but are applied after it has caught up. */
+    public void setApplyingInheritedRecords(boolean applyingInheritedRecords) {
+        this.applyingInheritedRecords = applyingInheritedRecords;
     }
 
     /** Returns whether changes, lease expiry and orders are suspended. */
@@ -158,9 +164,10 @@ public final class SafeMode implements DurableState, AutoCloseable {
             case ENTER -> manualEntry = edit.getEnter();
             case LEAVE -> {
                 manualEntry = null;
-                // A leave that is replayed during loading was meant for the servers that were running then.
-                foreignNodesIgnored |= startupPhase != StartupPhase.LOADING && getBlockingForeignNodeCount() > 0;
-                if (startupPhase != StartupPhase.LOADING && startupPhase != StartupPhase.FINISHED) {
+                // A leave from before this server's start was meant for the servers that were running then.
+                boolean meantForThisServer = startupPhase != StartupPhase.LOADING && !applyingInheritedRecords;
+                foreignNodesIgnored |= meantForThisServer && getBlockingForeignNodeCount() > 0;
+                if (meantForThisServer && startupPhase != StartupPhase.FINISHED) {
                     enterPhase(StartupPhase.FINISHED);
                 }
             }

@@ -81,7 +81,13 @@ public final class ActiveServices implements AutoCloseable {
                         liveness,
                         state.safeMode())
                 .addHandlers(adminHandlers);
-        adminHandlers.add(AdminOperation.SAFE_MODE, new SafeModeActions(editLog, state.safeMode(), rollbackDetector));
+        adminHandlers.add(
+                AdminOperation.SAFE_MODE,
+                new SafeModeActions(
+                        editLog,
+                        state.safeMode(),
+                        rollbackDetector,
+                        state.namespace().getRetryCache()));
         orders = new OrderDispatcher(
                 runtime, applyLoop, context.configuration(), editLog, state.roster(), liveness, stamps);
         placement = new BlockPlacement(

@@ -55,6 +55,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     private final ClusterStatus clusterStatus;
     private final CheckpointStore checkpointStore;
     private final Journal journal;
+    private final InheritedLog inheritedLog = new InheritedLog();
     private @Nullable CheckpointScheduler checkpointScheduler;
     private @Nullable ActiveServices activeServices;
     private @Nullable JournalEditLog editLog;
@@ -157,11 +158,20 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     @Override
     public void applyRecords(long firstTransactionId, List<ByteString> records) {
         records.forEach(record -> appliedByteCount += record.size());
-        RecordReplayer.replayRecords(context.runtime(), state, firstTransactionId, records);
+        int inheritedCount = inheritedLog.countInheritedRecords(firstTransactionId, records);
+        state.safeMode().setApplyingInheritedRecords(true);
+        RecordReplayer.replayRecords(context.runtime(), state, firstTransactionId, records.subList(0, inheritedCount));
+        state.safeMode().setApplyingInheritedRecords(false);
+        RecordReplayer.replayRecords(
+                context.runtime(),
+                state,
+                firstTransactionId + inheritedCount,
+                records.subList(inheritedCount, records.size()));
     }
 
     @Override
     public void onCaughtUp() {
+        inheritedLog.captureEnd(journal.getStatus().nodes());
         server.getTimeline().recordMilestone(Milestone.LOG_REPLAYED);
         server.getCheckpointSelector().recordSuccess();
         checkpointScheduler =

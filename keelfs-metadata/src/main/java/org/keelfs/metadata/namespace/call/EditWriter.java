@@ -78,14 +78,7 @@ public final class EditWriter {
 
     /** Returns the key of a call in records and in the retry cache. */
     CallIdentity createIdentity(CallContext context) {
-        CallOrigin origin = isVersion3() ? context.origin() : CallOrigin.UNKNOWN;
-        return CallIdentity.newBuilder()
-                .setClientIdHigh(context.clientIdHigh())
-                .setClientIdLow(context.clientIdLow())
-                .setCallId(context.callId())
-                .setRequestHash(origin.requestHash())
-                .setConnectionId(origin.connectionId())
-                .build();
+        return (isVersion3() ? context : context.withOrigin(CallOrigin.UNKNOWN)).createIdentity();
     }
 
     private CallOutcome appendRecord(EditRecord.Builder record, NamespaceEdit.Builder edit) {
