@@ -9,20 +9,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The binaries of the previous release, which are built from this repository's history and then cached. */
+/** The binaries of an earlier release, which are built from this repository's history and then cached. */
 record PreviousRelease(Path home) {
-    private static final String COMMIT = "1304c9b";
-
-    /** Uses the checkout or installation that the property {@code keelfs.previous-release} names, if it is set. */
-    static PreviousRelease prepare() throws IOException {
+    /** Uses the checkout or installation that the property {@code keelfs.release-COMMIT} names, if it is set. */
+    static PreviousRelease prepare(String commit) throws IOException {
         String cacheDirectory =
                 System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache");
         Path home =
-                Path.of(System.getProperty("keelfs.previous-release", cacheDirectory + "/keelfs-ci/release-" + COMMIT));
+                Path.of(System.getProperty("keelfs.release-" + commit, cacheDirectory + "/keelfs-ci/release-" + commit));
         if (!Files.exists(home)) {
             Path staging = Files.createTempDirectory(Files.createDirectories(home.getParent()), "release-");
             Path archive = staging.resolve("source.tar");
-            runProgram(List.of("git", "-C", "..", "archive", "--output", archive.toString(), COMMIT));
+            runProgram(List.of("git", "-C", "..", "archive", "--output", archive.toString(), commit));
             runProgram(List.of("tar", "-xf", archive.toString(), "-C", staging.toString()));
             Files.delete(archive);
             Files.move(staging, home);

@@ -1,5 +1,7 @@
 package org.keelfs.test.operations;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.keelfs.test.operations.CommandResult.runSuccessfully;
@@ -39,7 +41,7 @@ import org.keelfs.test.blackbox.history.Operation;
 import org.keelfs.test.blackbox.workload.Workload;
 import org.keelfs.test.journal.StoredContents;
 
-/** Upgrades a cluster of the previous release's binaries under load and faults, rolls it back, and finalizes it. */
+/** Upgrades a cluster of each earlier release's binaries under load and faults, rolls it back, and finalizes it. */
 @Timeout(1200)
 class UpgradeIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -59,12 +61,15 @@ class UpgradeIT {
 
     private final List<Fault> faults = new ArrayList<>();
     private PreviousRelease previousRelease;
+    private int previousVersion;
     private LocalCluster cluster;
     private CheckedLoad load;
 
-    @Test
-    void upgradesRollsBackAndFinalizesWithoutFailingAnOperation() throws Exception {
-        previousRelease = PreviousRelease.prepare();
+    @ParameterizedTest
+    @CsvSource({"1304c9b, 1", "4a24d60, 2"})
+    void upgradesRollsBackAndFinalizesWithoutFailingAnOperation(String commit, int featureVersion) throws Exception {
+        previousRelease = PreviousRelease.prepare(commit);
+        previousVersion = featureVersion;
         Path historyFile = directory.resolve("history.jsonl");
         try (PortRange ports = PortRange.reserve(PORT_COUNT)) {
             previousRelease.runCommand(
@@ -107,8 +112,10 @@ class UpgradeIT {
     }
 
     private void upgradeWithFaults() throws IOException {
+        if (previousVersion == FeatureVersion.V1) {
         assertThat(CommandResult.run(cluster, "admin", "upgrade", "status").errors())
                 .contains("upgrade the metadata servers first");
+        }
         useContents("/previous", StoredContents::write);
         for (String name : JOURNAL_NODES) {
             restartNode(name, Release.CURRENT);
@@ -169,14 +176,14 @@ class UpgradeIT {
         startNode(serverName, Release.PREVIOUS);
         startNode("storage-0", Release.PREVIOUS);
         await().atMost(TIMEOUT).until(() -> readLog(serverName).contains("format version 3, expected 1"));
-        await().atMost(TIMEOUT).until(() -> readLog("storage-0").contains("supports only feature version 1"));
+        await().atMost(TIMEOUT).until(() -> readLog("storage-0").contains("supports only feature version " + previousVersion));
     }
 
     private void assertFinalizeIsRefused(String... pendingNames) throws IOException {
         CommandResult result = CommandResult.run(cluster, "admin", "upgrade", "finalize", "--yes", "--reason", "test");
         assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
         assertThat(result.errors()).contains(List.of(pendingNames).toString());
-        assertThat(getUpgradeStatus().getFeatureVersion()).isEqualTo(FeatureVersion.V1);
+        assertThat(getUpgradeStatus().getFeatureVersion()).isEqualTo(previousVersion);
     }
 
     private void restartNode(String name, Release release) throws IOException {
