@@ -1,5 +1,6 @@
 package org.keelfs.cli.node;
 
+import org.keelfs.hdfs.namenode.GroupResolver;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -83,6 +84,7 @@ public final class MetadataServerCommand extends NodeCommand {
                 NodeSettings.getDirectory(configuration, name),
                 new BlockTokens(secret, runtime.getClock(), configuration));
         MetadataServer server = startServer(context, () -> frontEnd.thenAccept(RpcServer::failPendingCalls));
+        GroupResolver groups = new GroupResolver(configuration);
         List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
                 configuration,
                 AuditedClientService.addAuditLog(
@@ -94,13 +96,16 @@ public final class MetadataServerCommand extends NodeCommand {
                         runtime,
                         configuration.get(ClusterSettings.METADATA_SERVERS),
                         ACTIVE_SEARCH_TIMEOUT,
-                        ACTION_TIMEOUT));
+                        ACTION_TIMEOUT), groups);
         EventLoopGroup rpcEventLoops = NettyTransport.createGroup(
                 "rpc", RpcSettings.getThreadCount(configuration, runtime.getProcessorCount()));
         InetSocketAddress linkAddress = context.getAddress().resolve(Port.ROUTER);
         RpcServer rpcServer = new RpcServer(linkAddress, configuration, protocols, rpcEventLoops);
         RouterListener routers = new RouterListener(rpcEventLoops, linkAddress, configuration, secret, rpcServer);
-        ServiceStateWatcher.start(server, routers::publishState);
+        ServiceStateWatcher.start(server, state -> {
+groups.setActiveEpoch(state.getEpoch());
+routers.publishState(state);
+});
         StorageSupervision.start(
                 server,
                 new SocketProcessControl(secret, runtime.getWorkerPool("supervisor-probe", PROBE_THREAD_COUNT)));
