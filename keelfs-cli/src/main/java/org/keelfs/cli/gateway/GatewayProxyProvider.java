@@ -1,34 +1,64 @@
 package org.keelfs.cli.gateway;
 
+import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
-import java.net.URI;
-import org.apache.hadoop.conf.Configuration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.NameNodeProxiesClient;
+import org.apache.hadoop.hdfs.client.impl.DfsClientConf;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
-import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
-import org.apache.hadoop.hdfs.server.namenode.ha.HAProxyFactory;
+import org.apache.hadoop.io.retry.FailoverProxyProvider;
+import org.apache.hadoop.io.retry.RetryPolicies;
+import org.apache.hadoop.io.retry.RetryProxy;
 import org.apache.hadoop.ipc.Client;
 import org.apache.hadoop.ipc.RPC;
 import org.apache.hadoop.ipc.RpcInvocationHandler;
 import org.jspecify.annotations.Nullable;
 
-/** Intercepts each attempt of a call, below the Hadoop client's retries. Hadoop creates it by reflection. */
-public final class GatewayProxyProvider<T> extends ConfiguredFailoverProxyProvider<T> {
-    public GatewayProxyProvider(Configuration configuration, URI uri, Class<T> protocol, HAProxyFactory<T> factory) {
-        super(configuration, uri, protocol, factory);
+/** Intercepts each attempt of a call, below the Hadoop client's retries. */
+record GatewayProxyProvider(FailoverProxyProvider<ClientProtocol> delegate)
+        implements FailoverProxyProvider<ClientProtocol> {
+    /** Makes {@code fileSystem}, which has sent no call yet, use this class. Must run as the file system's user. */
+    static void installProvider(DistributedFileSystem fileSystem) throws IOException, IllegalAccessException {
+        DfsClientConf settings = fileSystem.getClient().getConf();
+        Object proxy = RetryProxy.create(
+                ClientProtocol.class,
+                new GatewayProxyProvider(NameNodeProxiesClient.createFailoverProxyProvider(
+                        fileSystem.getConf(), fileSystem.getUri(), ClientProtocol.class, true, new AtomicBoolean())),
+                RetryPolicies.failoverOnNetworkException(
+                        RetryPolicies.TRY_ONCE_THEN_FAIL,
+                        settings.getMaxFailoverAttempts(),
+                        settings.getMaxRetryAttempts(),
+                        settings.getFailoverSleepBaseMillis(),
+                        settings.getFailoverSleepMaxMillis()));
+        // Hadoop's setting for a provider would need a constructor with a type of its server packages.
+        FieldUtils.writeField(fileSystem.getClient(), "namenode", proxy, true);
     }
 
     @Override
-    public synchronized ProxyInfo<T> getProxy() {
-        ProxyInfo<T> target = super.getProxy();
-        Class<T> protocol = getInterface();
-        Object proxy = Proxy.newProxyInstance(
-                protocol.getClassLoader(), new Class<?>[] {protocol}, new AttemptHandler((ClientProtocol)
-                        target.proxy));
-        return new ProxyInfo<>(protocol.cast(proxy), target.proxyInfo);
+    public ProxyInfo<ClientProtocol> getProxy() {
+        ProxyInfo<ClientProtocol> target = delegate.getProxy();
+        return new ProxyInfo<>(
+                Reflection.newProxy(ClientProtocol.class, new AttemptHandler(target.proxy)), target.proxyInfo);
+    }
+
+    @Override
+    public void performFailover(ClientProtocol currentProxy) {
+        delegate.performFailover(currentProxy);
+    }
+
+    @Override
+    public Class<ClientProtocol> getInterface() {
+        return ClientProtocol.class;
+    }
+
+    @Override
+    public void close() throws IOException {
+        delegate.close();
     }
 
     /** Hadoop gives a retry the call id of the first attempt only if the handler is an {@link RpcInvocationHandler}. */

@@ -27,9 +27,6 @@ final class UserFileSystems {
         this.configuration = configuration;
         // WebHDFS applies no umask to a requested permission.
         FsPermission.setUMask(configuration, new FsPermission(0));
-        configuration.set(
-                "dfs.client.failover.proxy.provider." + configuration.get("dfs.nameservices"),
-                GatewayProxyProvider.class.getName());
     }
 
     synchronized UserClient getClient(String user) throws IOException {
@@ -52,6 +49,7 @@ final class UserFileSystems {
             return user.doAs((PrivilegedExceptionAction<DistributedFileSystem>) () -> {
                 DistributedFileSystem fileSystem = new DistributedFileSystem();
                 fileSystem.initialize(DistributedFileSystem.getDefaultUri(configuration), configuration);
+                GatewayProxyProvider.installProvider(fileSystem);
                 return fileSystem;
             });
         } catch (InterruptedException e) {

@@ -1,6 +1,5 @@
 package org.keelfs.cli.node;
 
-import org.keelfs.hdfs.namenode.GroupResolver;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -25,6 +24,7 @@ import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.core.supervision.SocketProcessControl;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.hdfs.link.RouterListener;
+import org.keelfs.hdfs.namenode.GroupResolver;
 import org.keelfs.hdfs.namenode.NameNodeProtocols;
 import org.keelfs.hdfs.router.RouterSpec;
 import org.keelfs.hdfs.rpc.RpcProtocol;
@@ -96,16 +96,17 @@ public final class MetadataServerCommand extends NodeCommand {
                         runtime,
                         configuration.get(ClusterSettings.METADATA_SERVERS),
                         ACTIVE_SEARCH_TIMEOUT,
-                        ACTION_TIMEOUT), groups);
+                        ACTION_TIMEOUT),
+                groups);
         EventLoopGroup rpcEventLoops = NettyTransport.createGroup(
                 "rpc", RpcSettings.getThreadCount(configuration, runtime.getProcessorCount()));
         InetSocketAddress linkAddress = context.getAddress().resolve(Port.ROUTER);
         RpcServer rpcServer = new RpcServer(linkAddress, configuration, protocols, rpcEventLoops);
         RouterListener routers = new RouterListener(rpcEventLoops, linkAddress, configuration, secret, rpcServer);
         ServiceStateWatcher.start(server, state -> {
-groups.setActiveEpoch(state.getEpoch());
-routers.publishState(state);
-});
+            groups.setActiveEpoch(state.getEpoch());
+            routers.publishState(state);
+        });
         StorageSupervision.start(
                 server,
                 new SocketProcessControl(secret, runtime.getWorkerPool("supervisor-probe", PROBE_THREAD_COUNT)));

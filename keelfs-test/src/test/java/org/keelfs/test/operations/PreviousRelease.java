@@ -15,8 +15,8 @@ record PreviousRelease(Path home) {
     static PreviousRelease prepare(String commit) throws IOException {
         String cacheDirectory =
                 System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache");
-        Path home =
-                Path.of(System.getProperty("keelfs.release-" + commit, cacheDirectory + "/keelfs-ci/release-" + commit));
+        Path home = Path.of(
+                System.getProperty("keelfs.release-" + commit, cacheDirectory + "/keelfs-ci/release-" + commit));
         if (!Files.exists(home)) {
             Path staging = Files.createTempDirectory(Files.createDirectories(home.getParent()), "release-");
             Path archive = staging.resolve("source.tar");

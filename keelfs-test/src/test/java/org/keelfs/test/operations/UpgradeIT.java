@@ -1,7 +1,5 @@
 package org.keelfs.test.operations;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.keelfs.test.operations.CommandResult.runSuccessfully;
@@ -16,10 +14,11 @@ import java.util.List;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IORunnable;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelfs.cli.cluster.ClusterDirectory;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.cluster.NodeProcess;
@@ -113,8 +112,8 @@ class UpgradeIT {
 
     private void upgradeWithFaults() throws IOException {
         if (previousVersion == FeatureVersion.V1) {
-        assertThat(CommandResult.run(cluster, "admin", "upgrade", "status").errors())
-                .contains("upgrade the metadata servers first");
+            assertThat(CommandResult.run(cluster, "admin", "upgrade", "status").errors())
+                    .contains("upgrade the metadata servers first");
         }
         useContents("/previous", StoredContents::write);
         for (String name : JOURNAL_NODES) {
@@ -176,7 +175,8 @@ class UpgradeIT {
         startNode(serverName, Release.PREVIOUS);
         startNode("storage-0", Release.PREVIOUS);
         await().atMost(TIMEOUT).until(() -> readLog(serverName).contains("format version 3, expected 1"));
-        await().atMost(TIMEOUT).until(() -> readLog("storage-0").contains("supports only feature version " + previousVersion));
+        await().atMost(TIMEOUT)
+                .until(() -> readLog("storage-0").contains("supports only feature version " + previousVersion));
     }
 
     private void assertFinalizeIsRefused(String... pendingNames) throws IOException {
@@ -216,8 +216,8 @@ class UpgradeIT {
             }
             return;
         }
-        if (hasRouter) {
-            // The previous release's server listens on the router's port itself.
+        if (hasRouter && previousVersion == FeatureVersion.V1) {
+            // That release's server listens on the router's port itself.
             cluster.kill(routerName);
         }
         previousRelease.runCommand(getClusterDirectory(), "cluster", "restart", name);
