@@ -1,5 +1,7 @@
 package org.keelfs.metadata.recovery;
 
+import org.keelfs.core.order.proto.ReplicaVersion;
+import java.util.function.LongConsumer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -52,6 +54,11 @@ public final class BlockRecovery implements AutoCloseable {
                 });
         attemptsByBlockId.put(request.blockId(), attempt);
         attempt.start();
+    }
+
+    /** Passes the part of {@code claim}'s length that {@code members} have acknowledged to {@code callback}, within a second. */
+    public void confirmLength(ReplicaVersion claim, int[] members, LongConsumer callback) {
+        new LengthConfirmation(claim, callback).start(cluster.applyLoop(), orderSender, members);
     }
 
     /** Returns the blocks that stay open because closing them could lose saved bytes, each with the reason. */

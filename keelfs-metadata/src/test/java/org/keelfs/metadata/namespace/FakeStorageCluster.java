@@ -1,5 +1,7 @@
 package org.keelfs.metadata.namespace;
 
+import org.keelfs.metadata.block.ClassifiedReplica;
+import java.util.function.LongConsumer;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ final class FakeStorageCluster implements StorageCluster {
     boolean safeMode;
     boolean unaccountedVolume;
     int reconnectingNodeCount;
+int writableNodeCount;
     boolean safeModeEndingSoon;
 
     /** The holders of every block that is not in {@link #nodesByBlock}. */
@@ -124,7 +127,16 @@ final class FakeStorageCluster implements StorageCluster {
     }
 
     @Override
-    public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
+public List<ClassifiedReplica> getReportedReplicas(long blockId) { return List.of(); }
+
+@Override
+public int getWritableNodeCount() { return writableNodeCount; }
+
+@Override
+public void confirmLength(BlockVersion block, int[] members, LongConsumer callback) { callback.accept(block.length()); }
+
+@Override
+public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
         recoveries.add(new Recovery(request, callback));
     }
 

@@ -1,5 +1,7 @@
 package org.keelfs.storage.order;
 
+import org.keelfs.core.order.proto.QueryLengthOrder;
+import java.util.OptionalLong;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -100,7 +102,8 @@ public final class OrderExecutor {
             case FINALIZE ->
                 runRecoveryTask(() -> finalizeReplica(order.getFinalize().getReplica()), callback);
             case COPY_PREFIX -> runRecoveryTask(() -> copyPrefix(order.getCopyPrefix()), callback);
-            case RESTORE -> runTask(cleanupWorkers, () -> restoreReplicas(order.getRestore()), callback);
+            case QUERY_LENGTH -> runRecoveryTask(() -> queryLength(order.getQueryLength()), callback);
+case RESTORE -> runTask(cleanupWorkers, () -> restoreReplicas(order.getRestore()), callback);
             case KIND_NOT_SET ->
                 callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "unknown kind of order"));
         }
@@ -177,6 +180,13 @@ public final class OrderExecutor {
                 .setReplica(OrderProtocol.createVersion(replica.blockId(), replica.generationStamp(), replica.length()))
                 .setPossiblyShort(fenced.restarted())
                 .build();
+    }
+
+    private OrderResult queryLength(QueryLengthOrder order) throws IOException {
+        OptionalLong length = store.getVisibleLength(order.getBlockId(), order.getMinStamp());
+        return length.isEmpty()
+                ? OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "the acknowledged length is unknown")
+                : DONE.toBuilder().setReplica(ReplicaVersion.newBuilder().setLength(length.getAsLong())).build();
     }
 
     private OrderResult finalizeReplica(ReplicaVersion replica) throws IOException {

@@ -11,7 +11,7 @@ import org.keelfs.core.runtime.Clock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Counts and logs every order that the node receives, one line for each replica. The counts are thread-safe. */
+/** Counts and logs every order except length queries, one line for each replica. The counts are thread-safe. */
 public final class OrderLog {
     private static final Logger LOG = LoggerFactory.getLogger(OrderLog.class);
 
@@ -85,7 +85,8 @@ public final class OrderLog {
                         order.getFence().getBlockId(), order.getFence().getRecoveryStamp(), 0));
             case FINALIZE -> List.of(order.getFinalize().getReplica());
             case COPY_PREFIX -> List.of(order.getCopyPrefix().getTarget());
-            case RESTORE, KIND_NOT_SET -> List.of(ReplicaVersion.getDefaultInstance());
+            case QUERY_LENGTH -> List.of();
+case RESTORE, KIND_NOT_SET -> List.of(ReplicaVersion.getDefaultInstance());
         };
     }
 }

@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.metadata.api.ErrorKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -322,6 +323,26 @@ class BlockRecoveryTest {
         cluster.runSeconds(2);
 
         assertClosedWithLength(0);
+    }
+
+    @Test
+    void refusesChangesRetryablyUntilRepairReachesARaisedMinimumCount() throws IOException {
+        cluster.writeFile("/single", 1, 0);
+        cluster.getStorageNode(0).setWorkerDelay(Duration.ofSeconds(7), Duration.ofSeconds(8));
+        cluster.call(new ClientRequest.SetReplication("/single", 3));
+        ClientRequest.Append append = new ClientRequest.Append("/single", "other", false);
+
+        for (int second = 0; second < 7; second++) {
+            for (ClientRequest<?> request : List.of(append, new ClientRequest.Truncate("/single", 10, "other"))) {
+                assertThatThrownBy(() -> cluster.call(request)).rootCause()
+                        .hasFieldOrPropertyWithValue("kind", ErrorKind.RETRIABLE);
+            }
+            cluster.runSeconds(1);
+        }
+        cluster.getStorageNode(0).setWorkerDelay(Duration.ZERO, Duration.ofMillis(1));
+        cluster.runSeconds(30);
+
+        assertThat(cluster.call(append).lastBlock().nodes()).hasSize(3);
     }
 
     @Test

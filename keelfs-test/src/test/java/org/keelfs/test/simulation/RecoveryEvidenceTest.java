@@ -1,5 +1,8 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.api.LocatedBlock;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
@@ -21,6 +24,7 @@ import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 /** Which answers let a recovery close a block, and what happens to saved bytes when there are too few. */
 class RecoveryEvidenceTest {
     private static final String GO_CLIENT = "go-hdfs-1";
+private static final String RUST_CLIENT = "hdfs_native_client-1";
 
     private final ScriptedCluster cluster = new ScriptedCluster(1, 5, Map.of());
     private final OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
@@ -150,6 +154,74 @@ class RecoveryEvidenceTest {
     }
 
     @Test
+    void ignoresTheBufferedLengthThatARustWriterSendsWithItsPipeline() throws IOException {
+        startAppend(RUST_CLIENT);
+        ClientRequest.UpdatePipeline update = prepareRustUpdate(5000);
+        for (SimulatedNode member : file.members()) {
+            ScriptedCluster.writeBytes(resumeReplica(member, update.newBlock().generation()), blockId, 1400);
+        }
+        cluster.runSeconds(1);
+        cluster.call(update);
+
+        runRecovery();
+
+        cluster.assertClosedWithLength("/file", 1400);
+    }
+
+    @Test
+    void refusesTheStampOfARustWriterWhoseSetupFailed() throws IOException {
+        startAppend(RUST_CLIENT);
+
+        assertThatThrownBy(() -> cluster.call(prepareRustUpdate(700))).hasMessageContaining("Only 0 pipeline members");
+        runRecovery();
+
+        cluster.assertClosedWithLength("/file", 700);
+    }
+
+    @Test
+    void doesNotRecordALengthOfThePreviousBlockForTheNextOne() throws IOException {
+        for (SimulatedNode member : file.members()) {
+            cluster.writeReplica(member, file.block(), 1400).finalizeReplica();
+        }
+        LocatedBlock next = cluster.call(new ClientRequest.AddBlock("/file", 0, ScriptedCluster.WRITER, new BlockVersion(blockId, stamp, 1400), List.of()));
+        assertThat(recordFlush(1300)).isEqualTo(1400);
+
+        for (NodeLocation member : next.nodes()) {
+            cluster.writeReplica(cluster.simulation.getNode(member.name()), next.block(), 500).markAcknowledged(300);
+        }
+        cluster.simulation.getNode(next.nodes().getFirst().name()).pause();
+
+        assertThat(recordFlush(200)).isEqualTo(1400 + 200);
+        assertThat(recordFlush(1300)).isEqualTo(1400 + 300);
+    }
+
+    @Test
+    void doesNotCloseAGoWritersBlockAtALengthThatNoReplicaHas() throws IOException {
+        startAppend(GO_CLIENT);
+
+        assertThatThrownBy(() -> cluster.call(createGoAddBlock(1400))).hasMessageContaining("too few reported replicas");
+        runRecovery();
+
+        cluster.assertClosedWithLength("/file", 700);
+    }
+
+    @Test
+    void holdsTheNextBlockOfAGoWriterUntilThePreviousOneIsReported() throws IOException {
+        startAppend(GO_CLIENT);
+        CompletableFuture<LocatedBlock> addition = cluster.submitCall(createGoAddBlock(1400));
+        cluster.runSeconds(1);
+        assertThat(addition).isNotDone();
+
+        for (SimulatedNode member : file.members()) {
+            ReplicaWriter writer = resumeReplica(member, stamp);
+            ScriptedCluster.writeBytes(writer, blockId, 1400);
+            writer.finalizeReplica();
+        }
+
+        assertThat(cluster.simulation.awaitResult(addition).offset()).isEqualTo(1400);
+    }
+
+    @Test
     void dropsAnUnwrittenBlockWithoutWaitingForADeadMember() {
         cluster.getStorageNode(0).crash();
 
@@ -206,6 +278,22 @@ class RecoveryEvidenceTest {
 
     private ReplicaWriter resumeReplica(SimulatedNode node, long newStamp) throws IOException {
         return cluster.getStore(node).resumeReplica(blockId, stamp, newStamp, 700, 700);
+    }
+
+    private ClientRequest.UpdatePipeline prepareRustUpdate(long bufferedLength) {
+        BlockVersion oldBlock = new BlockVersion(blockId, stamp, bufferedLength);
+        BlockVersion newBlock = cluster.call(new ClientRequest.UpdateBlockForPipeline(RUST_CLIENT, oldBlock)).block();
+        return new ClientRequest.UpdatePipeline(RUST_CLIENT, oldBlock, newBlock, file.members().stream().map(SimulatedNode::getName).toList());
+    }
+
+    /** Returns the file's length after the call. */
+    private long recordFlush(long lastBlockLength) {
+        cluster.call(new ClientRequest.Fsync("/file", 0, ScriptedCluster.WRITER, lastBlockLength));
+        return cluster.call(new ClientRequest.GetFileInfo("/file", false, false)).orElseThrow().length();
+    }
+
+    private ClientRequest.AddBlock createGoAddBlock(long previousLength) {
+        return new ClientRequest.AddBlock("/file", 0, GO_CLIENT, new BlockVersion(blockId, stamp, previousLength), List.of());
     }
 
     private void restartNode(SimulatedNode node) {

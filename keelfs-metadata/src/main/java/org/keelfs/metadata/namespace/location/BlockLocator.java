@@ -131,9 +131,8 @@ public final class BlockLocator {
         if (reports.mayBeUnreported(blocks.getVersion(blockId))) {
             throw createUnreportedError(blockId);
         }
-        throw new ClientException(
-                ErrorKind.IO,
-                "Block " + blockId + " has " + nodes.length + " replicas, and needs " + minReplicaCount
+        boolean repairable = nodes.length > 0 && cluster.getWritableNodeCount() >= minReplicaCount;
+throw new ClientException(repairable ? ErrorKind.RETRIABLE : ErrorKind.IO, "Block " + blockId + " has " + nodes.length + " replicas, and needs " + minReplicaCount
                         + " to be changed");
     }
 

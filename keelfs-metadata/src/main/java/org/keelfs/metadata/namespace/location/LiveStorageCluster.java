@@ -1,5 +1,8 @@
 package org.keelfs.metadata.namespace.location;
 
+import org.keelfs.metadata.block.ClassifiedReplica;
+import java.util.function.LongConsumer;
+import java.util.List;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -178,7 +181,16 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
-    public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
+public List<ClassifiedReplica> getReportedReplicas(long blockId) { return locations.getReplicas(blockId); }
+
+@Override
+public int getWritableNodeCount() { return placement.getWritableNodeCount(); }
+
+@Override
+public void confirmLength(BlockVersion block, int[] members, LongConsumer callback) { recovery.confirmLength(toReplicaVersion(block), members, callback); }
+
+@Override
+public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
         recovery.recoverBlock(request, callback);
     }
 

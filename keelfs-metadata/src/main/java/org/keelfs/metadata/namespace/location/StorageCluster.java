@@ -1,5 +1,8 @@
 package org.keelfs.metadata.namespace.location;
 
+import org.keelfs.metadata.block.ClassifiedReplica;
+import java.util.function.LongConsumer;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.BlockVersion;
@@ -59,6 +62,15 @@ public interface StorageCluster {
 
     /** Chooses up to {@code count} nodes for a block, other than the existing and excluded ones. */
     int[] chooseTargets(int count, long blockBytes, int[] existingNodes, int[] excludedNodes, String clientHost);
+
+    /** Returns every reported replica of the block. */
+    List<ClassifiedReplica> getReportedReplicas(long blockId);
+
+    /** Returns the number of nodes that can take new replicas. */
+    int getWritableNodeCount();
+
+    /** Returns the part of an open {@code block}'s length that {@code members} have acknowledged; all of it if none knows. */
+    void confirmLength(BlockVersion block, int[] members, LongConsumer callback);
 
     /** Starts an attempt to recover an open block. */
     void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback);

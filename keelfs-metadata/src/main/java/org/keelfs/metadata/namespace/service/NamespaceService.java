@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace.service;
 
+import org.keelfs.metadata.namespace.write.FsyncCalls;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +123,8 @@ public final class NamespaceService implements AutoCloseable {
     private final XAttrCalls xattrs;
     private final OpenFileCalls openFiles;
     private final PipelineCalls pipelines;
-    private final CompleteCalls completions;
+    private final FsyncCalls fsyncs;
+private final CompleteCalls completions;
     private final PrefixCopies prefixCopies;
     private final TruncateCalls truncations;
     private final BlockReplacer blockReplacer;
@@ -170,9 +172,10 @@ public final class NamespaceService implements AutoCloseable {
         attributes = new AttributeCalls(support);
         xattrs = new XAttrCalls(support);
         openFiles = new OpenFileCalls(support, leaseManager);
-        pipelines = new PipelineCalls(support, leaseManager);
-        completions = new CompleteCalls(support, leaseManager, loop, clock);
-        prefixCopies = new PrefixCopies(support);
+        fsyncs = new FsyncCalls(support, leaseManager);
+completions = new CompleteCalls(support, leaseManager, loop, clock);
+        pipelines = new PipelineCalls(support, leaseManager, completions);
+prefixCopies = new PrefixCopies(support);
         truncations = new TruncateCalls(support, leaseManager, prefixCopies);
         blockReplacer = new BlockReplacer(support, prefixCopies);
         concatenations = new ConcatCalls(support);
@@ -302,7 +305,7 @@ public final class NamespaceService implements AutoCloseable {
             case Rename2 request -> sendResult(call, request, renames.rename2(call, request));
             case Delete request -> sendResult(call, request, directories.delete(call, request));
             case Mkdirs request -> sendResult(call, request, directories.mkdirs(call, request));
-            case Fsync request -> sendResult(call, request, pipelines.fsync(call, request));
+            case Fsync request -> sendResult(call, request, fsyncs.fsync(call, request));
             case SetPermission request -> sendResult(call, request, attributes.setPermission(call, request));
             case SetOwner request -> sendResult(call, request, attributes.setOwner(call, request));
             case SetTimes request -> sendResult(call, request, attributes.setTimes(call, request));
@@ -334,7 +337,7 @@ public final class NamespaceService implements AutoCloseable {
             case Append request ->
                 call.succeed(
                         request,
-                        openFiles.createReply(request, requireType(outcome, NamespaceEdit.APPEND_FIELD_NUMBER)));
+                        openFiles.createReply(call, request, requireType(outcome, NamespaceEdit.APPEND_FIELD_NUMBER)));
             case AddBlock request ->
                 call.succeed(
                         request,

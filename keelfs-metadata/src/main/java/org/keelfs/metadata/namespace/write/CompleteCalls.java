@@ -67,7 +67,7 @@ public final class CompleteCalls {
         if (isClosedWith(file, request.last())) {
             return true;
         }
-        Lease lease = leaseManager.requireLease(file, request.clientName());
+        Lease lease = leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
         long lastLength = PipelineCalls.getFinalLength(blocks, lease, request.last());
         if (!hasReportedReplicas(lease, lastLength)) {
             holdCall(file, call);
@@ -96,17 +96,23 @@ public final class CompleteCalls {
         return last == null ? lastBlockId == 0 : lastBlockId != 0 && last.equals(blocks.getVersion(lastBlockId));
     }
 
-    private boolean hasReportedReplicas(Lease lease, long lastLength) {
-        int file = lease.getInode();
-        long openBlockId = blocks.findOpenBlock(file);
-        if (lastLength > 0) {
-            BlockVersion last =
-                    new BlockVersion(openBlockId, blocks.getVersion(openBlockId).generation(), lastLength);
-            if (cluster.countFinalizedReplicas(last) < lease.getMinReplicaCount()) {
-                return false;
-            }
-        }
-        for (long blockId = blocks.getBlockAt(file, lease.getFirstWrittenBlockIndex());
+    /** Returns whether enough replicas are reported to close the open block at {@code length}; 0 needs none. */
+boolean isOpenBlockFinalized(Lease lease, long length) {
+if (length == 0) {
+return true;
+}
+long blockId = blocks.findOpenBlock(lease.getInode());
+BlockVersion block = new BlockVersion(blockId, blocks.getVersion(blockId).generation(), length);
+return cluster.countFinalizedReplicas(block) >= lease.getMinReplicaCount();
+}
+
+private boolean hasReportedReplicas(Lease lease, long lastLength) {
+if (!isOpenBlockFinalized(lease, lastLength)) {
+return false;
+}
+int file = lease.getInode();
+long openBlockId = blocks.findOpenBlock(file);
+for (long blockId = blocks.getBlockAt(file, lease.getFirstWrittenBlockIndex());
                 blockId != 0 && blockId != openBlockId;
                 blockId = blocks.getNextBlock(blockId)) {
             if (cluster.getCurrentNodes(blockId).length < lease.getLowestMinReplicaCount()) {
@@ -120,7 +126,7 @@ public final class CompleteCalls {
      * Holds the call, or fails it once the file's calls have been held for long enough. It never returns false to the
      * client, which would give up after one RPC timeout.
      */
-    private void holdCall(int file, Call call) throws ClientException {
+    void holdCall(int file, Call call) throws ClientException {
         Hold hold =
                 holdsByFile.computeIfAbsent(file, _ -> new Hold(clock.nowNanos() + timeoutNanos, new ArrayList<>()));
         if (clock.nowNanos() - hold.deadlineNanos() >= 0) {

@@ -97,8 +97,10 @@ public final class LeaseManager {
 
     /** Returns the inode that a writer's call names, or 0. A file id outlasts renames; old clients send only a path. */
     int findWrittenInode(User user, String path, long fileId) throws ClientException {
-        return fileId != 0
-                ? tree.findLinkedInode(fileId)
+        if (StreamIds.isStreamId(fileId)) {
+return StreamIds.findLinkedInode(tree, fileId);
+}
+return fileId != 0 ? tree.findLinkedInode(fileId)
                 : resolver.resolvePath(user, path).getInode();
     }
 
@@ -115,6 +117,16 @@ public final class LeaseManager {
                     ErrorKind.LEASE_EXPIRED, clientName + " does not hold the lease on " + tree.getPath(inode));
         }
         return lease;
+    }
+
+    /** Like {@link #requireLease}, and refuses the client's other streams, unless their calls have {@code fileId} 0. */
+    Lease requireStreamLease(int inode, String clientName, long fileId) throws ClientException {
+        Lease lease = leases.findLease(inode);
+        long leaseStreamId = lease == null ? 0 : lease.getStreamId();
+        if (inode != 0 && fileId != 0 && (StreamIds.isStreamId(fileId) ? fileId : 0) != leaseStreamId) {
+            throw new ClientException(ErrorKind.LEASE_EXPIRED, "Stream " + fileId + " of " + clientName + " does not hold the lease on its file");
+        }
+        return requireLease(inode, clientName);
     }
 
     /** Fails if {@code file} is open, after starting to take it from a writer that is past the soft limit. */

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace.write;
 
+import org.keelfs.metadata.api.CallContext;
 import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
 import com.google.protobuf.ByteString;
@@ -131,23 +132,25 @@ public final class OpenFileCalls {
         if (edits.isVersion3()) {
             edit.setFileLength(inodes.getLength(file));
         }
-        long lastBlockId = blocks.getLastBlock(file);
-        if (lastBlockId != 0 && !request.newBlock() && blocks.getLength(lastBlockId) < inodes.getBlockSize(file)) {
+        if (edits.isVersion3()) {
+edit.setStreamId(createStreamId(call, file));
+}
+long lastBlockId = blocks.getLastBlock(file);
+ if (lastBlockId != 0 && !request.newBlock() && blocks.getLength(lastBlockId) < inodes.getBlockSize(file)) {
             state.getQuotas()
                     .checkFileGrowth(
                             file,
                             (inodes.getBlockSize(file) - blocks.getLength(lastBlockId)) * inodes.getReplication(file));
             edit.addAllMembers(IntList.of(locator.getHoldersForChange(lastBlockId, blocks.getMinReplicaCount(file))));
         }
-        return createReply(
-                request, edits.appendCallEdit(call, NamespaceEdit.newBuilder().setAppend(edit)));
+        return createReply(call, request, edits.appendCallEdit(call, NamespaceEdit.newBuilder().setAppend(edit)));
     }
 
     /** Describes the reopened file. While its writer has not had this reply, only the end of its lease changes the file. */
-    public AppendResult createReply(Append request, CallOutcome outcome) throws ClientException {
+    public AppendResult createReply(Call call, Append request, CallOutcome outcome) throws ClientException {
         int file = state.getTree().findLinkedInode(outcome.id());
         if (file != 0 && outcome.detail() != 0 && hasLostLease(file, request, outcome)) {
-            return createFencedReply(file, outcome);
+            return createFencedReply(call, file, outcome);
         }
         Lease lease = leaseManager.requireLease(file, request.clientName());
         leaseManager.renewLeases(request.clientName());
@@ -159,8 +162,15 @@ public final class OpenFileCalls {
         } else if (blockId != 0 && request.newBlock()) {
             lastBlock = new LocatedBlock(blocks.getVersion(blockId), -1, List.of(), BlockTokenSource.NONE);
         }
-        return new AppendResult(lastBlock, QueryCalls.createStatus(state, file, ByteString.EMPTY, null));
-    }
+        FileStatus status = QueryCalls.createStatus(state, file, ByteString.EMPTY, null);
+return new AppendResult(lastBlock, lease.getStreamId() == 0 ? status : status.withFileId(createStreamId(call, file)));
+}
+
+/** Derives the id from the call's identity, so that a late retry does not get the id of a later append. */
+private long createStreamId(Call call, int file) {
+CallContext context = call.getContext();
+return StreamIds.createStreamId(inodes.getFileId(file), (context.clientIdHigh() ^ context.clientIdLow()) + context.callId());
+}
 
     private boolean hasLostLease(int file, Append request, CallOutcome outcome) {
         Lease lease = state.getLeases().findLease(file);
@@ -171,7 +181,7 @@ public final class OpenFileCalls {
     }
 
     /** Returns a stream at the original length whose first write fails, because its block has stamp 0 and no token. */
-    private AppendResult createFencedReply(int file, CallOutcome outcome) throws ClientException {
+    private AppendResult createFencedReply(Call call, int file, CallOutcome outcome) throws ClientException {
         LocatedBlock lastBlock = null;
         if (outcome.detail() != AppendedFile.NO_REOPENED_BLOCK) {
             long blockId = blocks.getLastBlock(file);
@@ -187,7 +197,7 @@ public final class OpenFileCalls {
         }
         return new AppendResult(
                 lastBlock,
-                QueryCalls.createStatus(state, file, ByteString.EMPTY, null).withLength(outcome.value()));
+                QueryCalls.createStatus(state, file, ByteString.EMPTY, null).withLength(outcome.value()).withFileId(createStreamId(call, file)));
     }
 
     private void checkCreateFlags(User user, Create request, ResolvedPath path) throws ClientException {

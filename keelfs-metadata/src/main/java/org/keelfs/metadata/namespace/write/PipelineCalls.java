@@ -1,5 +1,8 @@
 package org.keelfs.metadata.namespace.write;
 
+import org.keelfs.metadata.block.Verdict;
+import org.keelfs.metadata.block.ClassifiedReplica;
+import org.keelfs.metadata.lease.ClientLibrary;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
@@ -50,29 +53,42 @@ public final class PipelineCalls {
     private final StorageCluster cluster;
     private final BlockLocator locator;
     private final LeaseManager leaseManager;
-    private final EditWriter edits;
+    private final CompleteCalls completions;
+private final EditWriter edits;
     private final int maxBlockCount;
 
-    public PipelineCalls(CallSupport support, LeaseManager leaseManager) {
+    public PipelineCalls(CallSupport support, LeaseManager leaseManager, CompleteCalls completions) {
         this.tree = support.state().getTree();
         this.inodes = support.state().getInodes();
         this.blocks = support.state().getFileBlocks();
         this.cluster = support.cluster();
         this.locator = support.locator();
         this.leaseManager = leaseManager;
+this.completions = completions;
         this.quotas = support.state().getQuotas();
         this.edits = support.edits();
         this.maxBlockCount = support.configuration().get(NamespaceSettings.MAX_BLOCKS_PER_FILE);
     }
 
-    /** Never waits for the previous block's incremental reports; {@link CompleteCalls} does, once per file. */
-    public LocatedBlock addBlock(Call call, AddBlock request) throws ClientException {
+    /**
+     * Returns null while the call is held. Only Go's waits for the previous block's incremental reports, because that client
+     * can continue after a failed pipeline, with a length that no replica has.
+     */
+    public @Nullable LocatedBlock addBlock(Call call, AddBlock request) throws ClientException {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
-        Lease lease = leaseManager.requireLease(file, request.clientName());
-        if (isRepeatedAddBlock(lease, request.previous())) {
+        Lease lease = leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
+        ClientLibrary library = ClientLibrary.of(lease);
+// Without a stream id, what looks like a repeat can come from a stream that has lost its lease.
+// After a refused call, Go forgets its finished block.
+boolean mayBeRepeat = library.mayRetryWithNewCallId() || (library != ClientLibrary.GO && edits.isVersion3() && request.fileId() != 0);
+if (mayBeRepeat && isRepeatedAddBlock(lease, request.previous())) {
             return locateOpenBlock(lease);
         }
         long previousLength = getFinalLength(blocks, lease, request.previous());
+if (library == ClientLibrary.GO && !completions.isOpenBlockFinalized(lease, previousLength)) {
+completions.holdCall(file, call);
+return null;
+}
         Limits.checkRange(
                 ErrorKind.IO, "The number of blocks in a file", inodes.getBlockCount(file) + 1L, 0, maxBlockCount);
         blocks.checkCapacity();
@@ -108,7 +124,7 @@ public final class PipelineCalls {
 
     public Done abandonBlock(Call call, AbandonBlock request) throws ClientException {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
-        Lease lease = leaseManager.requireLease(file, request.clientName());
+        Lease lease = leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
         if (blocks.findWrittenFile(request.block().blockId()) == file) {
             checkBlockLength(blocks, lease, 0);
             cluster.recordAbandonedPipeline(blocks.getMembers(request.block().blockId()));
@@ -120,23 +136,12 @@ public final class PipelineCalls {
         return Done.INSTANCE;
     }
 
-    public Done fsync(Call call, Fsync request) throws ClientException {
-        int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
-        Lease lease = leaseManager.requireLease(file, request.clientName());
-        long blockId = blocks.findOpenBlock(file);
-        if (blockId != 0 && request.lastBlockLength() > blocks.getLength(blockId)) {
-            checkBlockLength(blocks, lease, request.lastBlockLength());
-            FsyncEdit.Builder edit = FsyncEdit.newBuilder().setInode(file).setLastLength(request.lastBlockLength());
-            edits.appendCallEdit(call, NamespaceEdit.newBuilder().setFsync(edit));
-        }
-        return Done.INSTANCE;
-    }
-
     public LocatedBlock getAdditionalNodes(Call call, GetAdditionalNodes request) throws ClientException {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
-        leaseManager.requireLease(file, request.clientName());
+        leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
         Lease lease = requireWriterOfBlock(request.block().blockId(), request.clientName());
-        checkIssued(request.block());
+        checkNotFenced(request.block());
+checkIssued(request.block());
         Limits.checkRange(
                 ErrorKind.IO, "The number of additional nodes", request.additionalCount(), 0, Limits.MAX_REPLICATION);
         int[] existingNodes = requireNodes(request.existingNodes());
@@ -156,7 +161,8 @@ public final class PipelineCalls {
     /** The new stamp invalidates no replica until {@link #updatePipeline} commits it, which some clients never do. */
     public LocatedBlock updateBlockForPipeline(Call call, UpdateBlockForPipeline request) throws ClientException {
         Lease lease = requireWriterOfBlock(request.block().blockId(), request.clientName());
-        IssueGenerationEdit.Builder edit = IssueGenerationEdit.newBuilder().setInode(lease.getInode());
+        checkNotFenced(request.block());
+IssueGenerationEdit.Builder edit = IssueGenerationEdit.newBuilder().setInode(lease.getInode());
         return createReply(
                 request, edits.appendCallEdit(call, NamespaceEdit.newBuilder().setIssueGeneration(edit)));
     }
@@ -186,11 +192,17 @@ public final class PipelineCalls {
                 members.length,
                 lease.getMinReplicaCount(),
                 Limits.MAX_REPLICATION);
-        cluster.recordPipelineChange(blocks.getMembers(blockId), members);
+        long length = newBlock.length();
+if (ClientLibrary.of(lease) == ClientLibrary.RUST) {
+    checkReplicasResumed(lease, newBlock, members);
+    // hdfs-native sends the length that it has buffered, which no replica need have.
+    length = blocks.getLength(blockId);
+}
+cluster.recordPipelineChange(blocks.getMembers(blockId), members);
         UpdatePipelineEdit.Builder edit = UpdatePipelineEdit.newBuilder()
                 .setInode(lease.getInode())
                 .setGeneration(newBlock.generation())
-                .setLastLength(newBlock.length())
+                .setLastLength(length)
                 .addAllMembers(IntList.of(members));
         edits.appendCallEdit(call, NamespaceEdit.newBuilder().setUpdatePipeline(edit));
         return Done.INSTANCE;
@@ -213,7 +225,7 @@ public final class PipelineCalls {
     }
 
     /** Fails if {@code length} would cut off saved bytes of the open block, or exceeds the block size. */
-    private static void checkBlockLength(FileBlocks blocks, Lease lease, long length) throws ClientException {
+    static void checkBlockLength(FileBlocks blocks, Lease lease, long length) throws ClientException {
         Limits.checkRange(
                 ErrorKind.IO,
                 "The block's length",
@@ -261,6 +273,27 @@ public final class PipelineCalls {
                     "Block " + blockId + " is not the open block of any file");
         }
         return leaseManager.requireLease(file, clientName);
+    }
+
+    /** A stream learns each stamp before it commits it, so one that names an older stamp was fenced by a recovery. */
+    private void checkNotFenced(BlockVersion block) throws ClientException {
+        BlockVersion committed = blocks.getVersion(block.blockId());
+        if (block.generation() < committed.generation()) {
+            throw new ClientException(ErrorKind.LEASE_EXPIRED, "The stream of " + block + " has lost its lease; the block is now " + committed);
+        }
+    }
+
+    /** hdfs-native commits a stamp even if its pipeline refused the setup, which would make the intact replicas stale. */
+    private void checkReplicasResumed(Lease lease, BlockVersion newBlock, int[] members) throws ClientException {
+        List<ClassifiedReplica> replicas = cluster.getReportedReplicas(newBlock.blockId());
+        long resumedCount = replicas.stream()
+                .filter(reported -> reported.replica().stamp() == newBlock.generation()
+                        && reported.verdict() != Verdict.CORRUPT
+                        && IntList.of(members).contains(reported.nodeIndex()))
+                .count();
+        if (lease.getSavedBlockLength() > 0 ? resumedCount < lease.getMinReplicaCount() : !replicas.isEmpty() && resumedCount == 0) {
+            throw new ClientException(ErrorKind.RETRIABLE, "Only " + resumedCount + " pipeline members have reported the stamp of " + newBlock);
+        }
     }
 
     private void checkIssued(BlockVersion block) throws ClientException {

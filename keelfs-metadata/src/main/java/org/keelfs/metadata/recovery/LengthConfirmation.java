@@ -1,0 +1,56 @@
+package org.keelfs.metadata.recovery;
+
+import org.keelfs.metadata.order.OrderSender;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.runtime.Cancellable;
+import java.time.Duration;
+import java.util.function.LongConsumer;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.OrderResult;
+import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.order.proto.QueryLengthOrder;
+import org.keelfs.core.order.proto.ReplicaVersion;
+
+/** Asks the members of an open block how much of the length that its writer claims they have acknowledged. */
+final class LengthConfirmation {
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    private final ReplicaVersion claim;
+    private final LongConsumer callback;
+    private Cancellable timer = () -> {};
+    private long longestLength = -1;
+    private int outstandingCount;
+    private boolean finished;
+
+    LengthConfirmation(ReplicaVersion claim, LongConsumer callback) {
+        this.claim = claim;
+        this.callback = callback;
+    }
+
+    void start(EventLoop applyLoop, OrderSender orderSender, int[] members) {
+        timer = applyLoop.schedule(TIMEOUT, this::finish);
+        outstandingCount = members.length;
+        QueryLengthOrder query = QueryLengthOrder.newBuilder().setBlockId(claim.getBlockId()).setMinStamp(claim.getGenerationStamp()).build();
+        for (int nodeIndex : members) {
+            orderSender.sendOrder(nodeIndex, Order.newBuilder().setQueryLength(query), this::addResult);
+        }
+    }
+
+    private void addResult(OrderResult result) {
+        if (result.getOutcome() == Outcome.OUTCOME_DONE || result.getOutcome() == Outcome.OUTCOME_NOT_FOUND) {
+            longestLength = Math.max(longestLength, result.getReplica().getLength());
+        }
+        if (--outstandingCount == 0 || longestLength >= claim.getLength()) {
+            finish();
+        }
+    }
+
+    /** Without an answer the claim stands: a length that is too high causes errors, but protects the saved bytes. */
+    private void finish() {
+        if (!finished) {
+            finished = true;
+            timer.cancel();
+            callback.accept(longestLength < 0 ? claim.getLength() : Math.min(longestLength, claim.getLength()));
+        }
+    }
+}
