@@ -5,6 +5,9 @@ public interface BlockListener {
     /** Called on the apply thread. The incremental reports of {@code memberNodeIndexes} may still be on their way. */
     default void onBlockClosed(long blockId, int[] memberNodeIndexes) {}
 
+    /** Called on the apply thread, while the block that an append is about to reopen is still closed. */
+    default void onBlockReopening(long blockId) {}
+
     /** Called on the apply thread, when a block is allocated or reopened, or its pipeline is replaced. */
     default void onPipelineChanged(long blockId, int[] memberNodeIndexes) {}
 

@@ -1,5 +1,8 @@
 package org.keelfs.metadata.replication;
 
+import org.keelfs.core.order.proto.ReplicaVersion;
+import java.util.HashMap;
+import java.util.Map;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -50,6 +53,9 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     /** Only a standby lets an awaited node reach this age, because the active server polls for overdue ones. */
     private static final Duration SWEEP_AGE = Duration.ofSeconds(30);
 
+    /** A closed block as an append found it. Nothing was known of {@code unknownCount} of its replicas. */
+    private record ReopenedBlock(ReplicaVersion version, int unknownCount, int[] awaitedNodes) {}
+
     private final ClusterView cluster;
     private final BlockTable blocks;
     private final MemorySegment witnessedCounts;
@@ -60,7 +66,8 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     private final PendingDeletions pendingDeletions;
     private final UnreportedCopies unreportedCopies;
     private final AtomicBoolean lossWitnessed = new AtomicBoolean();
-    private final QueuedSlots queuedSlots;
+    private final Map<Long, ReopenedBlock> reopenedBlocksById = new HashMap<>();
+private final QueuedSlots queuedSlots;
     private final BlockNodeQueue awaitedNodes;
 
     /** The members of the closes that were replayed during startup, until they are awaited. */
@@ -85,6 +92,13 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     }
 
     @Override
+    public void onBlockReopening(long blockId) {
+        int knownCount = Math.max(getWitnessedCount(blockId), countReplicas(blockId));
+        int unknownCount = Math.max(0, blocks.getReplication(blockId) - knownCount);
+        reopenedBlocksById.put(blockId, new ReopenedBlock(cluster.getVersion(blockId), unknownCount, getAwaitedNodes(blockId)));
+    }
+
+    @Override
     public void onPipelineChanged(long blockId, int[] memberNodeIndexes) {
         saveForUndo(blockId);
         if (isWitnessing() && !hasLostReplicaWhileOpen(blockId)) {
@@ -102,8 +116,16 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         IntPredicate isResolved = witnessing ? createResolvedFilter(blockId) : _ -> false;
         for (int nodeIndex : memberNodeIndexes) {
             if (!isResolved.test(nodeIndex)) {
-                addNode(witnessing ? awaitedNodes : replayedMembers, blockId, nodeIndex);
-            }
+                addNode(witnessing ? awaitedNodes : replayedMembers, blockId, nodeIndex); } }
+        restoreEvidenceIfUnchanged(blockId);
+    }
+
+    /** An append that changes neither stamp nor length leaves the replicas outside its pipeline current. */
+    private void restoreEvidenceIfUnchanged(long blockId) {
+        ReopenedBlock reopened = reopenedBlocksById.remove(blockId);
+        if (reopened != null && reopened.version().equals(cluster.getVersion(blockId))) {
+            setWitnessedCount(blockId, Math.max(0, getWitnessedCount(blockId) - reopened.unknownCount()));
+            Arrays.stream(reopened.awaitedNodes()).forEach(nodeIndex -> addAwaitedNode(blockId, nodeIndex));
         }
     }
 
@@ -130,6 +152,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
 
     @Override
     public void onBlockDeleted(long blockId) {
+reopenedBlocksById.remove(blockId);
         saveForUndo(blockId);
         setCount(unreportedCounts, blockId, 0);
         removeNodes(blockId);

@@ -18,6 +18,7 @@ public interface ReplicaStore extends ReplicaInventory {
      * Reopens a replica for an append or for pipeline recovery in any stage: fences its previous writer,
      * and syncs it under {@code newStamp}. Its stamp must be from {@code minStamp} to {@code newStamp}, and
      * its length from {@code minLength}, the bytes acknowledged to the client, to {@code maxLength}.
+     * A replica that already has {@code newStamp} must be finalized, and stays so until the first new byte.
      */
     ReplicaWriter resumeReplica(long blockId, long minStamp, long newStamp, long minLength, long maxLength)
             throws IOException;

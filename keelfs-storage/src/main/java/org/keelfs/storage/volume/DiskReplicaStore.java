@@ -122,9 +122,19 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
 
     @Override
     public ReplicaWriter resumeReplica(
-            long blockId, long minStamp, long newStamp, long minLength, long maxLength, ProgressListener listener)
-            throws IOException {
+            long blockId, long minStamp, long newStamp, long minLength, long maxLength, ProgressListener listener) throws IOException {
         try (var _ = catalog.lockBlock(blockId)) {
+            Replica replica = getResumableReplica(blockId, minStamp, newStamp, minLength, maxLength);
+            if (replica.state() == ReplicaState.FINALIZED) {
+moveFromFullVolume(replica, listener);
+}
+Volume.Operation<ReplicaWriter> opener = () -> startResumedWriter(blockId, minStamp, newStamp, minLength, maxLength);
+            return replica.generationStamp() == newStamp ? new DeferredAppendWriter(replica, opener) : opener.run();
+        }
+    }
+
+    private Replica getResumableReplica(long blockId, long minStamp, long newStamp, long minLength, long maxLength)
+            throws ReplicaException {
             catalog.requireUnfenced(blockId, newStamp);
             Replica replica = catalog.getUsableReplica(blockId, minStamp, newStamp);
             // Only an append by a client that does not ask for a new stamp reuses the current one.
@@ -135,10 +145,13 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
                 throw new ReplicaException(
                         Reason.MISMATCH, replica + " does not have a length from " + minLength + " to " + maxLength);
             }
-            if (replica.state() == ReplicaState.FINALIZED) {
-                moveFromFullVolume(replica, listener);
-                replica = catalog.getUsableReplica(blockId, minStamp, newStamp);
-            }
+            return replica;
+    }
+
+    private ReplicaWriter startResumedWriter(long blockId, long minStamp, long newStamp, long minLength, long maxLength)
+            throws IOException {
+        try (var _ = catalog.lockBlock(blockId)) {
+            Replica replica = getResumableReplica(blockId, minStamp, newStamp, minLength, maxLength);
             DiskFile file = catalog.openFile(replica, Disk.OpenMode.WRITE);
             OpenReplica open = reopenReplica(replica, file);
             open.raiseVisibleLength(minLength);

@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.metadata.api.ClientRequest.ReportBadBlocks;
 import org.keelfs.metadata.api.ErrorKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -301,6 +302,8 @@ class BlockRecoveryTest {
 
     @Test
     void sendsNoOrderInSafeMode() throws IOException {
+OpenFile closedFile = cluster.createFile("/closed", 1, 3);
+cluster.finishFile(closedFile, closedFile.members(), 700);
         writeReplicas(1400, 1400, 1400);
         cluster.getStorageNode(0).crash();
         cluster.getStorageNode(1).crash();
@@ -309,8 +312,8 @@ class BlockRecoveryTest {
         cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
 
         cluster.getStorageNode(2).resume();
-        cluster.runSeconds(5);
-        assertThat(cluster.orders).allMatch(received -> received.order().hasFence());
+cluster.call(new ReportBadBlocks(List.of(new ReportBadBlocks.BadBlock(closedFile.block(), List.of("storage-3")))));
+cluster.runSeconds(5); assertThat(cluster.orders).allMatch(received -> received.order().hasFence());
         cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
         cluster.runSeconds(5);
 

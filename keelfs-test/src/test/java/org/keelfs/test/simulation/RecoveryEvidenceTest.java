@@ -222,6 +222,55 @@ private static final String RUST_CLIENT = "hdfs_native_client-1";
     }
 
     @Test
+    void copiesNoUnreportedReplicaAfterAnEmptyAppend() throws IOException {
+        startAppendWithUnreportedHolder();
+
+        closeEmptyAppend();
+
+        cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void replacesOnlyTheReplicaThatWasLostDuringAnEmptyAppend() throws IOException {
+        cluster.call(new ClientRequest.SetReplication("/file", 4));
+        cluster.writeReplica(cluster.getStorageNode(3), file.block(), 700).finalizeReplica();
+        startAppendWithUnreportedHolder();
+        cluster.killAndDeclareLost(cluster.getStorageNode(3));
+
+        closeEmptyAppend();
+
+        cluster.assertOrderCounts(1, 0);
+    }
+
+    /** A storage node of an earlier release leaves such replicas after a late setup. */
+    @Test
+    void restoresAClosedBlockFromReplicasThatWereReopened() throws IOException {
+        startAppend(GO_CLIENT);
+        closeEmptyAppend();
+        for (SimulatedNode member : file.members()) {
+            try (ReplicaWriter writer = resumeReplica(member, stamp)) {
+                ScriptedCluster.writeBytes(writer, blockId, 701);
+            }
+        }
+        cluster.runSeconds(1);
+
+        assertThat(cluster.callAdmin(RepairOperations.RESTORE_APPENDED, Empty.getDefaultInstance()).getSummary()).contains("Restored 1 ");
+    }
+
+    @Test
+    void keepsReplicasCurrentWhenAnAppendIsSetUpAfterItsClose() throws IOException {
+        startAppend(GO_CLIENT);
+        closeEmptyAppend();
+
+for (SimulatedNode member : file.members()) {
+            resumeReplica(member, stamp).close();
+        }
+        cluster.runSeconds(5);
+
+        cluster.assertReplicas(blockId, 3, 700);
+    }
+
+    @Test
     void dropsAnUnwrittenBlockWithoutWaitingForADeadMember() {
         cluster.getStorageNode(0).crash();
 
@@ -294,6 +343,20 @@ private static final String RUST_CLIENT = "hdfs_native_client-1";
 
     private ClientRequest.AddBlock createGoAddBlock(long previousLength) {
         return new ClientRequest.AddBlock("/file", 0, GO_CLIENT, new BlockVersion(blockId, stamp, previousLength), List.of());
+    }
+
+    private void startAppendWithUnreportedHolder() throws IOException {
+        cluster.finishFile(file, file.members(), 700);
+        cluster.runSeconds(1);
+        cluster.getStorageNode(2).crash();
+        cluster.restartServers();
+        cluster.runSeconds(10);
+        cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false));
+    }
+
+    private void closeEmptyAppend() {
+        cluster.call(new ClientRequest.Complete("/file", 0, GO_CLIENT, new BlockVersion(blockId, stamp, 700)));
+        cluster.runSeconds(20);
     }
 
     private void restartNode(SimulatedNode node) {

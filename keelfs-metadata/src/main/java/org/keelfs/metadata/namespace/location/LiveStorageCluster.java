@@ -206,7 +206,9 @@ public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> call
 
     @Override
     public void verifyReplica(BlockVersion block, int nodeIndex) {
-        verifier.verifyReplica(toReplicaVersion(block), nodeIndex);
+        if (!safeMode.isOn()) {
+verifier.verifyReplica(toReplicaVersion(block), nodeIndex);
+}
     }
 
     private static ReplicaVersion toReplicaVersion(BlockVersion block) {
