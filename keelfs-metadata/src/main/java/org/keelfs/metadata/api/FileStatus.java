@@ -25,11 +25,25 @@ public record FileStatus(
         String group,
         int childCount,
         @Nullable LocatedBlocks locations) {
-public FileStatus withFileId(long newFileId) {
-return new FileStatus(newFileId, name, directory, length, replication, blockSize, modificationTime, accessTime, permission, hasAcl, owner, group, childCount, locations);
-}
+    public FileStatus withFileId(long newFileId) {
+        return new FileStatus(
+                newFileId,
+                name,
+                directory,
+                length,
+                replication,
+                blockSize,
+                modificationTime,
+                accessTime,
+                permission,
+                hasAcl,
+                owner,
+                group,
+                childCount,
+                locations);
+    }
 
-public FileStatus withLength(long newLength) {
+    public FileStatus withLength(long newLength) {
         return new FileStatus(
                 fileId,
                 name,

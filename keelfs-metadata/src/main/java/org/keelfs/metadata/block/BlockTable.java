@@ -289,8 +289,8 @@ public final class BlockTable implements DurableState {
 
     /** Opens a closed block for an append, with its stamp unchanged. */
     public void reopen(long blockId, int[] memberNodeIndexes) {
-int slot = requireSlot(blockId);
-listeners.forEach(listener -> listener.onBlockReopening(blockId));
+        int slot = requireSlot(blockId);
+        listeners.forEach(listener -> listener.onBlockReopening(blockId));
         beginRowChange(slot);
         pipelinesBySlot.put(slot, new Pipeline(blockId, getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
         setVersion(slot, BlockRows.OPEN, rows.getStamp(slot), rows.getLength(slot));

@@ -107,7 +107,7 @@ public final class ReplicaScanner {
         return rows.getState(slot) == BlockRows.CLOSED
                 && rows.getBlockId(slot) == replica.blockId()
                 && replica.stamp() >= rows.getStamp(slot)
-                && (blocks.getStampCounter().isIssued(replica.stamp()) || blocks.getStampCounter().isOfEndedIncarnation(replica.stamp()));
+                && blocks.getStampCounter().isOfEndedIncarnation(replica.stamp());
     }
 
     /** Returns the slot count from which it visited. */

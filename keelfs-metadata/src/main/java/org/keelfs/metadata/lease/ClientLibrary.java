@@ -1,7 +1,5 @@
 package org.keelfs.metadata.lease;
 
-import org.keelfs.metadata.lease.proto.Lease;
-
 /** The HDFS client library of a lease holder, as the prefix of its client name shows. */
 public enum ClientLibrary {
     JAVA,
@@ -9,8 +7,8 @@ public enum ClientLibrary {
     RUST,
     UNKNOWN;
 
-    public static ClientLibrary of(Lease lease) {
-        return switch (lease.getClientName()) {
+    public static ClientLibrary of(String clientName) {
+        return switch (clientName) {
             case String name when name.startsWith("DFSClient_") -> JAVA;
             case String name when name.startsWith("go-hdfs-") -> GO;
             case String name when name.startsWith("hdfs_native_client-") -> RUST;

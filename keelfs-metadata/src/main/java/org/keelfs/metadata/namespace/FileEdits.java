@@ -56,8 +56,9 @@ final class FileEdits {
 
     void append(AppendEdit edit) {
         int file = edit.getInode();
-        Lease.Builder lease =
-                createLease(file, edit.getClientName(), edit.getClientHost()).setUser(edit.getLeaseUser()).setStreamId(edit.getStreamId());
+        Lease.Builder lease = createLease(file, edit.getClientName(), edit.getClientHost())
+                .setUser(edit.getLeaseUser())
+                .setStreamId(edit.getStreamId());
         if (edit.getMembersCount() > 0) {
             changeFile(file, () -> blocks.reopenLastBlock(file, toArray(edit.getMembersList())));
             lease.setFirstWrittenBlockIndex(inodes.getBlockCount(file) - 1)

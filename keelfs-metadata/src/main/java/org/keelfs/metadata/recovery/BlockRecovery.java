@@ -1,7 +1,5 @@
 package org.keelfs.metadata.recovery;
 
-import org.keelfs.core.order.proto.ReplicaVersion;
-import java.util.function.LongConsumer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -10,6 +8,8 @@ import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
 import org.keelfs.metadata.replication.ClusterView;

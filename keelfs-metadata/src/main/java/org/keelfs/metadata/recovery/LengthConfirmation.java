@@ -1,8 +1,5 @@
 package org.keelfs.metadata.recovery;
 
-import org.keelfs.metadata.order.OrderSender;
-import org.keelfs.core.runtime.EventLoop;
-import org.keelfs.core.runtime.Cancellable;
 import java.time.Duration;
 import java.util.function.LongConsumer;
 import org.keelfs.core.order.proto.Order;
@@ -10,6 +7,9 @@ import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.QueryLengthOrder;
 import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.metadata.order.OrderSender;
 
 /** Asks the members of an open block how much of the length that its writer claims they have acknowledged. */
 final class LengthConfirmation {
@@ -30,7 +30,10 @@ final class LengthConfirmation {
     void start(EventLoop applyLoop, OrderSender orderSender, int[] members) {
         timer = applyLoop.schedule(TIMEOUT, this::finish);
         outstandingCount = members.length;
-        QueryLengthOrder query = QueryLengthOrder.newBuilder().setBlockId(claim.getBlockId()).setMinStamp(claim.getGenerationStamp()).build();
+        QueryLengthOrder query = QueryLengthOrder.newBuilder()
+                .setBlockId(claim.getBlockId())
+                .setMinStamp(claim.getGenerationStamp())
+                .build();
         for (int nodeIndex : members) {
             orderSender.sendOrder(nodeIndex, Order.newBuilder().setQueryLength(query), this::addResult);
         }

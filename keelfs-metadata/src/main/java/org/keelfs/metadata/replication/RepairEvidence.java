@@ -1,8 +1,5 @@
 package org.keelfs.metadata.replication;
 
-import org.keelfs.core.order.proto.ReplicaVersion;
-import java.util.HashMap;
-import java.util.Map;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -10,10 +7,13 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
+import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.metadata.block.BlockListener;
 import org.keelfs.metadata.block.BlockReportListener;
@@ -67,7 +67,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     private final UnreportedCopies unreportedCopies;
     private final AtomicBoolean lossWitnessed = new AtomicBoolean();
     private final Map<Long, ReopenedBlock> reopenedBlocksById = new HashMap<>();
-private final QueuedSlots queuedSlots;
+    private final QueuedSlots queuedSlots;
     private final BlockNodeQueue awaitedNodes;
 
     /** The members of the closes that were replayed during startup, until they are awaited. */
@@ -95,7 +95,8 @@ private final QueuedSlots queuedSlots;
     public void onBlockReopening(long blockId) {
         int knownCount = Math.max(getWitnessedCount(blockId), countReplicas(blockId));
         int unknownCount = Math.max(0, blocks.getReplication(blockId) - knownCount);
-        reopenedBlocksById.put(blockId, new ReopenedBlock(cluster.getVersion(blockId), unknownCount, getAwaitedNodes(blockId)));
+        reopenedBlocksById.put(
+                blockId, new ReopenedBlock(cluster.getVersion(blockId), unknownCount, getAwaitedNodes(blockId)));
     }
 
     @Override
@@ -116,7 +117,9 @@ private final QueuedSlots queuedSlots;
         IntPredicate isResolved = witnessing ? createResolvedFilter(blockId) : _ -> false;
         for (int nodeIndex : memberNodeIndexes) {
             if (!isResolved.test(nodeIndex)) {
-                addNode(witnessing ? awaitedNodes : replayedMembers, blockId, nodeIndex); } }
+                addNode(witnessing ? awaitedNodes : replayedMembers, blockId, nodeIndex);
+            }
+        }
         restoreEvidenceIfUnchanged(blockId);
     }
 
@@ -152,7 +155,7 @@ private final QueuedSlots queuedSlots;
 
     @Override
     public void onBlockDeleted(long blockId) {
-reopenedBlocksById.remove(blockId);
+        reopenedBlocksById.remove(blockId);
         saveForUndo(blockId);
         setCount(unreportedCounts, blockId, 0);
         removeNodes(blockId);

@@ -1,7 +1,5 @@
 package org.keelfs.metadata.namespace;
 
-import org.keelfs.metadata.block.ClassifiedReplica;
-import java.util.function.LongConsumer;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.namespace.location.StorageCluster;
 import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.recovery.RecoveryOutcome;
@@ -38,7 +38,7 @@ final class FakeStorageCluster implements StorageCluster {
     boolean safeMode;
     boolean unaccountedVolume;
     int reconnectingNodeCount;
-int writableNodeCount;
+    int writableNodeCount;
     boolean safeModeEndingSoon;
 
     /** The holders of every block that is not in {@link #nodesByBlock}. */
@@ -127,16 +127,22 @@ int writableNodeCount;
     }
 
     @Override
-public List<ClassifiedReplica> getReportedReplicas(long blockId) { return List.of(); }
+    public List<ClassifiedReplica> getReportedReplicas(long blockId) {
+        return List.of();
+    }
 
-@Override
-public int getWritableNodeCount() { return writableNodeCount; }
+    @Override
+    public int getWritableNodeCount() {
+        return writableNodeCount;
+    }
 
-@Override
-public void confirmLength(BlockVersion block, int[] members, LongConsumer callback) { callback.accept(block.length()); }
+    @Override
+    public void confirmLength(BlockVersion block, int[] members, LongConsumer callback) {
+        callback.accept(block.length());
+    }
 
-@Override
-public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
+    @Override
+    public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
         recoveries.add(new Recovery(request, callback));
     }
 

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.namespace;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.metadata.api.ErrorKind.FILE_NOT_FOUND;
 import static org.keelfs.metadata.api.ErrorKind.IO;
@@ -10,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
@@ -31,7 +31,8 @@ class FencedStreamTest extends NamespaceFixture {
         BlockVersion block = withLength(startFile("/f"), 300);
         call(new RecoverLease("/f", WRITER));
         cluster.finishRecovery(300);
-        BlockVersion reopened = call(new Append("/f", WRITER, false)).lastBlock().block();
+        BlockVersion reopened =
+                call(new Append("/f", WRITER, false)).lastBlock().block();
 
         assertRefused(LEASE_EXPIRED, new UpdateBlockForPipeline(WRITER, block));
         assertRefused(LEASE_EXPIRED, new GetAdditionalNodes("/f", 0, WRITER, block, List.of("0", "1"), List.of(), 1));
@@ -58,7 +59,8 @@ class FencedStreamTest extends NamespaceFixture {
         assertRefused(LEASE_EXPIRED, new Complete("/f", fencedId, WRITER, block));
 
         assertThat(call(addition).block()).isEqualTo(block);
-        assertThat(call(new Complete("/f", successorId, WRITER, withLength(block, 300)))).isTrue();
+        assertThat(call(new Complete("/f", successorId, WRITER, withLength(block, 300))))
+                .isTrue();
     }
 
     @ParameterizedTest
@@ -79,7 +81,9 @@ class FencedStreamTest extends NamespaceFixture {
         call(context, new Append("/f", WRITER, false));
         reopenFile(WRITER);
 
-        long fencedId = call(createRetry(context), new Append("/f", WRITER, false)).status().fileId();
+        long fencedId = call(createRetry(context), new Append("/f", WRITER, false))
+                .status()
+                .fileId();
 
         assertRefused(LEASE_EXPIRED, new AddBlock("/f", fencedId, WRITER, null, List.of()));
     }
@@ -87,7 +91,8 @@ class FencedStreamTest extends NamespaceFixture {
     /** Go sends this call after the one for its second block was refused. */
     @Test
     void goDoesNotGetItsFirstBlockAgain() {
-        long fileId = call(new Create("/f", 0644, "go-hdfs-1", true, false, true, 3, BLOCK_SIZE)).fileId();
+        long fileId = call(new Create("/f", 0644, "go-hdfs-1", true, false, true, 3, BLOCK_SIZE))
+                .fileId();
         AddBlock addition = new AddBlock("/f", fileId, "go-hdfs-1", null, List.of());
         call(addition);
 
@@ -96,7 +101,10 @@ class FencedStreamTest extends NamespaceFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "A fenced Go stream that has no block can take the lease of its client's next stream, whose write then fails", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value =
+                    "A fenced Go stream that has no block can take the lease of its client's next stream, whose write then fails",
+            withExceptions = AssertionError.class)
     void isRefusedWithNeitherABlockNorAFileId() {
         call(new Create("/f", 0644, "go-hdfs-1", true, false, true, 3, BLOCK_SIZE));
         reopenFile("go-hdfs-1");

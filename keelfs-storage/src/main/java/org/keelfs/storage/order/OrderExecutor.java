@@ -1,13 +1,12 @@
 package org.keelfs.storage.order;
 
-import org.keelfs.core.order.proto.QueryLengthOrder;
-import java.util.OptionalLong;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -19,6 +18,7 @@ import org.keelfs.core.order.proto.FenceOrder;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
+import org.keelfs.core.order.proto.QueryLengthOrder;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.order.proto.RestoreOrder;
 import org.keelfs.core.report.proto.RunningOrders;
@@ -103,7 +103,7 @@ public final class OrderExecutor {
                 runRecoveryTask(() -> finalizeReplica(order.getFinalize().getReplica()), callback);
             case COPY_PREFIX -> runRecoveryTask(() -> copyPrefix(order.getCopyPrefix()), callback);
             case QUERY_LENGTH -> runRecoveryTask(() -> queryLength(order.getQueryLength()), callback);
-case RESTORE -> runTask(cleanupWorkers, () -> restoreReplicas(order.getRestore()), callback);
+            case RESTORE -> runTask(cleanupWorkers, () -> restoreReplicas(order.getRestore()), callback);
             case KIND_NOT_SET ->
                 callback.accept(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "unknown kind of order"));
         }
@@ -186,7 +186,9 @@ case RESTORE -> runTask(cleanupWorkers, () -> restoreReplicas(order.getRestore()
         OptionalLong length = store.getVisibleLength(order.getBlockId(), order.getMinStamp());
         return length.isEmpty()
                 ? OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "the acknowledged length is unknown")
-                : DONE.toBuilder().setReplica(ReplicaVersion.newBuilder().setLength(length.getAsLong())).build();
+                : DONE.toBuilder()
+                        .setReplica(ReplicaVersion.newBuilder().setLength(length.getAsLong()))
+                        .build();
     }
 
     private OrderResult finalizeReplica(ReplicaVersion replica) throws IOException {

@@ -86,7 +86,7 @@ public final class OrderLog {
             case FINALIZE -> List.of(order.getFinalize().getReplica());
             case COPY_PREFIX -> List.of(order.getCopyPrefix().getTarget());
             case QUERY_LENGTH -> List.of();
-case RESTORE, KIND_NOT_SET -> List.of(ReplicaVersion.getDefaultInstance());
+            case RESTORE, KIND_NOT_SET -> List.of(ReplicaVersion.getDefaultInstance());
         };
     }
 }

@@ -122,30 +122,32 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
 
     @Override
     public ReplicaWriter resumeReplica(
-            long blockId, long minStamp, long newStamp, long minLength, long maxLength, ProgressListener listener) throws IOException {
+            long blockId, long minStamp, long newStamp, long minLength, long maxLength, ProgressListener listener)
+            throws IOException {
         try (var _ = catalog.lockBlock(blockId)) {
             Replica replica = getResumableReplica(blockId, minStamp, newStamp, minLength, maxLength);
             if (replica.state() == ReplicaState.FINALIZED) {
-moveFromFullVolume(replica, listener);
-}
-Volume.Operation<ReplicaWriter> opener = () -> startResumedWriter(blockId, minStamp, newStamp, minLength, maxLength);
+                moveFromFullVolume(replica, listener);
+            }
+            Volume.Operation<ReplicaWriter> opener =
+                    () -> startResumedWriter(blockId, minStamp, newStamp, minLength, maxLength);
             return replica.generationStamp() == newStamp ? new DeferredAppendWriter(replica, opener) : opener.run();
         }
     }
 
     private Replica getResumableReplica(long blockId, long minStamp, long newStamp, long minLength, long maxLength)
             throws ReplicaException {
-            catalog.requireUnfenced(blockId, newStamp);
-            Replica replica = catalog.getUsableReplica(blockId, minStamp, newStamp);
-            // Only an append by a client that does not ask for a new stamp reuses the current one.
-            if (replica.generationStamp() == newStamp && replica.state() != ReplicaState.FINALIZED) {
-                throw new ReplicaException(Reason.MISMATCH, replica + " already had a writer with stamp " + newStamp);
-            }
-            if (replica.length() < minLength || replica.length() > maxLength) {
-                throw new ReplicaException(
-                        Reason.MISMATCH, replica + " does not have a length from " + minLength + " to " + maxLength);
-            }
-            return replica;
+        catalog.requireUnfenced(blockId, newStamp);
+        Replica replica = catalog.getUsableReplica(blockId, minStamp, newStamp);
+        // Only an append by a client that does not ask for a new stamp reuses the current one.
+        if (replica.generationStamp() == newStamp && replica.state() != ReplicaState.FINALIZED) {
+            throw new ReplicaException(Reason.MISMATCH, replica + " already had a writer with stamp " + newStamp);
+        }
+        if (replica.length() < minLength || replica.length() > maxLength) {
+            throw new ReplicaException(
+                    Reason.MISMATCH, replica + " does not have a length from " + minLength + " to " + maxLength);
+        }
+        return replica;
     }
 
     private ReplicaWriter startResumedWriter(long blockId, long minStamp, long newStamp, long minLength, long maxLength)

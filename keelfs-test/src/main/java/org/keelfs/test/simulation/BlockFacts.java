@@ -41,6 +41,11 @@ final class BlockFacts {
         this.lowestReplication = replication;
     }
 
+    /** Streams that share a client name use different client ids, by which the checks tell them apart. */
+    static String formatStreamName(String clientName, long clientId) {
+        return clientName + "@" + clientId;
+    }
+
     static byte[] generateContent(String writer, long blockId) {
         byte[] content = new byte[BLOCK_SIZE];
         new SplittableRandom(blockId * 1_000_003 + writer.hashCode()).nextBytes(content);
@@ -56,13 +61,13 @@ final class BlockFacts {
         return damaged && lowestReplication < 3;
     }
 
-    void beginWriter(String clientName) {
-        byte[] content = generateContent(clientName, blockId);
+    void beginWriter(String streamName) {
+        byte[] content = generateContent(streamName, blockId);
         if (!contentVersions.isEmpty()) {
             System.arraycopy(getContent(), 0, content, 0, (int) savedLength);
         }
         contentVersions.add(content);
-        writer = clientName;
+        writer = streamName;
     }
 
     /** Records that the log has closed the block at {@code length}, or dropped it from its file if that is 0. */
@@ -77,13 +82,13 @@ final class BlockFacts {
         savedLength = length;
     }
 
-    boolean hasEnded(String clientName) {
-        return finalLengthsByWriter.containsKey(clientName);
+    boolean hasEnded(String streamName) {
+        return finalLengthsByWriter.containsKey(streamName);
     }
 
     /** Records that a client's pipeline has acknowledged {@code length} bytes, which can be after its writer ended. */
-    void acknowledgeBytes(String clientName, long length) {
-        Long finalLength = finalLengthsByWriter.get(clientName);
+    void acknowledgeBytes(String streamName, long length) {
+        Long finalLength = finalLengthsByWriter.get(streamName);
         if (finalLength != null) {
             check(
                     length <= finalLength || isOutsideFaultModel(),

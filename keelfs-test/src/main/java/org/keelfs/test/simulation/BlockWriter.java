@@ -20,13 +20,14 @@ import org.keelfs.metadata.api.ClientRequest.UpdateBlockForPipeline;
 import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.test.simulation.SimulatedCluster.StorageProcess;
 
 /**
- * Writes one block as Hadoop's client does, with pipeline recovery in every stage. It calls each member's production
+ * Writes one block as the session's client library does, with its pipeline recovery. It calls each member's production
  * replica store as the data transfer server would. A refusal that ends the future means that the writer has failed.
  */
 final class BlockWriter {
@@ -40,7 +41,12 @@ final class BlockWriter {
             long fileId,
             String clientName,
             int replication,
-            BooleanSupplier death) {}
+            ClientLibrary library,
+            BooleanSupplier death) {
+        String getStreamName() {
+            return BlockFacts.formatStreamName(clientName, client.getClientId());
+        }
+    }
 
     /** A member's end of the pipeline, which dies with its process. */
     private record Member(StorageProcess process, ReplicaWriter writer) {}
@@ -68,7 +74,7 @@ final class BlockWriter {
         this.facts = facts;
         this.acknowledged = block.block();
         this.sentLength = acknowledged.length();
-        this.content = BlockFacts.generateContent(session.clientName(), acknowledged.blockId());
+        this.content = BlockFacts.generateContent(session.getStreamName(), acknowledged.blockId());
         this.pipeline =
                 new ArrayList<>(block.nodes().stream().map(client::getMachine).toList());
     }
@@ -87,9 +93,17 @@ final class BlockWriter {
         return openMembers(process -> process.store().createReplica(block.blockId(), block.generation(), FORMAT));
     }
 
+    /** Sets up an append. Only Hadoop's client asks for a new stamp first. */
+    CompletableFuture<Done> setUpAppend() {
+        if (session.library() == ClientLibrary.JAVA) {
+            return renewPipeline();
+        }
+        return resumeMembers(acknowledged.generation()).thenCompose(succeeded -> succeeded ? DONE : renewPipeline());
+    }
+
     /** Replaces the pipeline by one with a new stamp, for an append or after a failure. */
     CompletableFuture<Done> renewPipeline() {
-        if (pipeline.isEmpty() || recoveryCount++ > MAX_RECOVERY_COUNT) {
+        if (session.library() == ClientLibrary.GO || pipeline.isEmpty() || recoveryCount++ > MAX_RECOVERY_COUNT) {
             return Futures.refuse("no pipeline is left");
         }
         return addReplacement()
@@ -136,7 +150,7 @@ final class BlockWriter {
     }
 
     private CompletableFuture<Done> acknowledgeBytes(long length) {
-        if (acknowledged.length() == 0 && facts.hasEnded(session.clientName())) {
+        if (acknowledged.length() == 0 && facts.hasEnded(session.getStreamName())) {
             // Hadoop's first flush of a block returns only after this call, which the server must now refuse.
             return client.call(new Fsync(session.path(), session.fileId(), session.clientName(), length))
                     .thenApply(_ -> recordAcknowledgement(length));
@@ -146,7 +160,7 @@ final class BlockWriter {
 
     private Done recordAcknowledgement(long length) {
         acknowledged = new BlockVersion(acknowledged.blockId(), acknowledged.generation(), length);
-        facts.acknowledgeBytes(session.clientName(), length);
+        facts.acknowledgeBytes(session.getStreamName(), length);
         return Done.INSTANCE;
     }
 
@@ -162,18 +176,27 @@ final class BlockWriter {
         }
     }
 
+    /** hdfs-native commits the stamp even after a failed setup, and with the length that it has buffered. */
     private CompletableFuture<Done> resumeReplicas(BlockVersion renewed) {
         BlockVersion old = acknowledged;
+        boolean rustClient = session.library() == ClientLibrary.RUST;
+        BlockVersion claimed = rustClient ? new BlockVersion(old.blockId(), renewed.generation(), sentLength) : renewed;
+        List<String> memberNames = getNames(pipeline);
+        return resumeMembers(renewed.generation()).thenCompose(succeeded -> {
+            if (!succeeded && !rustClient) {
+                return renewPipeline();
+            }
+            acknowledged = renewed;
+            return client.call(new UpdatePipeline(session.clientName(), old, claimed, memberNames))
+                    .thenCompose(_ -> succeeded ? DONE : renewPipeline());
+        });
+    }
+
+    private CompletableFuture<Boolean> resumeMembers(long newStamp) {
+        BlockVersion old = acknowledged;
         long maxLength = sentLength;
-        return openMembers(process -> process.store()
-                        .resumeReplica(old.blockId(), old.generation(), renewed.generation(), old.length(), maxLength))
-                .thenCompose(succeeded -> {
-                    if (!succeeded) {
-                        return renewPipeline();
-                    }
-                    acknowledged = renewed;
-                    return client.call(new UpdatePipeline(session.clientName(), old, renewed, getNames(pipeline)));
-                });
+        return openMembers(process ->
+                process.store().resumeReplica(old.blockId(), old.generation(), newStamp, old.length(), maxLength));
     }
 
     /** Tries once to add a node to a short pipeline, as a client with best-effort replacement does. */

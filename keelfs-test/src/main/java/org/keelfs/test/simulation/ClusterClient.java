@@ -95,6 +95,10 @@ final class ClusterClient {
         });
     }
 
+    long getClientId() {
+        return clientId;
+    }
+
     SimulatedNode getMachine(NodeLocation location) {
         return cluster.simulation.getNode(location.name());
     }

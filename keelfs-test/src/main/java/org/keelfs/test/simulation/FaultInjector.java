@@ -225,7 +225,7 @@ final class FaultInjector {
                 applyDiskErrors(
                         node,
                         () -> node.getDisk().hangOperations(choose(SimulatedCluster.VOLUMES), 1 << random.nextInt(7)));
-            case TRANSIENT_REPLICA_DAMAGE -> storageDamage.failOneVerification(node);
+            case TRANSIENT_REPLICA_DAMAGE -> storageDamage.failOneVerification(node, /* ofOpenBlock= */ false);
             case CORRUPT_REPLICA -> storageDamage.corruptReplica(node);
             case EMPTY_STORAGE_DISK ->
                 storageDamage.mayDamageNode(node) && stopNodes(List.of(node), storageDamage::replaceDisk);
@@ -327,6 +327,10 @@ final class FaultInjector {
                     () -> storageDamage.countSavedBytes(members.getFirst()) > savedBytes, Duration.ofMillis(300));
         }
         applyFault(damage, members.getFirst());
+        if (random.nextInt(4) == 0) {
+            members.stream().skip(1).forEach(node -> storageDamage.failOneVerification(node, /* ofOpenBlock= */ true));
+            return true;
+        }
         List<Fault> shortFaults =
                 List.of(Fault.CRASH, Fault.POWER_LOSS, Fault.POWER_LOSS, Fault.PAUSE, Fault.ISOLATION);
         int shortFaultCount = random.nextInt(members.size());

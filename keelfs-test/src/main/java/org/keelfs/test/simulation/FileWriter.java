@@ -15,6 +15,7 @@ import org.keelfs.metadata.api.ClientRequest.Fsync;
 import org.keelfs.metadata.api.ClientRequest.RenewLease;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.lease.ClientLibrary;
 
 /** One writer, from its create or append to its close or its death. */
 final class FileWriter {
@@ -42,7 +43,19 @@ final class FileWriter {
             return DONE;
         }
         openBlock = createBlockWriter(block);
-        return openBlock.renewPipeline();
+        return openBlock.setUpAppend();
+    }
+
+    /** Closes an append before its setup reaches the members, as the Go client does after a timeout. */
+    CompletableFuture<Done> closeBeforeSetup(LocatedBlock block) {
+        lastBlock = block.block();
+        return closeFile().thenCompose(_ -> createBlockWriter(block).setUpAppend());
+    }
+
+    /** Asks for the next block as if the open one were full, as the Go client does after its pipeline has failed. */
+    CompletableFuture<Done> skipFailedBlock(LocatedBlock block) {
+        lastBlock = new BlockVersion(block.block().blockId(), block.block().generation(), BlockFacts.BLOCK_SIZE);
+        return addBlock();
     }
 
     /** Writes and flushes a random number of bytes. */
@@ -57,8 +70,8 @@ final class FileWriter {
             if (endOffset == BlockFacts.BLOCK_SIZE) {
                 return finalizeBlock();
             }
-            // Hadoop's client records the length at a block's first flush, and later only on request.
-            return switch (firstPacket ? 0 : random.nextInt(4)) {
+            // Hadoop's client records the length at a block's first flush, and later on request. The others never do.
+            return switch (session.library() != ClientLibrary.JAVA ? 1 : firstPacket ? 0 : random.nextInt(4)) {
                 case 0 ->
                     session.client().call(new Fsync(session.path(), session.fileId(), session.clientName(), endOffset));
                 case 1 -> session.client().call(new RenewLease(session.clientName()));

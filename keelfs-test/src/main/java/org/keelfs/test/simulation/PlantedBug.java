@@ -178,6 +178,47 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "answerCount < Math.min(2, request.members().length)",
                     "answerCount == 0"),
             new PlantedBug(
+                    "Recovery takes a corrupt replica for empty",
+                    "metadata.recovery.RecoveryAttempt",
+                    "hasCompleteReplica || lossAccepted",
+                    "hasCompleteReplica || lossAccepted || (request.minimumLength() == 0"
+                            + " && members.stream().allMatch(Member::hasResponded))"),
+            new PlantedBug(
+                    "Recovery trusts a replica from before an append",
+                    "metadata.recovery.RecoveryAttempt",
+                    "request.mayAppendWithoutNewStamp()",
+                    "false"),
+            new PlantedBug(
+                    "A fenced stream recovers its successor's pipeline",
+                    "metadata.namespace.write.PipelineCalls",
+                    "block.generation() < committed.generation()",
+                    "false"),
+            new PlantedBug(
+                    "A fenced stream without a block passes for its successor",
+                    "metadata.namespace.write.LeaseManager",
+                    "inode != 0 && fileId != 0",
+                    "false"),
+            new PlantedBug(
+                    "A pipeline update records Rust's buffered length",
+                    "metadata.namespace.write.PipelineCalls",
+                    "length = blocks.getLength(blockId);",
+                    ""),
+            new PlantedBug(
+                    "A pipeline update commits a stamp that no replica has",
+                    "metadata.namespace.write.PipelineCalls",
+                    "checkReplicasResumed(lease, newBlock, members);",
+                    ""),
+            new PlantedBug(
+                    "The setup of an append reopens a closed block's replica",
+                    "storage.volume.DiskReplicaStore",
+                    "new DeferredAppendWriter(replica, opener)",
+                    "opener.run()"),
+            new PlantedBug(
+                    "A Go writer closes a block that no replica has",
+                    "metadata.namespace.write.PipelineCalls",
+                    "!completions.isOpenBlockFinalized(lease, previousLength)",
+                    "false"),
+            new PlantedBug(
                     "Recovery commits below the minimum count",
                     "metadata.recovery.RecoveryAttempt",
                     "holders.size() < request.minimumReplicaCount()",

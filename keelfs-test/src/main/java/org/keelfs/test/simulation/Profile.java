@@ -48,7 +48,7 @@ import org.keelfs.test.simulation.Workload.Operation;
 enum Profile {
     UNBIASED(List.of(), List.of(), List.of()),
     LEASE_RECOVERY(
-            List.of(Operation.WRITE, Operation.RECOVER_LEASE),
+            List.of(Operation.WRITE, Operation.RECOVER_LEASE, Operation.REOPEN),
             List.of(
                     PIPELINE_OUTAGE,
                     PIPELINE_OUTAGE,

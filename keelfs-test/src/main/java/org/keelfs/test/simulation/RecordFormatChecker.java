@@ -23,7 +23,8 @@ final class RecordFormatChecker {
     }
 
     private static boolean hasVersion3Field(EditRecord record) {
-        return record.getFeatureVersion() >= FeatureVersion.V3 || record.getNamespace().getAppend().getStreamId() != 0
+        return record.getFeatureVersion() >= FeatureVersion.V3
+                || record.getNamespace().getAppend().getStreamId() != 0
                 || record.getBalancer().getMovedBytes() != 0
                 || record.getSafeMode().hasDeclaredLossWithdrawn()
                 || record.getNamespace().getSetAttributes().getAccessTime() < 0

@@ -96,6 +96,7 @@ final class ReferenceState {
         if (record.hasNamespace() && !edit.hasFenceCall()) {
             check(state.safeMode().getStatus().manualEntry() == null, "P2: a change in safe mode: %s", record);
         }
+        checkStream(record);
         endWriter(edit);
         byte[] truncatedContent =
                 edit.getTruncate().getReservedBlockId() == 0 ? null : findTruncatedContent(edit.getTruncate());
@@ -113,7 +114,7 @@ final class ReferenceState {
         }
         state.apply(record);
         recordCount++;
-        beginWriter(edit);
+        beginWriter(edit, record.getCall().getClientIdLow());
         if (truncatedContent != null) {
             BlockFacts facts = getFacts(edit.getTruncate().getReservedBlockId());
             facts.contentVersions.set(0, truncatedContent);
@@ -127,6 +128,28 @@ final class ReferenceState {
         }
         if (record.hasNamespace()) {
             viewsByPath.forEach(this::updateViews);
+        }
+    }
+
+    /** Checks that a writer's record comes from the stream that opened the file last. */
+    private void checkStream(EditRecord record) {
+        NamespaceEdit edit = record.getNamespace();
+        int inode = switch (edit.getChangeCase()) {
+            case ADD_BLOCK -> edit.getAddBlock().getInode();
+            case ABANDON_BLOCK -> edit.getAbandonBlock().getInode();
+            case FSYNC -> edit.getFsync().getInode();
+            case ISSUE_GENERATION -> edit.getIssueGeneration().getInode();
+            case UPDATE_PIPELINE -> edit.getUpdatePipeline().getInode();
+            default -> 0;
+        };
+        if (inode != 0) {
+            String clientName = requireNonNull(state.namespace().getLeases().findLease(inode))
+                    .getClientName();
+            check(
+                    BlockFacts.formatStreamName(clientName, record.getCall().getClientIdLow())
+                            .equals(writersByInode.get(inode)),
+                    "P1: a stream that has lost its lease changed the file: %s",
+                    record);
         }
     }
 
@@ -161,13 +184,13 @@ final class ReferenceState {
     }
 
     /** Runs after an edit is applied. */
-    private void beginWriter(NamespaceEdit edit) {
+    private void beginWriter(NamespaceEdit edit, long clientId) {
         long newId = state.namespace().getLastOutcome().id();
         switch (edit.getChangeCase()) {
             case CREATE ->
                 writersByInode.put(
                         state.namespace().getInodes().findInode(newId),
-                        edit.getCreate().getClientName());
+                        BlockFacts.formatStreamName(edit.getCreate().getClientName(), clientId));
             case ADD_BLOCK ->
                 addBlock(
                         newId,
@@ -175,10 +198,11 @@ final class ReferenceState {
             case RESERVE_BLOCK -> addBlock(newId, "");
             case APPEND -> {
                 AppendEdit append = edit.getAppend();
-                writersByInode.put(append.getInode(), append.getClientName());
+                String streamName = BlockFacts.formatStreamName(append.getClientName(), clientId);
+                writersByInode.put(append.getInode(), streamName);
                 if (append.getMembersCount() > 0) {
                     getFacts(state.namespace().getFileBlocks().getLastBlock(append.getInode()))
-                            .beginWriter(append.getClientName());
+                            .beginWriter(streamName);
                 }
             }
             default -> {}

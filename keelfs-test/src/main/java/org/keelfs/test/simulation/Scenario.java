@@ -38,6 +38,7 @@ public final class Scenario {
     private static final int FAULT_COUNT = 16;
     private static final int LONG_SEED_FAULT_COUNT = 48;
     private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration REINSTATEMENT_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     /** What a run did. Two runs of one seed give equal results. */
@@ -149,8 +150,11 @@ public final class Scenario {
                 awaitSuccess("a delete", () -> client.call(new ClientRequest.Delete(path, false)));
             }
         }
+        long giveUpNanos = simulation.nowNanos() + REINSTATEMENT_TIMEOUT.toNanos();
         awaitProgress("every lease to end", () -> {
-            operator.giveUpCorruptReplicas();
+            if (simulation.nowNanos() > giveUpNanos) {
+                operator.giveUpCorruptReplicas();
+            }
             return reference.state.namespace().getOpenFileCount() == 0;
         });
         awaitSuccess("a write", () -> workload.createFile(client, Workload.PATHS.getFirst(), true));

@@ -94,10 +94,10 @@ final class StorageDamage {
     }
 
     /** Makes the node read one of its replicas while that file is unreadable. No bytes change, so any replica may be chosen. */
-    boolean failOneVerification(SimulatedNode node) {
+    boolean failOneVerification(SimulatedNode node, boolean ofOpenBlock) {
         SimulatedCluster.StorageProcess process = cluster.findStorageProcess(node);
         List<BlockFacts> blocks = findBlocksOn(node).stream()
-                .filter(facts -> !reference.state.blocks().isOpen(facts.blockId))
+                .filter(facts -> reference.state.blocks().isOpen(facts.blockId) == ofOpenBlock)
                 .toList();
         if (process == null || blocks.isEmpty()) {
             return false;

@@ -3,10 +3,12 @@ package org.keelfs.test.simulation;
 import static org.keelfs.test.simulation.Futures.DONE;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.Create;
@@ -18,6 +20,8 @@ import org.keelfs.metadata.api.ClientRequest.SetReplication;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.sim.SimulatedNode;
 
 /** Clients that work on the same few files, so that they overwrite, recover and delete what others are writing. */
@@ -29,6 +33,8 @@ final class Workload {
         DELETE(1),
         RENAME(1),
         RECOVER_LEASE(1),
+        /** Recovers the lease of a running stream, and appends under the same client name. */
+        REOPEN(1),
         TRUNCATE(2),
         CONCAT(1),
         /** Reports every replica of a file as corrupt, although most are not. */
@@ -51,12 +57,16 @@ final class Workload {
     static final List<String> PATHS = List.of("/a", "/b", "/c", "/d", "/e", "/f", "/g", "/h");
 
     private static final int CLIENT_COUNT = 3;
+    private static final String JAVA_NAME_PREFIX = "DFSClient_";
+    private static final List<String> APPENDER_NAME_PREFIXES =
+            List.of(JAVA_NAME_PREFIX, JAVA_NAME_PREFIX, "go-hdfs-", "hdfs_native_client-");
 
     private final SimulatedCluster cluster;
     private final ReferenceState reference;
     private final DiskChecker disks;
     private final RandomGenerator random;
     private final List<Operation> operations;
+    private final List<ClusterClient> fileClients = new ArrayList<>();
     private final SharingWorkload sharing;
     private final int pathCount;
     /** One writer in this many dies with its file open. */
@@ -86,7 +96,8 @@ final class Workload {
     void start() {
         runningClientCount = CLIENT_COUNT + 1;
         for (int index = 0; index < CLIENT_COUNT; index++) {
-            runClient(createClient(), this::runOperation);
+            fileClients.add(createClient());
+            runClient(fileClients.getLast(), this::runOperation);
         }
         DuplicateWorkload duplicates = new DuplicateWorkload(cluster, reference, random);
         // They share a client, because the smallest retry cache has eviction marks for only four.
@@ -119,10 +130,30 @@ final class Workload {
 
     /** Creates or overwrites a file. Unless {@code closes} is set, the writer dies with the file open. */
     CompletableFuture<?> createFile(ClusterClient client, String path, boolean closes) {
-        String clientName = "writer-" + ++writerCount;
+        return openNewFile(client, path, JAVA_NAME_PREFIX + ++writerCount, closes)
+                .thenCompose(writer -> writePackets(writer, closes));
+    }
+
+    private CompletableFuture<FileWriter> openNewFile(
+            ClusterClient client, String path, String clientName, boolean closes) {
         int replication = mixesReplication ? random.nextInt(1, 4) : 3;
         return client.call(new Create(path, 0644, clientName, true, true, true, replication, BlockFacts.BLOCK_SIZE))
-                .thenCompose(status -> writePackets(createWriter(client, path, clientName, status, closes), closes));
+                .thenApply(status -> createWriter(client, path, clientName, status, closes));
+    }
+
+    /** Before feature version 3, the server recognizes the fenced stream only if it has a block. */
+    private CompletableFuture<?> reopenFile(ClusterClient client, String path) {
+        String clientName = JAVA_NAME_PREFIX + ++writerCount;
+        ClusterClient successor = fileClients.get((fileClients.indexOf(client) + 1) % CLIENT_COUNT);
+        boolean writesFirst =
+                random.nextBoolean() || !reference.state.features().getVersion().isAtLeast(FeatureVersion.V3);
+        return openNewFile(client, path, clientName, true)
+                .thenCompose(fenced -> (writesFirst ? fenced.writePacket() : DONE)
+                        .thenCompose(_ -> client.call(new RecoverLease(path, clientName)))
+                        .thenCompose(_ -> think())
+                        .thenCompose(_ -> CompletableFuture.allOf(
+                                Futures.awaitSuccess(appendToFile(successor, path, clientName, true)),
+                                Futures.awaitSuccess(think().thenCompose(_ -> writePackets(fenced, true))))));
     }
 
     private void runClient(ClusterClient client, Function<ClusterClient, CompletableFuture<?>> operation) {
@@ -150,7 +181,8 @@ final class Workload {
             case WRITE ->
                 reference.getView(path).fileId() == 0
                         ? createFile(client, path, closes)
-                        : appendToFile(client, path, closes);
+                        : appendToFile(client, path, drawAppenderName(), closes);
+            case REOPEN -> reopenFile(client, drawShortLivedPath());
             case DELETE -> client.call(new Delete(drawShortLivedPath(), false));
             case RENAME ->
                 client.call(new Rename2(drawShortLivedPath(), drawShortLivedPath(), random.nextBoolean(), false));
@@ -177,12 +209,16 @@ final class Workload {
                 .toList()));
     }
 
-    private CompletableFuture<?> appendToFile(ClusterClient client, String path, boolean closes) {
-        String clientName = "writer-" + ++writerCount;
+    private CompletableFuture<?> appendToFile(ClusterClient client, String path, String clientName, boolean closes) {
         return client.call(new ClientRequest.Append(path, clientName, random.nextInt(8) == 0))
                 .thenCompose(result -> {
                     FileWriter writer = createWriter(client, path, clientName, result.status(), closes);
-                    return writer.resumeBlock(result.lastBlock()).thenCompose(_ -> writePackets(writer, closes));
+                    LocatedBlock block = result.lastBlock();
+                    if (ClientLibrary.of(clientName) == ClientLibrary.GO && block != null && random.nextInt(4) == 0) {
+                        return (random.nextInt(4) > 0 ? writer.closeBeforeSetup(block) : writer.skipFailedBlock(block))
+                                .thenApply(_ -> true);
+                    }
+                    return writer.resumeBlock(block).thenCompose(_ -> writePackets(writer, closes));
                 });
     }
 
@@ -203,10 +239,15 @@ final class Workload {
                         status.fileId(),
                         clientName,
                         status.replication(),
+                        ClientLibrary.of(clientName),
                         () -> !closes && random.nextInt(24) == 0),
                 reference,
                 disks,
                 random);
+    }
+
+    private String drawAppenderName() {
+        return APPENDER_NAME_PREFIXES.get(random.nextInt(APPENDER_NAME_PREFIXES.size())) + ++writerCount;
     }
 
     private CompletableFuture<Done> think() {

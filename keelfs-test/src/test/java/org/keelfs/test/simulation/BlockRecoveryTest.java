@@ -1,7 +1,5 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.metadata.api.ClientRequest.ReportBadBlocks;
-import org.keelfs.metadata.api.ErrorKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +16,8 @@ import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientRequest.ReportBadBlocks;
+import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaException;
@@ -302,8 +302,8 @@ class BlockRecoveryTest {
 
     @Test
     void sendsNoOrderInSafeMode() throws IOException {
-OpenFile closedFile = cluster.createFile("/closed", 1, 3);
-cluster.finishFile(closedFile, closedFile.members(), 700);
+        OpenFile closedFile = cluster.createFile("/closed", 1, 3);
+        cluster.finishFile(closedFile, closedFile.members(), 700);
         writeReplicas(1400, 1400, 1400);
         cluster.getStorageNode(0).crash();
         cluster.getStorageNode(1).crash();
@@ -312,8 +312,10 @@ cluster.finishFile(closedFile, closedFile.members(), 700);
         cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
 
         cluster.getStorageNode(2).resume();
-cluster.call(new ReportBadBlocks(List.of(new ReportBadBlocks.BadBlock(closedFile.block(), List.of("storage-3")))));
-cluster.runSeconds(5); assertThat(cluster.orders).allMatch(received -> received.order().hasFence());
+        cluster.call(
+                new ReportBadBlocks(List.of(new ReportBadBlocks.BadBlock(closedFile.block(), List.of("storage-3")))));
+        cluster.runSeconds(5);
+        assertThat(cluster.orders).allMatch(received -> received.order().hasFence());
         cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
         cluster.runSeconds(5);
 
@@ -337,7 +339,8 @@ cluster.runSeconds(5); assertThat(cluster.orders).allMatch(received -> received.
 
         for (int second = 0; second < 7; second++) {
             for (ClientRequest<?> request : List.of(append, new ClientRequest.Truncate("/single", 10, "other"))) {
-                assertThatThrownBy(() -> cluster.call(request)).rootCause()
+                assertThatThrownBy(() -> cluster.call(request))
+                        .rootCause()
                         .hasFieldOrPropertyWithValue("kind", ErrorKind.RETRIABLE);
             }
             cluster.runSeconds(1);

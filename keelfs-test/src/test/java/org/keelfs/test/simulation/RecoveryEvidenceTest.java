@@ -1,21 +1,23 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.metadata.api.NodeLocation;
-import org.keelfs.metadata.api.LocatedBlock;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.Blocker;
+import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaWriter;
@@ -24,7 +26,7 @@ import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 /** Which answers let a recovery close a block, and what happens to saved bytes when there are too few. */
 class RecoveryEvidenceTest {
     private static final String GO_CLIENT = "go-hdfs-1";
-private static final String RUST_CLIENT = "hdfs_native_client-1";
+    private static final String RUST_CLIENT = "hdfs_native_client-1";
 
     private final ScriptedCluster cluster = new ScriptedCluster(1, 5, Map.of());
     private final OpenFile file = cluster.createFile("/file", 3, 0, 1, 2);
@@ -183,11 +185,13 @@ private static final String RUST_CLIENT = "hdfs_native_client-1";
         for (SimulatedNode member : file.members()) {
             cluster.writeReplica(member, file.block(), 1400).finalizeReplica();
         }
-        LocatedBlock next = cluster.call(new ClientRequest.AddBlock("/file", 0, ScriptedCluster.WRITER, new BlockVersion(blockId, stamp, 1400), List.of()));
+        LocatedBlock next = cluster.call(new ClientRequest.AddBlock(
+                "/file", 0, ScriptedCluster.WRITER, new BlockVersion(blockId, stamp, 1400), List.of()));
         assertThat(recordFlush(1300)).isEqualTo(1400);
 
         for (NodeLocation member : next.nodes()) {
-            cluster.writeReplica(cluster.simulation.getNode(member.name()), next.block(), 500).markAcknowledged(300);
+            cluster.writeReplica(cluster.simulation.getNode(member.name()), next.block(), 500)
+                    .markAcknowledged(300);
         }
         cluster.simulation.getNode(next.nodes().getFirst().name()).pause();
 
@@ -199,7 +203,8 @@ private static final String RUST_CLIENT = "hdfs_native_client-1";
     void doesNotCloseAGoWritersBlockAtALengthThatNoReplicaHas() throws IOException {
         startAppend(GO_CLIENT);
 
-        assertThatThrownBy(() -> cluster.call(createGoAddBlock(1400))).hasMessageContaining("too few reported replicas");
+        assertThatThrownBy(() -> cluster.call(createGoAddBlock(1400)))
+                .hasMessageContaining("too few reported replicas");
         runRecovery();
 
         cluster.assertClosedWithLength("/file", 700);
@@ -242,27 +247,12 @@ private static final String RUST_CLIENT = "hdfs_native_client-1";
         cluster.assertOrderCounts(1, 0);
     }
 
-    /** A storage node of an earlier release leaves such replicas after a late setup. */
-    @Test
-    void restoresAClosedBlockFromReplicasThatWereReopened() throws IOException {
-        startAppend(GO_CLIENT);
-        closeEmptyAppend();
-        for (SimulatedNode member : file.members()) {
-            try (ReplicaWriter writer = resumeReplica(member, stamp)) {
-                ScriptedCluster.writeBytes(writer, blockId, 701);
-            }
-        }
-        cluster.runSeconds(1);
-
-        assertThat(cluster.callAdmin(RepairOperations.RESTORE_APPENDED, Empty.getDefaultInstance()).getSummary()).contains("Restored 1 ");
-    }
-
     @Test
     void keepsReplicasCurrentWhenAnAppendIsSetUpAfterItsClose() throws IOException {
         startAppend(GO_CLIENT);
         closeEmptyAppend();
 
-for (SimulatedNode member : file.members()) {
+        for (SimulatedNode member : file.members()) {
             resumeReplica(member, stamp).close();
         }
         cluster.runSeconds(5);
@@ -331,18 +321,26 @@ for (SimulatedNode member : file.members()) {
 
     private ClientRequest.UpdatePipeline prepareRustUpdate(long bufferedLength) {
         BlockVersion oldBlock = new BlockVersion(blockId, stamp, bufferedLength);
-        BlockVersion newBlock = cluster.call(new ClientRequest.UpdateBlockForPipeline(RUST_CLIENT, oldBlock)).block();
-        return new ClientRequest.UpdatePipeline(RUST_CLIENT, oldBlock, newBlock, file.members().stream().map(SimulatedNode::getName).toList());
+        BlockVersion newBlock = cluster.call(new ClientRequest.UpdateBlockForPipeline(RUST_CLIENT, oldBlock))
+                .block();
+        return new ClientRequest.UpdatePipeline(
+                RUST_CLIENT,
+                oldBlock,
+                newBlock,
+                file.members().stream().map(SimulatedNode::getName).toList());
     }
 
     /** Returns the file's length after the call. */
     private long recordFlush(long lastBlockLength) {
         cluster.call(new ClientRequest.Fsync("/file", 0, ScriptedCluster.WRITER, lastBlockLength));
-        return cluster.call(new ClientRequest.GetFileInfo("/file", false, false)).orElseThrow().length();
+        return cluster.call(new ClientRequest.GetFileInfo("/file", false, false))
+                .orElseThrow()
+                .length();
     }
 
     private ClientRequest.AddBlock createGoAddBlock(long previousLength) {
-        return new ClientRequest.AddBlock("/file", 0, GO_CLIENT, new BlockVersion(blockId, stamp, previousLength), List.of());
+        return new ClientRequest.AddBlock(
+                "/file", 0, GO_CLIENT, new BlockVersion(blockId, stamp, previousLength), List.of());
     }
 
     private void startAppendWithUnreportedHolder() throws IOException {

@@ -132,7 +132,9 @@ public final class BlockLocator {
             throw createUnreportedError(blockId);
         }
         boolean repairable = nodes.length > 0 && cluster.getWritableNodeCount() >= minReplicaCount;
-throw new ClientException(repairable ? ErrorKind.RETRIABLE : ErrorKind.IO, "Block " + blockId + " has " + nodes.length + " replicas, and needs " + minReplicaCount
+        throw new ClientException(
+                repairable ? ErrorKind.RETRIABLE : ErrorKind.IO,
+                "Block " + blockId + " has " + nodes.length + " replicas, and needs " + minReplicaCount
                         + " to be changed");
     }
 

@@ -1,10 +1,9 @@
 package org.keelfs.metadata.namespace.location;
 
-import org.keelfs.metadata.block.ClassifiedReplica;
-import java.util.function.LongConsumer;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.NodeAddress;
@@ -13,6 +12,7 @@ import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.Roster;
@@ -181,16 +181,22 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
-public List<ClassifiedReplica> getReportedReplicas(long blockId) { return locations.getReplicas(blockId); }
+    public List<ClassifiedReplica> getReportedReplicas(long blockId) {
+        return locations.getReplicas(blockId);
+    }
 
-@Override
-public int getWritableNodeCount() { return placement.getWritableNodeCount(); }
+    @Override
+    public int getWritableNodeCount() {
+        return placement.getWritableNodeCount();
+    }
 
-@Override
-public void confirmLength(BlockVersion block, int[] members, LongConsumer callback) { recovery.confirmLength(toReplicaVersion(block), members, callback); }
+    @Override
+    public void confirmLength(BlockVersion block, int[] members, LongConsumer callback) {
+        recovery.confirmLength(toReplicaVersion(block), members, callback);
+    }
 
-@Override
-public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
+    @Override
+    public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
         recovery.recoverBlock(request, callback);
     }
 
@@ -207,8 +213,8 @@ public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> call
     @Override
     public void verifyReplica(BlockVersion block, int nodeIndex) {
         if (!safeMode.isOn()) {
-verifier.verifyReplica(toReplicaVersion(block), nodeIndex);
-}
+            verifier.verifyReplica(toReplicaVersion(block), nodeIndex);
+        }
     }
 
     private static ReplicaVersion toReplicaVersion(BlockVersion block) {

@@ -1,12 +1,12 @@
 package org.keelfs.metadata.namespace.location;
 
-import org.keelfs.metadata.block.ClassifiedReplica;
-import java.util.function.LongConsumer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.recovery.RecoveryOutcome;
 import org.keelfs.metadata.recovery.RecoveryRequest;

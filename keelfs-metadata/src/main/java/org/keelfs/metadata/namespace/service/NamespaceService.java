@@ -1,6 +1,5 @@
 package org.keelfs.metadata.namespace.service;
 
-import org.keelfs.metadata.namespace.write.FsyncCalls;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +87,7 @@ import org.keelfs.metadata.namespace.read.QueryCalls;
 import org.keelfs.metadata.namespace.read.QueryResult;
 import org.keelfs.metadata.namespace.write.BlockReplacer;
 import org.keelfs.metadata.namespace.write.CompleteCalls;
+import org.keelfs.metadata.namespace.write.FsyncCalls;
 import org.keelfs.metadata.namespace.write.LeaseManager;
 import org.keelfs.metadata.namespace.write.OpenFileCalls;
 import org.keelfs.metadata.namespace.write.PipelineCalls;
@@ -124,7 +124,7 @@ public final class NamespaceService implements AutoCloseable {
     private final OpenFileCalls openFiles;
     private final PipelineCalls pipelines;
     private final FsyncCalls fsyncs;
-private final CompleteCalls completions;
+    private final CompleteCalls completions;
     private final PrefixCopies prefixCopies;
     private final TruncateCalls truncations;
     private final BlockReplacer blockReplacer;
@@ -173,9 +173,9 @@ private final CompleteCalls completions;
         xattrs = new XAttrCalls(support);
         openFiles = new OpenFileCalls(support, leaseManager);
         fsyncs = new FsyncCalls(support, leaseManager);
-completions = new CompleteCalls(support, leaseManager, loop, clock);
+        completions = new CompleteCalls(support, leaseManager, loop, clock);
         pipelines = new PipelineCalls(support, leaseManager, completions);
-prefixCopies = new PrefixCopies(support);
+        prefixCopies = new PrefixCopies(support);
         truncations = new TruncateCalls(support, leaseManager, prefixCopies);
         blockReplacer = new BlockReplacer(support, prefixCopies);
         concatenations = new ConcatCalls(support);

@@ -97,22 +97,23 @@ public final class CompleteCalls {
     }
 
     /** Returns whether enough replicas are reported to close the open block at {@code length}; 0 needs none. */
-boolean isOpenBlockFinalized(Lease lease, long length) {
-if (length == 0) {
-return true;
-}
-long blockId = blocks.findOpenBlock(lease.getInode());
-BlockVersion block = new BlockVersion(blockId, blocks.getVersion(blockId).generation(), length);
-return cluster.countFinalizedReplicas(block) >= lease.getMinReplicaCount();
-}
+    boolean isOpenBlockFinalized(Lease lease, long length) {
+        if (length == 0) {
+            return true;
+        }
+        long blockId = blocks.findOpenBlock(lease.getInode());
+        BlockVersion block =
+                new BlockVersion(blockId, blocks.getVersion(blockId).generation(), length);
+        return cluster.countFinalizedReplicas(block) >= lease.getMinReplicaCount();
+    }
 
-private boolean hasReportedReplicas(Lease lease, long lastLength) {
-if (!isOpenBlockFinalized(lease, lastLength)) {
-return false;
-}
-int file = lease.getInode();
-long openBlockId = blocks.findOpenBlock(file);
-for (long blockId = blocks.getBlockAt(file, lease.getFirstWrittenBlockIndex());
+    private boolean hasReportedReplicas(Lease lease, long lastLength) {
+        if (!isOpenBlockFinalized(lease, lastLength)) {
+            return false;
+        }
+        int file = lease.getInode();
+        long openBlockId = blocks.findOpenBlock(file);
+        for (long blockId = blocks.getBlockAt(file, lease.getFirstWrittenBlockIndex());
                 blockId != 0 && blockId != openBlockId;
                 blockId = blocks.getNextBlock(blockId)) {
             if (cluster.getCurrentNodes(blockId).length < lease.getLowestMinReplicaCount()) {

@@ -1,21 +1,21 @@
 package org.keelfs.metadata.namespace.write;
 
-import org.keelfs.metadata.namespace.tree.InodeTable;
-import org.keelfs.metadata.namespace.location.StorageCluster;
-import org.keelfs.metadata.namespace.call.EditWriter;
-import org.keelfs.metadata.namespace.call.CallSupport;
-import org.keelfs.metadata.namespace.call.Call;
-import org.keelfs.metadata.namespace.FileBlocks;
-import org.keelfs.metadata.api.Done;
-import org.keelfs.metadata.api.ClientException;
-import org.keelfs.metadata.api.BlockVersion;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.Fsync;
+import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.namespace.FileBlocks;
+import org.keelfs.metadata.namespace.call.Call;
+import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.location.StorageCluster;
 import org.keelfs.metadata.namespace.proto.FsyncEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.tree.InodeTable;
 
 /**
  * Records the flushed length of an open block. The call names no block, and carries a length of the previous one if another
@@ -52,7 +52,9 @@ public final class FsyncCalls {
         if (inodes.getBlockCount(file) - 1 > lease.getFirstWrittenBlockIndex()) {
             BlockVersion confirmation = confirmationsByCall.get(call);
             if (confirmation == null) {
-                holdForConfirmation(call, new BlockVersion(blockId, blocks.getVersion(blockId).generation(), length));
+                holdForConfirmation(
+                        call,
+                        new BlockVersion(blockId, blocks.getVersion(blockId).generation(), length));
                 return null;
             }
             length = confirmation.blockId() == blockId ? confirmation.length() : 0;

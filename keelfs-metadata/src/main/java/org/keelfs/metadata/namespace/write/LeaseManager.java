@@ -98,9 +98,10 @@ public final class LeaseManager {
     /** Returns the inode that a writer's call names, or 0. A file id outlasts renames; old clients send only a path. */
     int findWrittenInode(User user, String path, long fileId) throws ClientException {
         if (StreamIds.isStreamId(fileId)) {
-return StreamIds.findLinkedInode(tree, fileId);
-}
-return fileId != 0 ? tree.findLinkedInode(fileId)
+            return StreamIds.findLinkedInode(tree, fileId);
+        }
+        return fileId != 0
+                ? tree.findLinkedInode(fileId)
                 : resolver.resolvePath(user, path).getInode();
     }
 
@@ -124,7 +125,9 @@ return fileId != 0 ? tree.findLinkedInode(fileId)
         Lease lease = leases.findLease(inode);
         long leaseStreamId = lease == null ? 0 : lease.getStreamId();
         if (inode != 0 && fileId != 0 && (StreamIds.isStreamId(fileId) ? fileId : 0) != leaseStreamId) {
-            throw new ClientException(ErrorKind.LEASE_EXPIRED, "Stream " + fileId + " of " + clientName + " does not hold the lease on its file");
+            throw new ClientException(
+                    ErrorKind.LEASE_EXPIRED,
+                    "Stream " + fileId + " of " + clientName + " does not hold the lease on its file");
         }
         return requireLease(inode, clientName);
     }
@@ -221,7 +224,7 @@ return fileId != 0 ? tree.findLinkedInode(fileId)
                     blocks.getLength(blockId),
                     blocks.getMembers(blockId),
                     lease.getMinReplicaCount(),
-                    ClientLibrary.of(lease).mayAppendWithoutNewStamp());
+                    ClientLibrary.of(lease.getClientName()).mayAppendWithoutNewStamp());
             recoveringBlockIds.add(blockId);
             attemptedBlockIds.add(blockId);
             cluster.recoverBlock(request, outcome -> finishRecovery(request, outcome));

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.namespace.write;
 
-import org.keelfs.metadata.api.CallContext;
 import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
 import com.google.protobuf.ByteString;
@@ -10,6 +9,7 @@ import java.util.List;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.Create;
@@ -133,17 +133,20 @@ public final class OpenFileCalls {
             edit.setFileLength(inodes.getLength(file));
         }
         if (edits.isVersion3()) {
-edit.setStreamId(createStreamId(call, file));
-}
-long lastBlockId = blocks.getLastBlock(file);
- if (lastBlockId != 0 && !request.newBlock() && blocks.getLength(lastBlockId) < inodes.getBlockSize(file)) {
+            edit.setStreamId(createStreamId(call, file));
+        }
+        long lastBlockId = blocks.getLastBlock(file);
+        if (lastBlockId != 0 && !request.newBlock() && blocks.getLength(lastBlockId) < inodes.getBlockSize(file)) {
             state.getQuotas()
                     .checkFileGrowth(
                             file,
                             (inodes.getBlockSize(file) - blocks.getLength(lastBlockId)) * inodes.getReplication(file));
             edit.addAllMembers(IntList.of(locator.getHoldersForChange(lastBlockId, blocks.getMinReplicaCount(file))));
         }
-        return createReply(call, request, edits.appendCallEdit(call, NamespaceEdit.newBuilder().setAppend(edit)));
+        return createReply(
+                call,
+                request,
+                edits.appendCallEdit(call, NamespaceEdit.newBuilder().setAppend(edit)));
     }
 
     /** Describes the reopened file. While its writer has not had this reply, only the end of its lease changes the file. */
@@ -163,14 +166,16 @@ long lastBlockId = blocks.getLastBlock(file);
             lastBlock = new LocatedBlock(blocks.getVersion(blockId), -1, List.of(), BlockTokenSource.NONE);
         }
         FileStatus status = QueryCalls.createStatus(state, file, ByteString.EMPTY, null);
-return new AppendResult(lastBlock, lease.getStreamId() == 0 ? status : status.withFileId(createStreamId(call, file)));
-}
+        return new AppendResult(
+                lastBlock, lease.getStreamId() == 0 ? status : status.withFileId(createStreamId(call, file)));
+    }
 
-/** Derives the id from the call's identity, so that a late retry does not get the id of a later append. */
-private long createStreamId(Call call, int file) {
-CallContext context = call.getContext();
-return StreamIds.createStreamId(inodes.getFileId(file), (context.clientIdHigh() ^ context.clientIdLow()) + context.callId());
-}
+    /** Derives the id from the call's identity, so that a late retry does not get the id of a later append. */
+    private long createStreamId(Call call, int file) {
+        CallContext context = call.getContext();
+        return StreamIds.createStreamId(
+                inodes.getFileId(file), (context.clientIdHigh() ^ context.clientIdLow()) + context.callId());
+    }
 
     private boolean hasLostLease(int file, Append request, CallOutcome outcome) {
         Lease lease = state.getLeases().findLease(file);
@@ -197,7 +202,9 @@ return StreamIds.createStreamId(inodes.getFileId(file), (context.clientIdHigh() 
         }
         return new AppendResult(
                 lastBlock,
-                QueryCalls.createStatus(state, file, ByteString.EMPTY, null).withLength(outcome.value()).withFileId(createStreamId(call, file)));
+                QueryCalls.createStatus(state, file, ByteString.EMPTY, null)
+                        .withLength(outcome.value())
+                        .withFileId(createStreamId(call, file)));
     }
 
     private void checkCreateFlags(User user, Create request, ResolvedPath path) throws ClientException {

@@ -1,8 +1,5 @@
 package org.keelfs.metadata.namespace.write;
 
-import org.keelfs.metadata.block.Verdict;
-import org.keelfs.metadata.block.ClassifiedReplica;
-import org.keelfs.metadata.lease.ClientLibrary;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,13 +9,15 @@ import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
 import org.keelfs.metadata.api.ClientRequest.AddBlock;
-import org.keelfs.metadata.api.ClientRequest.Fsync;
 import org.keelfs.metadata.api.ClientRequest.GetAdditionalNodes;
 import org.keelfs.metadata.api.ClientRequest.UpdateBlockForPipeline;
 import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.block.ClassifiedReplica;
+import org.keelfs.metadata.block.Verdict;
+import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.Limits;
@@ -31,7 +30,6 @@ import org.keelfs.metadata.namespace.location.BlockLocator;
 import org.keelfs.metadata.namespace.location.StorageCluster;
 import org.keelfs.metadata.namespace.proto.AbandonBlockEdit;
 import org.keelfs.metadata.namespace.proto.AddBlockEdit;
-import org.keelfs.metadata.namespace.proto.FsyncEdit;
 import org.keelfs.metadata.namespace.proto.IssueGenerationEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.UpdatePipelineEdit;
@@ -54,7 +52,7 @@ public final class PipelineCalls {
     private final BlockLocator locator;
     private final LeaseManager leaseManager;
     private final CompleteCalls completions;
-private final EditWriter edits;
+    private final EditWriter edits;
     private final int maxBlockCount;
 
     public PipelineCalls(CallSupport support, LeaseManager leaseManager, CompleteCalls completions) {
@@ -64,7 +62,7 @@ private final EditWriter edits;
         this.cluster = support.cluster();
         this.locator = support.locator();
         this.leaseManager = leaseManager;
-this.completions = completions;
+        this.completions = completions;
         this.quotas = support.state().getQuotas();
         this.edits = support.edits();
         this.maxBlockCount = support.configuration().get(NamespaceSettings.MAX_BLOCKS_PER_FILE);
@@ -77,18 +75,19 @@ this.completions = completions;
     public @Nullable LocatedBlock addBlock(Call call, AddBlock request) throws ClientException {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
         Lease lease = leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
-        ClientLibrary library = ClientLibrary.of(lease);
-// Without a stream id, what looks like a repeat can come from a stream that has lost its lease.
-// After a refused call, Go forgets its finished block.
-boolean mayBeRepeat = library.mayRetryWithNewCallId() || (library != ClientLibrary.GO && edits.isVersion3() && request.fileId() != 0);
-if (mayBeRepeat && isRepeatedAddBlock(lease, request.previous())) {
+        ClientLibrary library = ClientLibrary.of(lease.getClientName());
+        // Without a stream id, what looks like a repeat can come from a stream that has lost its lease.
+        // After a refused call, Go forgets its finished block.
+        boolean mayBeRepeat = library.mayRetryWithNewCallId()
+                || (library != ClientLibrary.GO && edits.isVersion3() && request.fileId() != 0);
+        if (mayBeRepeat && isRepeatedAddBlock(lease, request.previous())) {
             return locateOpenBlock(lease);
         }
         long previousLength = getFinalLength(blocks, lease, request.previous());
-if (library == ClientLibrary.GO && !completions.isOpenBlockFinalized(lease, previousLength)) {
-completions.holdCall(file, call);
-return null;
-}
+        if (library == ClientLibrary.GO && !completions.isOpenBlockFinalized(lease, previousLength)) {
+            completions.holdCall(file, call);
+            return null;
+        }
         Limits.checkRange(
                 ErrorKind.IO, "The number of blocks in a file", inodes.getBlockCount(file) + 1L, 0, maxBlockCount);
         blocks.checkCapacity();
@@ -141,7 +140,7 @@ return null;
         leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
         Lease lease = requireWriterOfBlock(request.block().blockId(), request.clientName());
         checkNotFenced(request.block());
-checkIssued(request.block());
+        checkIssued(request.block());
         Limits.checkRange(
                 ErrorKind.IO, "The number of additional nodes", request.additionalCount(), 0, Limits.MAX_REPLICATION);
         int[] existingNodes = requireNodes(request.existingNodes());
@@ -162,7 +161,7 @@ checkIssued(request.block());
     public LocatedBlock updateBlockForPipeline(Call call, UpdateBlockForPipeline request) throws ClientException {
         Lease lease = requireWriterOfBlock(request.block().blockId(), request.clientName());
         checkNotFenced(request.block());
-IssueGenerationEdit.Builder edit = IssueGenerationEdit.newBuilder().setInode(lease.getInode());
+        IssueGenerationEdit.Builder edit = IssueGenerationEdit.newBuilder().setInode(lease.getInode());
         return createReply(
                 request, edits.appendCallEdit(call, NamespaceEdit.newBuilder().setIssueGeneration(edit)));
     }
@@ -193,12 +192,12 @@ IssueGenerationEdit.Builder edit = IssueGenerationEdit.newBuilder().setInode(lea
                 lease.getMinReplicaCount(),
                 Limits.MAX_REPLICATION);
         long length = newBlock.length();
-if (ClientLibrary.of(lease) == ClientLibrary.RUST) {
-    checkReplicasResumed(lease, newBlock, members);
-    // hdfs-native sends the length that it has buffered, which no replica need have.
-    length = blocks.getLength(blockId);
-}
-cluster.recordPipelineChange(blocks.getMembers(blockId), members);
+        if (ClientLibrary.of(lease.getClientName()) == ClientLibrary.RUST) {
+            checkReplicasResumed(lease, newBlock, members);
+            // hdfs-native sends the length that it has buffered, which no replica need have.
+            length = blocks.getLength(blockId);
+        }
+        cluster.recordPipelineChange(blocks.getMembers(blockId), members);
         UpdatePipelineEdit.Builder edit = UpdatePipelineEdit.newBuilder()
                 .setInode(lease.getInode())
                 .setGeneration(newBlock.generation())
@@ -279,7 +278,9 @@ cluster.recordPipelineChange(blocks.getMembers(blockId), members);
     private void checkNotFenced(BlockVersion block) throws ClientException {
         BlockVersion committed = blocks.getVersion(block.blockId());
         if (block.generation() < committed.generation()) {
-            throw new ClientException(ErrorKind.LEASE_EXPIRED, "The stream of " + block + " has lost its lease; the block is now " + committed);
+            throw new ClientException(
+                    ErrorKind.LEASE_EXPIRED,
+                    "The stream of " + block + " has lost its lease; the block is now " + committed);
         }
     }
 
@@ -291,8 +292,12 @@ cluster.recordPipelineChange(blocks.getMembers(blockId), members);
                         && reported.verdict() != Verdict.CORRUPT
                         && IntList.of(members).contains(reported.nodeIndex()))
                 .count();
-        if (lease.getSavedBlockLength() > 0 ? resumedCount < lease.getMinReplicaCount() : !replicas.isEmpty() && resumedCount == 0) {
-            throw new ClientException(ErrorKind.RETRIABLE, "Only " + resumedCount + " pipeline members have reported the stamp of " + newBlock);
+        if (lease.getSavedBlockLength() > 0
+                ? resumedCount < lease.getMinReplicaCount()
+                : !replicas.isEmpty() && resumedCount == 0) {
+            throw new ClientException(
+                    ErrorKind.RETRIABLE,
+                    "Only " + resumedCount + " pipeline members have reported the stamp of " + newBlock);
         }
     }
 
