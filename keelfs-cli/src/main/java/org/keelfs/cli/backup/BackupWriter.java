@@ -32,13 +32,18 @@ final class BackupWriter implements AutoCloseable {
     /** A busy cluster can replace the checkpoint during an attempt. The next one reuses the unchanged chunks. */
     private static final int MAX_ATTEMPT_COUNT = 5;
 
+    /** Nodes with empty disks can be the first majority to answer, so the listing also waits for the others. */
+    private static final Duration LISTING_DURATION = Duration.ofMillis(500);
+
     private final NodeRuntime runtime;
     private final String clusterId;
     private final Duration timeout;
+    private final boolean committedOnly;
     private final CheckpointClient checkpoints;
     private final CommittedLogSource log;
 
-    BackupWriter(NodeRuntime runtime, Configuration configuration, Duration timeout) {
+    BackupWriter(NodeRuntime runtime, Configuration configuration, Duration timeout, boolean committedOnly) {
+        this.committedOnly = committedOnly;
         this.runtime = runtime;
         this.clusterId = configuration.get(ClusterSettings.CLUSTER_ID);
         this.timeout = timeout;
@@ -47,14 +52,16 @@ final class BackupWriter implements AutoCloseable {
     }
 
     BackupManifest write(Path path) throws IOException {
-        // Nodes with empty disks can be a majority, and a backup of them would hold no file system.
-        long minEndId = awaitEnd(1).getTransactionId();
+        long minEndId = awaitCompleteEnd().getTransactionId();
         BackupDirectory backup = new BackupDirectory(runtime.getDisk(), path);
         CheckpointDirectory store = backup.create();
         for (int attempt = 1; ; attempt++) {
             try {
                 long checkpointId = downloadCheckpoint(store);
-                BackupManifest manifest = downloadLog(backup, checkpointId, awaitEnd(Math.max(minEndId, checkpointId)));
+                Position end = awaitEnd(minEndId);
+                // A checkpoint is committed state, even if no node has saved a commit position that reaches it.
+                BackupManifest manifest = downloadLog(
+                        backup, checkpointId, Positions.of(end.getEpoch(), Math.max(end.getTransactionId(), checkpointId)));
                 backup.writeManifest(manifest);
                 return manifest;
             } catch (IOException e) {
@@ -73,7 +80,7 @@ final class BackupWriter implements AutoCloseable {
 
     /** Returns the transaction id of the checkpoint, or 0 if the cluster has none. */
     private long downloadCheckpoint(CheckpointDirectory store) throws IOException {
-        List<Checkpoint> listed = awaitAnswer(checkpoints.list());
+        List<Checkpoint> listed = awaitAnswer(checkpoints.list(LISTING_DURATION));
         if (listed.isEmpty()) {
             return 0;
         }
@@ -81,7 +88,21 @@ final class BackupWriter implements AutoCloseable {
         return listed.getFirst().transactionId();
     }
 
-    /** Returns the end of the committed log, once a reachable node has {@code minTransactionId}. */
+    /** Returns the end of the log, once it includes every transaction that may have been acknowledged. */
+    private Position awaitCompleteEnd() throws IOException {
+        // Nodes with empty disks can be a majority, and a backup of them would hold no file system.
+        Position end = awaitEnd(1);
+        Polling.waitUntil(
+                timeout,
+                Duration.ofMillis(50),
+                "proof that the journal's transactions after " + end.getTransactionId()
+                        + " are committed. Clients may have been told that they are saved. Start every journal node and every"
+                        + " metadata server that still has its directory, or pass --committed-only to leave them out",
+                () -> committedOnly || awaitAnswer(log.findEnd()).unresolvedCount() == 0);
+        return awaitEnd(end.getTransactionId());
+    }
+
+/** Returns the end of the committed log, once a reachable node has {@code minTransactionId}. */
     private Position awaitEnd(long minTransactionId) throws IOException {
         AtomicReference<Position> end = new AtomicReference<>(Positions.ORIGIN);
         Polling.waitUntil(
@@ -89,7 +110,7 @@ final class BackupWriter implements AutoCloseable {
                 Duration.ofMillis(50),
                 "a journal node on which transaction " + minTransactionId + " is committed",
                 () -> {
-                    end.set(awaitAnswer(log.findEnd()));
+                    end.set(awaitAnswer(log.findEnd()).position());
                     return requireNonNull(end.get()).getTransactionId() >= minTransactionId;
                 });
         return requireNonNull(end.get());

@@ -32,14 +32,19 @@ final class CreateCommand implements Callable<Integer> {
             description = "How long to wait for each answer from the journal nodes. Default: 60s.")
     private Duration timeout = Duration.ofSeconds(60);
 
-    @Parameters(paramLabel = "BACKUP", description = "A missing or empty directory.")
+    @Option(
+            names = "--committed-only",
+            description = "Leave out the last transactions if no running node can prove them committed. Default: fail.")
+    private boolean committedOnly;
+
+@Parameters(paramLabel = "BACKUP", description = "A missing or empty directory.")
     private Path backupPath;
 
     @Override
     public Integer call() throws IOException {
         Configuration configuration = cluster.loadConfiguration();
         try (ProcessRuntime runtime = new ProcessRuntime(configuration);
-                BackupWriter writer = new BackupWriter(runtime, configuration, timeout)) {
+                BackupWriter writer = new BackupWriter(runtime, configuration, timeout, committedOnly)) {
             output.print(
                     BackupSummary.of(writer.write(backupPath)),
                     summary -> "Wrote " + backupPath + ": the " + summary.describe());

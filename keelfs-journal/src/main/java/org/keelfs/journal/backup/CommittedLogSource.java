@@ -33,13 +33,13 @@ public final class CommittedLogSource implements AutoCloseable {
         eventLoop.execute(links::start);
     }
 
-    /** Returns the highest commit position that a node reports, once a majority is reachable. */
-    public CompletableFuture<Position> findEnd() {
+    /** Returns the end of the log as the nodes report it, once a majority is reachable. */
+    public CompletableFuture<LogEnd> findEnd() {
         return connected.thenApplyAsync(
-                _ -> links.getAll().stream()
+                _ -> LogEnd.compute(links.getAll().stream()
                         .filter(NodeLink::isReachable)
-                        .map(NodeLink::getCommitted)
-                        .reduce(Positions.ORIGIN, Positions::max),
+                        .map(NodeLink::getReport)
+                        .toList(), links.getAll().size()),
                 eventLoop);
     }
 

@@ -58,10 +58,16 @@ public final class CheckpointClient implements AutoCloseable {
 
     /** Returns the checkpoints that a majority of nodes list, newest first. It retries until a majority answers with one namespace id. */
     public CompletableFuture<List<Checkpoint>> list() {
+        return list(Duration.ZERO);
+    }
+
+    /** Like {@link #list()}, but it collects answers for at least {@code minDuration}. */
+    public CompletableFuture<List<Checkpoint>> list(Duration minDuration) {
+        long earliestNanos = runtime.getClock().nowNanos() + minDuration.toNanos();
         CompletableFuture<List<Checkpoint>> result = new CompletableFuture<>();
         eventLoop.execute(() -> {
             Map<CheckpointChannel, CheckpointReply> replies = new LinkedHashMap<>();
-            channels.forEach(channel -> listUntilAnswered(channel, replies, result));
+            channels.forEach(channel -> listUntilAnswered(channel, replies, earliestNanos, result));
         });
         return result;
     }
@@ -111,8 +117,7 @@ public final class CheckpointClient implements AutoCloseable {
 
     private void listUntilAnswered(
             CheckpointChannel channel,
-            Map<CheckpointChannel, CheckpointReply> replies,
-            CompletableFuture<List<Checkpoint>> result) {
+            Map<CheckpointChannel, CheckpointReply> replies, long earliestNanos, CompletableFuture<List<Checkpoint>> result) {
         if (closed) {
             result.completeExceptionally(new IOException("the checkpoint client is closed"));
         }
@@ -126,12 +131,12 @@ public final class CheckpointClient implements AutoCloseable {
             List<CheckpointReply> matchingReplies = replies.values().stream()
                     .filter(other -> other.getNamespaceId() == reply.getNamespaceId())
                     .toList();
-            if (matchingReplies.size() > channels.size() / 2) {
+            if (matchingReplies.size() > channels.size() / 2 && runtime.getClock().nowNanos() - earliestNanos >= 0) {
                 channels.forEach(other -> other.setNamespaceId(reply.getNamespaceId()));
                 result.complete(mergeListings(matchingReplies));
             } else {
                 // Also after an answer, because the node may not have stored the namespace id yet.
-                eventLoop.schedule(RETRY_DELAY, () -> listUntilAnswered(channel, replies, result));
+                eventLoop.schedule(RETRY_DELAY, () -> listUntilAnswered(channel, replies, earliestNanos, result));
             }
         });
     }

@@ -51,7 +51,7 @@ final class WatermarkCollector {
 
     void completeReport(NodeReport.Builder report) {
         if (awaitedServers.isEmpty() || waived) {
-            report.setWatermark(watermarkPosition).setWatermarkEpoch(watermarkEpoch);
+            report.setWatermark(watermarkPosition).setWatermarkEpoch(watermarkEpoch).setAllWatermarksReceived(awaitedServers.isEmpty());
         }
     }
 }

@@ -1,5 +1,9 @@
 package org.keelfs.test.journal;
 
+import org.keelfs.journal.disk.MirroredFile;
+import org.keelfs.journal.protocol.Positions;
+import org.keelfs.journal.proto.StoredNodeState;
+import org.keelfs.core.disk.LocalDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.keelfs.test.journal.JournalCluster.TIMEOUT;
@@ -177,7 +181,33 @@ class BackupRestoreIT {
         assertThat(leftover.getDataDirectory()).doesNotExist();
     }
 
-    private void assertFails(String expectedMessage, String... arguments) {
+    @Test
+    void backsUpSurvivorWhoseSavedCommitPositionPrecedesItsCheckpoint() throws IOException {
+        Path survivorDirectory = cluster.nodes.getNode("journal-2").getDataDirectory();
+        MirroredFile<StoredNodeState> stateFile = new MirroredFile<>(new LocalDisk(), survivorDirectory, "state", StoredNodeState.parser());
+        cluster.nodes.kill("journal-0");
+        cluster.writeFiles(2);
+        cluster.runSuccessfully("admin", "checkpoint");
+        cluster.nodes.stop();
+        StoredNodeState state = stateFile.load().orElseThrow();
+        stateFile.save(state.toBuilder().setCommitted(Positions.of(1, 1)).build());
+        replaceJournalDisks("journal-0", "journal-1");
+        cluster.nodes.restart("journal-0", "journal-1", "journal-2");
+
+        CommandResult refusal = cluster.runCommand("backup", "create", backup, "--timeout", "10s");
+        assertThat(refusal.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+        assertThat(refusal.output()).contains("transactions after 1 ", "--committed-only");
+        cluster.runSuccessfully("backup", "create", backup, "--committed-only");
+
+        cluster.nodes.stop();
+        replaceJournalDisks("journal-0", "journal-1", "journal-2");
+        cluster.runSuccessfully("backup", "restore", backup);
+        startAllNodes();
+        cluster.waitUntilJournalNodesVote();
+        cluster.verifyClosedFiles();
+    }
+
+private void assertFails(String expectedMessage, String... arguments) {
         CommandResult result = cluster.runCommand(arguments);
         assertThat(result.exitCode()).isEqualTo(1);
         assertThat(result.output()).contains(expectedMessage);

@@ -1,0 +1,51 @@
+package org.keelfs.journal.backup;
+
+import java.util.List;
+import org.keelfs.journal.proto.NodeReport;
+import org.keelfs.journal.protocol.Positions;
+import org.keelfs.journal.proto.Position;
+/**
+ * Where a backup of the log ends. A node learns and saves its commit position late, so without a writer the records after
+ * it may have been acknowledged. They may also belong to a deposed writer, whose block ids a later epoch has issued again.
+ *
+ * @param position the last position that no epoch has replaced or can replace
+ * @param unresolvedCount how many later transactions may have been acknowledged
+ */
+public record LogEnd(Position position, long unresolvedCount) {
+    /** {@code reports} are those of the reachable nodes among {@code nodeCount}. */
+    static LogEnd compute(List<NodeReport> reports, int nodeCount) {
+        Position committed = reports.stream().map(NodeReport::getCommitted).reduce(Positions.ORIGIN, Positions::max);
+        if (reports.stream().anyMatch(LogEnd::followsWriter)) {
+            return new LogEnd(committed, 0);
+        }
+        Position end = reports.stream()
+                .filter(report -> isHeldByMajority(report.getDurable(), reports, nodeCount) || isLastSurvivingLog(report, reports, nodeCount))
+                .map(NodeReport::getDurable)
+                .reduce(committed, Positions::max);
+        Position last = reports.stream().map(NodeReport::getDurable).reduce(end, Positions::max);
+        return new LogEnd(end, last.getTransactionId() - end.getTransactionId());
+    }
+
+    private static boolean followsWriter(NodeReport report) {
+        return report.hasWriterIndex() && report.getAdmitted() && report.getCommitted().getEpoch() == report.getPromisedEpoch();
+    }
+
+    /** Every later election adopts a position that all nodes hold, or that a majority holds before its next promise. */
+    private static boolean isHeldByMajority(Position position, List<NodeReport> reports, int nodeCount) {
+        List<NodeReport> holders = reports.stream()
+                .filter(report -> report.getVoting()
+                        && report.getDurable().getEpoch() == position.getEpoch()
+                        && !Positions.isBefore(report.getDurable(), position))
+                .toList();
+        return holders.size() == nodeCount
+                || holders.stream().filter(report -> report.getPromisedEpoch() == position.getEpoch()).count() > nodeCount / 2;
+    }
+
+    /** Returns whether no election can be won any more, and the watermarks prove that none was won without this log. */
+    private static boolean isLastSurvivingLog(NodeReport survivor, List<NodeReport> reports, int nodeCount) {
+        return survivor.getVoting()
+                && survivor.getAllWatermarksReceived()
+                && survivor.getWatermarkEpoch() <= survivor.getDurable().getEpoch()
+                && reports.stream().filter(report -> !report.getVoting()).count() > nodeCount / 2;
+    }
+}

@@ -1,0 +1,71 @@
+package org.keelfs.journal;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.keelfs.journal.protocol.Positions;
+import org.keelfs.sim.SimulatedNode;
+import org.junit.jupiter.api.Test;
+import org.keelfs.sim.Simulation;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.keelfs.journal.backup.LogEnd;
+import java.util.List;
+import org.keelfs.journal.backup.CommittedLogSource;
+/** Where a backup ends after a power loss, before which no node has saved its last commit position. */
+class BackupEndTest {
+    private final SimulatedJournal cluster = SimulatedJournal.startDefault(1);
+    private final Simulation simulation = cluster.simulation;
+
+    @BeforeEach
+    void saveFirstCommit() {
+        cluster.runPastTimeouts();
+    }
+
+    @Test
+    void includesAcknowledgedRecordsOfAMajorityWithoutAnyServer() {
+        long lastId = cluster.writeRecords(10);
+        simulation.getNodes().forEach(SimulatedNode::losePower);
+        cluster.startJournalNode(0);
+        cluster.startJournalNode(1);
+
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, lastId), 0));
+    }
+
+    @Test
+    void includesAcknowledgedRecordsOfTheSurvivorOnceEveryServerRuns() {
+        long lastId = cluster.writeRecords(10);
+        simulation.runUntil(() -> cluster.getNodeStatus(0).lastTransactionId() == lastId);
+        loseOtherJournalDisks();
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 10));
+
+        cluster.startStoppedNodes();
+
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, lastId), 0));
+    }
+
+    @Test
+    void excludesRecordOfTheSurvivorThatALaterEpochHasReplaced() {
+        simulation.getNetwork().partition(
+                List.of(cluster.serverMachines.get(0), cluster.journalMachines.get(0)),
+                List.of(cluster.serverMachines.get(1), cluster.journalMachines.get(1), cluster.journalMachines.get(2)));
+        var _ = cluster.startWrite(cluster.getServer(0));
+        simulation.runUntil(cluster.getServer(1)::isActive);
+        loseOtherJournalDisks();
+        cluster.startStoppedNodes();
+
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 1));
+    }
+
+    private void loseOtherJournalDisks() {
+        simulation.getNodes().forEach(SimulatedNode::losePower);
+        simulation.getNodes().forEach(simulation.getNetwork()::resetConnections);
+        simulation.getNetwork().heal();
+        cluster.journalMachines.subList(1, 3).forEach(machine -> machine.getDisk().erase());
+        cluster.startStoppedJournalNodes();
+    }
+
+    private LogEnd findEnd() {
+        SimulatedNode operator = simulation.getNode("operator");
+        LogEnd end = simulation.awaitResult(new CommittedLogSource(operator.start(), cluster.configuration).findEnd());
+        operator.crash();
+        return end;
+    }
+}
