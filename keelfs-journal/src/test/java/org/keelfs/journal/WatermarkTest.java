@@ -307,6 +307,28 @@ class WatermarkTest {
     }
 
     @Test
+    void rebuiltWatermarkDoesNotRequireRecordThatOnlyOneNodeHolds() {
+        long lastId = cluster.writeRecords(10);
+        cluster.runPastTimeouts();
+        cluster.serverMachines.get(1).crash();
+        cluster.serverMachines.get(1).getDisk().erase();
+        cluster.journalMachines.get(2).crash();
+        cluster.journalMachines.get(1).setWorkerDelay(Duration.ofHours(1), Duration.ofHours(2));
+        var _ = cluster.startWrite(cluster.getServer(0));
+        cluster.runPastTimeouts();
+        cluster.startServer(1);
+        cluster.runPastTimeouts();
+        simulation.getNodes().forEach(SimulatedNode::losePower);
+        cluster.journalMachines.get(1).setWorkerDelay(Duration.ZERO, Duration.ofMillis(1));
+        simulation.getNetwork().isolate(cluster.journalMachines.get(0));
+        cluster.startStoppedNodes();
+
+        simulation.awaitResult(WatermarkWaiver.send(simulation.getNode("operator").start(), cluster.configuration, "root", "fire"));
+
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+@Test
     void commitsWithoutWatermarkWhileEveryNodeAnswers() {
         activeDisk.failOperations(ROOT);
 

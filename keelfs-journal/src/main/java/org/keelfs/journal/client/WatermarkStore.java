@@ -1,5 +1,8 @@
 package org.keelfs.journal.client;
 
+import org.keelfs.journal.proto.NodeReport;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -42,6 +45,10 @@ final class WatermarkStore {
     private int savingTickCount;
     private boolean lastSaveFailed;
     private boolean identityVerified;
+
+    /** While the watermark is incomplete, an upper bound on what the lost file held. */
+    private @Nullable Watermark upperBound;
+
     private boolean closed;
     /** Confined to the worker. */
     private boolean initialized;
@@ -99,19 +106,23 @@ final class WatermarkStore {
         update(createRaised(epoch, position).build());
     }
 
-    /** Completes the watermark once the admitted nodes bound all that this server did before it lost its file. */
+    /**
+     * Completes the watermark once the admitted nodes bound all that this server did before it lost its file, and the commit
+     * position has passed that bound. Until then one node alone may hold it, and no election without that node would reach it.
+     */
     void completeFrom(NodeLinks links) {
-        if (current.getComplete()
-                || links.count(link -> link.isVoting() && link.getReport().getAdmitted()) < links.getMajority()) {
+        if (current.getComplete()) {
             return;
         }
-        Position highestPosition = links.getAll().stream()
-                .filter(NodeLink::isVoting)
-                .map(link -> link.getReport().getDurable())
-                .reduce(Positions.ORIGIN, Positions::max);
-        update(createRaised(links.getHighestPromisedEpoch(), highestPosition)
-                .setComplete(true)
-                .build());
+        if (upperBound == null && links.count(link -> link.isVoting() && link.getReport().getAdmitted()) >= links.getMajority()) {
+            upperBound = Watermark.newBuilder()
+                    .setEpoch(links.getHighestPromisedEpoch())
+                    .setPosition(findHighestPosition(links, NodeReport::getDurable))
+                    .build();
+        }
+        if (upperBound != null && !Positions.isBefore(findHighestPosition(links, NodeReport::getCommitted), upperBound.getPosition())) {
+            update(createRaised(upperBound.getEpoch(), upperBound.getPosition()).setComplete(true).build());
+        }
     }
 
     /** Repeats a failed save. */
@@ -124,7 +135,15 @@ final class WatermarkStore {
         closed = true;
     }
 
-    private Watermark.Builder createRaised(long epoch, Position position) {
+    private static Position findHighestPosition(NodeLinks links, Function<NodeReport, Position> property) {
+        return links.getAll().stream()
+                .filter(NodeLink::isVoting)
+                .map(NodeLink::getReport)
+                .map(property)
+                .reduce(Positions.ORIGIN, Positions::max);
+    }
+
+private Watermark.Builder createRaised(long epoch, Position position) {
         return current.toBuilder()
                 .setEpoch(Math.max(current.getEpoch(), epoch))
                 .setPosition(Positions.max(current.getPosition(), position));
