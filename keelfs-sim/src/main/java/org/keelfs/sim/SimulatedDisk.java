@@ -1,5 +1,6 @@
 package org.keelfs.sim;
 
+import java.util.HashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -49,6 +50,7 @@ public final class SimulatedDisk implements Disk {
     private final Map<Path, Long> capacitiesByDirectory = new TreeMap<>();
     private final List<Path> failedPaths = new ArrayList<>();
     private final Map<Path, Integer> hangRatiosByPath = new TreeMap<>();
+    private final Map<FileContents, Long> badSectorPositions = new HashMap<>();
     private Directory root = new Directory();
     private Consumer<Path> changeListener = _ -> {};
     private int processGeneration;
@@ -251,7 +253,12 @@ public final class SimulatedDisk implements Disk {
         hangRatiosByPath.clear();
     }
 
-    /** Makes reads of any file fail from {@code position} on, as bad sectors do. */
+    /** Makes the reads of {@code file} that include {@code position} fail, until the file is replaced. */
+    public void addBadSector(Path file, long position) {
+        badSectorPositions.put(getContents(file), position);
+    }
+
+/** Makes reads of any file fail from {@code position} on, as bad sectors do. */
     public void setFirstUnreadablePosition(long position) {
         firstUnreadablePosition = position;
     }
@@ -357,8 +364,9 @@ public final class SimulatedDisk implements Disk {
         }
     }
 
-    void checkReadable(Path path, long position) throws IOException {
-        if (position >= firstUnreadablePosition) {
+    void checkReadable(Path path, FileContents contents, long position, int byteCount) throws IOException {
+        long badPosition = badSectorPositions.getOrDefault(contents, -1L);
+        if (position >= firstUnreadablePosition || (badPosition >= position && badPosition < position + byteCount)) {
             throw new FileSystemException(path.toString(), null, "Input/output error");
         }
     }

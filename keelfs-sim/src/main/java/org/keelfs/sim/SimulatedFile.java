@@ -29,7 +29,7 @@ final class SimulatedFile implements DiskFile {
     @Override
     public void readFully(ByteBuffer target, long position) throws IOException {
         checkAccess();
-        disk.checkReadable(path, position);
+        disk.checkReadable(path, contents, position, target.remaining());
         target.put(contents.getRange(position, target.remaining()));
         if (target.hasRemaining()) {
             throw new EOFException(path + " ends at " + contents.getByteCount() + ", in a read from " + position);

@@ -1,5 +1,6 @@
 package org.keelfs.journal.checkpoint;
 
+import org.keelfs.journal.disk.FileReads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -220,7 +221,7 @@ public final class CheckpointDirectory {
         } else if (name.endsWith(CHECKPOINT_SUFFIX)) {
             try {
                 StoredCheckpoint checkpoint =
-                        RecordFile.VERSIONED.decode(file, disk.readAllBytes(file), StoredCheckpoint.parser());
+                        RecordFile.VERSIONED.decode(file, FileReads.readAllBytes(disk, file), StoredCheckpoint.parser());
                 checkpoints.put(checkpoint.getTransactionId(), checkpoint);
             } catch (DamagedFileException e) {
                 LOG.error("Ignoring a checkpoint: {}", e.getMessage());

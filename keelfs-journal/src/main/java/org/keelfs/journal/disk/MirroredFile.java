@@ -41,7 +41,7 @@ public final class MirroredFile<M extends MessageLite> {
         for (Path copy : copies) {
             try {
                 if (disk.exists(copy)) {
-                    return Optional.of(RecordFile.VERSIONED.decode(copy, disk.readAllBytes(copy), parser));
+                    return Optional.of(RecordFile.VERSIONED.decode(copy, FileReads.readAllBytes(disk, copy), parser));
                 }
             } catch (DamagedFileException e) {
                 LOG.warn("{}", e.getMessage());

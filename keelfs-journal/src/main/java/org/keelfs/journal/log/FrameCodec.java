@@ -24,7 +24,7 @@ import org.keelfs.journal.protocol.Positions;
 record FrameCodec(long salt) {
     private static final int MAGIC = 0x4b4a4631;
     private static final int HEADER_CHECKSUM_OFFSET = 20;
-    private static final int HEADER_BYTES = 24;
+    static final int HEADER_BYTES = 24;
 
     record Frame(Batch batch, int byteCount, long syncedBytes) {}
 
@@ -42,18 +42,21 @@ record FrameCodec(long salt) {
         return buffer.putInt(computeHeaderChecksum(frame, 0)).rewind();
     }
 
-    /** Returns the frame at {@code offset} of a heap buffer, or null if no intact frame starts there. */
+    /** Returns the payload length of the header at {@code offset} of a heap buffer. It is negative if no intact header starts there. */
+    int decodePayloadBytes(ByteBuffer contents, int offset) {
+        boolean intact = contents.limit() - offset >= HEADER_BYTES
+                && contents.getInt(offset) == MAGIC
+                && contents.getInt(offset + HEADER_CHECKSUM_OFFSET) == computeHeaderChecksum(contents.array(), offset);
+        return intact ? contents.getInt(offset + 4) : -1;
+    }
+
+/** Returns the frame at {@code offset} of a heap buffer, or null if no intact frame starts there. */
     @Nullable
     Frame decode(ByteBuffer contents, int offset) {
-        int availableBytes = contents.limit() - offset - HEADER_BYTES;
-        if (availableBytes < 0 || contents.getInt(offset) != MAGIC) {
-            return null;
-        }
         byte[] bytes = contents.array();
-        int payloadBytes = contents.getInt(offset + 4);
-        if (contents.getInt(offset + HEADER_CHECKSUM_OFFSET) != computeHeaderChecksum(bytes, offset)
-                || payloadBytes < 0
-                || payloadBytes > availableBytes
+        int payloadBytes = decodePayloadBytes(contents, offset);
+        if (payloadBytes < 0
+                || payloadBytes > contents.limit() - offset - HEADER_BYTES
                 || contents.getInt(offset + 16) != computePayloadChecksum(bytes, offset, payloadBytes)) {
             return null;
         }

@@ -1,5 +1,6 @@
 package org.keelfs.journal.log;
 
+import org.keelfs.journal.disk.FileReads;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,7 +26,9 @@ import org.keelfs.journal.protocol.Positions;
 final class SegmentFiles implements Closeable {
     private static final Pattern FILE_NAME = Pattern.compile("([0-9]{18})-([0-9]{18})\\.log");
 
-    private final Disk disk;
+    private static final int REWRITE_BUFFER_BYTES = 1 << 20;
+
+private final Disk disk;
     private final Path directory;
     private final FrameCodec codec;
     private final int preallocationBytes;
@@ -77,7 +80,31 @@ final class SegmentFiles implements Closeable {
         allocatedBytes = byteCount;
     }
 
-    void append(Batch batch) throws IOException {
+    /**
+     * Writes a byte range again, for the next sync. After a failed sync the kernel marks the pages clean, so a restarted
+     * process can read bytes that the disk lacks.
+     */
+    void rewriteRange(Position base, long startOffset, long endOffset) throws IOException {
+        try (DiskFile file = disk.open(getPath(base), Disk.OpenMode.WRITE)) {
+            for (long offset = startOffset; offset < endOffset; offset += REWRITE_BUFFER_BYTES) {
+                ByteBuffer contents = ByteBuffer.allocate((int) Math.min(REWRITE_BUFFER_BYTES, endOffset - offset));
+                file.readFully(contents, offset);
+                file.write(contents.flip(), offset);
+            }
+        }
+    }
+
+    /** Calls {@link SegmentScanner#scan}. A read error is a {@code DamagedFileException}. */
+    SegmentScanner.Result scanSegment(Position base, @Nullable Position nextBase, long committedTransactionId) throws IOException {
+        Path path = getPath(base);
+        try (DiskFile file = disk.open(path, Disk.OpenMode.READ)) {
+            FrameReader reader = new FrameReader(
+                    codec, (target, position) -> FileReads.readFully(file, path, target, position), file.getSize());
+            return SegmentScanner.scan(reader, base, nextBase, committedTransactionId);
+        }
+    }
+
+void append(Batch batch) throws IOException {
         DiskFile file = Objects.requireNonNull(currentFile);
         file.write(codec.encode(batch, syncedBytes), writtenBytes);
         writtenBytes += FrameCodec.getFrameBytes(batch);

@@ -1,5 +1,6 @@
 package org.keelfs.journal.log;
 
+import org.keelfs.journal.log.FrameReader.LocatedFrame;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,72 +17,62 @@ import org.keelfs.journal.protocol.Positions;
  * is damage if it had been synced: a later frame says so, a later segment exists, or it is committed.
  */
 final class SegmentScanner {
-    record Result(Segment segment, List<DamagedRange> damagedRanges) {}
-
-    private record LocatedFrame(int offset, Frame frame) {}
+    /** @param syncedBytes the length of the prefix that the frames prove to be on the disk */
+    record Result(Segment segment, List<DamagedRange> damagedRanges, long syncedBytes) {}
 
     private SegmentScanner() {}
 
     /**
-     * Scans {@code contents}. Whatever follows the resulting segment's end offset is a torn tail or preallocated.
+     * Scans a segment. Whatever follows the resulting segment's end offset is a torn tail or preallocated.
      *
      * @param nextBase the base of the following segment, or null if this is the last
      * @throws IOException if intact frames contradict each other
      */
     static Result scan(
-            FrameCodec codec, byte[] contents, Position base, @Nullable Position nextBase, long committedTransactionId)
+            FrameReader reader, Position base, @Nullable Position nextBase, long committedTransactionId)
             throws IOException {
-        List<LocatedFrame> frames = findFrames(codec, ByteBuffer.wrap(contents));
-        long syncedBytes = frames.stream()
-                .mapToLong(located -> located.frame().syncedBytes())
-                .max()
-                .orElse(0);
-        Result result = new Result(new Segment(base), new ArrayList<>());
-        Segment segment = result.segment();
-        for (LocatedFrame located : frames) {
+        Segment segment = new Segment(base);
+        List<DamagedRange> damagedRanges = new ArrayList<>();
+        long syncedBytes = 0;
+        for (LocatedFrame located = reader.findFrame(0); located != null; located = reader.findFrame(located.getEndOffset())) {
             Position previous = Positions.getPrevious(located.frame().batch());
             if (located.offset() != segment.getEndOffset()) {
                 if (nextBase == null
-                        && syncedBytes <= segment.getEndOffset()
-                        && committedTransactionId <= segment.getEnd().getTransactionId()) {
-                    return result;
+                        && committedTransactionId <= segment.getEnd().getTransactionId()
+                        && !isSynced(reader, segment.getEndOffset())) {
+                    break;
                 }
-                addDamagedRange(result, previous, located.offset());
+                addDamagedRange(segment, damagedRanges, previous, located.offset());
             } else if (!previous.equals(segment.getEnd())) {
                 throw createContradiction(segment, previous);
             }
             segment.addEntry(
                     Positions.getEnd(located.frame().batch()),
-                    (long) located.offset() + located.frame().byteCount());
+                    located.getEndOffset());
+syncedBytes = Math.max(syncedBytes, located.frame().syncedBytes());
         }
         if (nextBase != null && !nextBase.equals(segment.getEnd())) {
-            addDamagedRange(result, nextBase, contents.length);
+            addDamagedRange(segment, damagedRanges, nextBase, reader.getSize());
         }
-        return result;
+        return new Result(segment, damagedRanges, syncedBytes);
     }
 
-    private static List<LocatedFrame> findFrames(FrameCodec codec, ByteBuffer contents) {
-        List<LocatedFrame> frames = new ArrayList<>();
-        int offset = 0;
-        while (offset < contents.limit()) {
-            Frame frame = codec.decode(contents, offset);
-            if (frame == null) {
-                offset++;
-            } else {
-                frames.add(new LocatedFrame(offset, frame));
-                offset += frame.byteCount();
-            }
+    /** Returns whether a later frame says that the byte at {@code offset} had been synced. */
+    private static boolean isSynced(FrameReader reader, long offset) throws IOException {
+        LocatedFrame located = reader.findFrame(offset);
+        while (located != null && located.frame().syncedBytes() <= offset) {
+            located = reader.findFrame(located.getEndOffset());
         }
-        return frames;
+        return located != null;
     }
 
-    private static void addDamagedRange(Result result, Position end, long endOffset) throws IOException {
-        Position previous = result.segment().getEnd();
+    private static void addDamagedRange(Segment segment, List<DamagedRange> damagedRanges, Position end, long endOffset) throws IOException {
+        Position previous = segment.getEnd();
         if (end.getTransactionId() <= previous.getTransactionId() || end.getEpoch() < previous.getEpoch()) {
-            throw createContradiction(result.segment(), end);
+            throw createContradiction(segment, end);
         }
-        result.damagedRanges().add(new DamagedRange(previous, end));
-        result.segment().addEntry(end, endOffset);
+        damagedRanges.add(new DamagedRange(previous, end));
+        segment.addEntry(end, endOffset);
     }
 
     private static IOException createContradiction(Segment segment, Position expectedEnd) {

@@ -1,5 +1,8 @@
 package org.keelfs.journal.log;
 
+import org.keelfs.core.disk.Disk;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.disk.DamagedFileException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,6 +42,7 @@ public final class SegmentedLog {
     private final NavigableMap<Long, DamagedRange> damageByFirstId = new TreeMap<>();
     private Position last = Positions.ORIGIN;
     private Position durable = Positions.ORIGIN;
+    private boolean tailUnreadable;
     /** Invalidates the reads and flushes that began before a truncation. */
     private long truncationCount;
 
@@ -65,15 +69,11 @@ public final class SegmentedLog {
         for (int index = 0; index < bases.size(); index++) {
             Path file = log.files.getPath(bases.get(index));
             try {
-                SegmentScanner.Result result = SegmentScanner.scan(
-                        log.codec,
-                        runtime.getDisk().readAllBytes(file),
+                log.loadSegment(runtime.getDisk(),
                         bases.get(index),
                         index + 1 < bases.size() ? bases.get(index + 1) : null,
                         state.getCommitted().getTransactionId());
-                log.segmentsByBase.put(bases.get(index).getTransactionId(), result.segment());
-                result.damagedRanges().forEach(range -> log.recordDamage(result.segment(), range));
-            } catch (IOException e) {
+                } catch (IOException e) {
                 throw new IOException("cannot load " + file + ": " + e.getMessage(), e);
             }
         }
@@ -84,7 +84,12 @@ public final class SegmentedLog {
         return log;
     }
 
-    /** Returns the queue that orders other durable changes with those of the log. */
+    /** Returns whether {@link #open} could not read the end of the log, which may have held acknowledged batches. */
+    public boolean hadUnreadableTail() {
+        return tailUnreadable;
+    }
+
+/** Returns the queue that orders other durable changes with those of the log. */
     public WriteQueue getWriteQueue() {
         return writeQueue;
     }
@@ -275,7 +280,25 @@ public final class SegmentedLog {
         return bases;
     }
 
-    private List<Batch> readFile(Position base, long offset, int byteCount) {
+    private void loadSegment(Disk disk, Position base, @Nullable Position nextBase, long committedTransactionId) throws IOException {
+        SegmentScanner.Result result;
+        long unreadableEndOffset = 0;
+        try {
+            result = files.scanSegment(base, nextBase, committedTransactionId);
+        } catch (DamagedFileException e) {
+            unreadableEndOffset = SegmentSalvager.salvageSegment(disk, files.getPath(base));
+            result = files.scanSegment(base, nextBase, committedTransactionId);
+        }
+        Segment segment = result.segment();
+        segmentsByBase.put(base.getTransactionId(), segment);
+        result.damagedRanges().forEach(range -> recordDamage(segment, range));
+        if (nextBase == null) {
+            tailUnreadable = unreadableEndOffset > segment.getEndOffset();
+            files.rewriteRange(base, result.syncedBytes(), segment.getEndOffset());
+        }
+    }
+
+private List<Batch> readFile(Position base, long offset, int byteCount) {
         try {
             return files.read(base, offset, byteCount);
         } catch (IOException e) {

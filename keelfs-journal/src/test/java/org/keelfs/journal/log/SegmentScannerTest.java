@@ -22,7 +22,7 @@ class SegmentScannerTest {
     void dropsTailCutAtAnyByte() throws IOException {
         byte[] contents = createSegment(true);
         for (int length = 0; length <= contents.length; length++) {
-            SegmentScanner.Result result = SegmentScanner.scan(CODEC, Arrays.copyOf(contents, length), BASE, null, 0);
+            SegmentScanner.Result result = SegmentScanner.scan(createReader(CODEC, Arrays.copyOf(contents, length)), BASE, null, 0);
 
             assertThat(result.segment().getEntryCount()).isEqualTo(length / FRAME_BYTES);
             assertThat(result.damagedRanges()).isEmpty();
@@ -35,7 +35,7 @@ class SegmentScannerTest {
             byte[] contents = createSegment(true);
             contents[offset] ^= 1;
 
-            SegmentScanner.Result result = SegmentScanner.scan(CODEC, contents, BASE, null, 0);
+            SegmentScanner.Result result = SegmentScanner.scan(createReader(CODEC, contents), BASE, null, 0);
 
             assertThat(result.damagedRanges()).containsExactly(SECOND_BATCH);
             assertThat(result.segment().getEnd()).isEqualTo(Positions.of(1, 13));
@@ -47,20 +47,20 @@ class SegmentScannerTest {
         byte[] contents = createSegment(false);
         Arrays.fill(contents, FRAME_BYTES, 2 * FRAME_BYTES, (byte) 0);
 
-        assertThat(SegmentScanner.scan(CODEC, contents, BASE, null, 11)
+        assertThat(SegmentScanner.scan(createReader(CODEC, contents), BASE, null, 11)
                         .segment()
                         .getEnd())
                 .isEqualTo(Positions.of(1, 11));
-        assertThat(SegmentScanner.scan(CODEC, contents, BASE, null, 12).damagedRanges())
+        assertThat(SegmentScanner.scan(createReader(CODEC, contents), BASE, null, 12).damagedRanges())
                 .containsExactly(SECOND_BATCH);
-        assertThat(SegmentScanner.scan(CODEC, contents, BASE, Positions.of(1, 13), 0)
+        assertThat(SegmentScanner.scan(createReader(CODEC, contents), BASE, Positions.of(1, 13), 0)
                         .damagedRanges())
                 .containsExactly(SECOND_BATCH);
     }
 
     @Test
     void ignoresFramesWithAnotherSalt() throws IOException {
-        assertThat(SegmentScanner.scan(new FrameCodec(43), createSegment(true), BASE, null, 0)
+        assertThat(SegmentScanner.scan(createReader(new FrameCodec(43), createSegment(true)), BASE, null, 0)
                         .segment()
                         .getEntryCount())
                 .isZero();
@@ -69,11 +69,33 @@ class SegmentScannerTest {
     @Test
     void rejectsSegmentThatDoesNotFollowItsBase() {
         assertThatIOException()
-                .isThrownBy(() -> SegmentScanner.scan(CODEC, createSegment(true), Positions.of(1, 9), null, 0))
+                .isThrownBy(() -> SegmentScanner.scan(createReader(CODEC, createSegment(true)), Positions.of(1, 9), null, 0))
                 .withMessageContaining("transaction 9");
     }
 
-    private static byte[] createSegment(boolean syncedAfterEachFrame) throws IOException {
+    @Test
+    void readsLargeSegmentThroughBoundedBuffer() throws IOException {
+        ByteString record = ByteString.copyFrom(new byte[999_999]);
+        ByteBuffer contents = ByteBuffer.allocate(24 << 20);
+        for (long previousId = 10; previousId < 30; previousId++) {
+            contents.put(CODEC.encode(Positions.startBatch(1, Positions.of(1, previousId)).addRecords(record).build(), 0));
+        }
+        FrameReader.Source source = (target, position) -> {
+            assertThat(target.remaining()).isLessThanOrEqualTo(4 << 20);
+            target.put(contents.array(), (int) position, target.remaining());
+        };
+
+        SegmentScanner.Result result = SegmentScanner.scan(new FrameReader(CODEC, source, contents.capacity()), BASE, null, 0);
+
+        assertThat(result.segment().getEnd()).isEqualTo(Positions.of(1, 30));
+        assertThat(result.damagedRanges()).isEmpty();
+    }
+
+    private static FrameReader createReader(FrameCodec codec, byte[] contents) {
+        return new FrameReader(codec, (target, position) -> target.put(contents, (int) position, target.remaining()), contents.length);
+    }
+
+private static byte[] createSegment(boolean syncedAfterEachFrame) throws IOException {
         ByteBuffer contents = ByteBuffer.allocate(3 * FRAME_BYTES);
         for (long transactionId = 11; transactionId <= 13; transactionId++) {
             contents.put(CODEC.encode(createBatch(transactionId), syncedAfterEachFrame ? contents.position() : 0));

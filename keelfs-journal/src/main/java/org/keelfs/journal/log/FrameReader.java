@@ -1,0 +1,62 @@
+package org.keelfs.journal.log;
+
+import org.keelfs.journal.log.FrameCodec.Frame;
+import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
+import java.io.IOException;
+/** Finds the intact frames of a segment through a sliding buffer, so that its memory does not depend on the segment's size. */
+final class FrameReader {
+    private static final int BUFFER_BYTES = 4 << 20;
+
+    /** The contents of the segment. */
+    interface Source {
+        void readFully(ByteBuffer target, long position) throws IOException;
+    }
+
+    record LocatedFrame(long offset, Frame frame) {
+        long getEndOffset() {
+            return offset + frame.byteCount();
+        }
+    }
+
+    private final FrameCodec codec;
+    private final Source source;
+    private final long size;
+    private ByteBuffer buffer = ByteBuffer.allocate(0);
+    private long bufferOffset;
+
+    FrameReader(FrameCodec codec, Source source, long size) {
+        this.codec = codec;
+        this.source = source;
+        this.size = size;
+    }
+
+    long getSize() {
+        return size;
+    }
+
+    /** Returns the first intact frame that starts at or after {@code fromOffset}, or null. */
+    @Nullable
+    LocatedFrame findFrame(long fromOffset) throws IOException {
+        for (long offset = fromOffset; offset + FrameCodec.HEADER_BYTES <= size; offset++) {
+            fillBuffer(offset, FrameCodec.HEADER_BYTES);
+            int payloadBytes = codec.decodePayloadBytes(buffer, (int) (offset - bufferOffset));
+            if (payloadBytes >= 0) {
+                fillBuffer(offset, FrameCodec.HEADER_BYTES + payloadBytes);
+                Frame frame = codec.decode(buffer, (int) (offset - bufferOffset));
+                if (frame != null) {
+                    return new LocatedFrame(offset, frame);
+                }
+            }
+        }
+        return null;
+    }
+
+    private void fillBuffer(long offset, int byteCount) throws IOException {
+        if (offset < bufferOffset || offset + byteCount > bufferOffset + buffer.limit()) {
+            buffer = ByteBuffer.allocate((int) Math.min(size - offset, Math.max(byteCount, BUFFER_BYTES)));
+            bufferOffset = offset;
+            source.readFully(buffer, offset);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package org.keelfs.journal;
+
+import org.keelfs.core.disk.Disk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.sim.SimulatedDisk;
+import java.nio.file.Path;
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.core.disk.DiskFile;
+import java.nio.ByteBuffer;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+/** A journal node restarts on a disk that has returned an error. */
+class DiskErrorTest {
+    private final SimulatedJournal cluster = SimulatedJournal.startDefault(1);
+    private final SimulatedNode machine = cluster.journalMachines.getFirst();
+
+    @ParameterizedTest
+    @ValueSource(strings = {".log", "state.0", ".checkpoint"})
+    void votesAgainAfterBadSector(String fileSuffix) {
+        cluster.writeRecords(60);
+        cluster.simulation.awaitResult(cluster.getServer(0).writeCheckpoint());
+        cluster.runPastTimeouts();
+        machine.crash();
+        machine.getDisk().addBadSector(cluster.findFiles(0, fileSuffix).getFirst(), 0);
+
+        cluster.startJournalNode(0);
+        cluster.runPastTimeouts();
+
+        assertThat(cluster.getNodeStatus(0)).isEqualTo(cluster.getNodeStatus(1));
+    }
+
+    @Test
+    void doesNotTakeUnreadableTailForTornWrite() {
+        cluster.runPastTimeouts();
+        cluster.writeRecords(30);
+        machine.crash();
+        machine.getDisk().addBadSector(cluster.findFiles(0, ".log").getLast(), 0);
+
+        cluster.startJournalNode(0);
+
+        assertThat(cluster.getNodeStatus(0).voting()).isFalse();
+        cluster.awaitConvergence();
+    }
+
+    @Test
+    void savesRecordThatAFailedSyncLeftOnlyInThePageCache() throws IOException {
+        long lastId = cluster.writeRecords(3);
+        cluster.awaitConvergence();
+        cluster.simulation.getNodes().forEach(SimulatedNode::crash);
+        SimulatedDisk disk = machine.getDisk();
+        Path segment = cluster.findFiles(0, ".log").getLast();
+        byte[] contents = disk.readAllBytes(segment);
+        cluster.corruptRecord(0, "record 3");
+        try (DiskFile file = disk.open(segment, Disk.OpenMode.WRITE)) {
+            file.write(ByteBuffer.wrap(contents), 0);
+        }
+        disk.dropDirtyPages(segment);
+        cluster.startJournalNode(0);
+        assertThat(cluster.getNodeStatus(0).lastTransactionId()).isEqualTo(lastId);
+
+        machine.losePower();
+        cluster.startJournalNode(0);
+
+        assertThat(cluster.getNodeStatus(0).lastTransactionId()).isEqualTo(lastId);
+    }
+}
