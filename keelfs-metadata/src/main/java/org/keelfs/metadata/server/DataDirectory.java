@@ -1,5 +1,10 @@
 package org.keelfs.metadata.server;
 
+import org.slf4j.Logger;
+import org.keelfs.core.disk.DamagedFileException;
+import org.keelfs.journal.disk.FileReads;
+import java.util.regex.Pattern;
+import org.slf4j.LoggerFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -15,27 +20,52 @@ public final class DataDirectory {
     private static final Set<String> NAMES_IN_EMPTY_DIRECTORY =
             Set.of(Disk.LOCK_FILE_NAME, IDENTITY_FILE_NAME + ".tmp", "lost+found");
 
-    private DataDirectory() {}
+    private static final Pattern WELL_FORMED_IDENTITY = Pattern.compile("format [0-9]+, cluster \\p{Print}+");
+    private static final String WATERMARK_FILE_NAME = "journal-witness";
+    private static final List<String> JOURNAL_FILE_NAMES = List.of(WATERMARK_FILE_NAME, "journal-marks.0", "journal-marks.1");
+    private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
-    /** Locks {@code directory}, which must be missing, empty, or a metadata server's of the same cluster. */
+private DataDirectory() {}
+
+    /** Locks {@code directory}, which must be missing, empty, or a metadata server's of the same cluster. It replaces a damaged identity file. */
     public static Closeable lockDirectory(Disk disk, Path directory, String clusterId) throws IOException {
         String identity = "format 1, cluster " + clusterId;
         Path identityFile = directory.resolve(IDENTITY_FILE_NAME);
         disk.createDirectories(directory);
         List<String> names = disk.list(directory);
         if (names.contains(IDENTITY_FILE_NAME)) {
-            String storedIdentity = new String(disk.readAllBytes(identityFile), UTF_8).strip();
-            if (!storedIdentity.equals(identity)) {
-                throw new IOException(identityFile + " says '" + storedIdentity + "', expected '" + identity + "'");
+            String storedIdentity = readIdentity(disk, identityFile);
+            if (storedIdentity.equals(identity)) {
+                return disk.lockDirectory(directory);
             }
-            return disk.lockDirectory(directory);
-        }
-        if (!NAMES_IN_EMPTY_DIRECTORY.containsAll(names)) {
+            if (WELL_FORMED_IDENTITY.matcher(storedIdentity).matches()) {
+                throw new IOException(identityFile + " says '" + storedIdentity + "', expected '" + identity
+                        + "'. Check cluster.id and node.directory, or start the server with an empty directory.");
+            }
+        } else if (!names.contains(WATERMARK_FILE_NAME) && !NAMES_IN_EMPTY_DIRECTORY.containsAll(names)) {
             throw new IOException(directory + " is neither empty nor a metadata server's directory; it holds "
                     + names.subList(0, Math.min(names.size(), 5)));
         }
         Closeable lock = disk.lockDirectory(directory);
+        if (!NAMES_IN_EMPTY_DIRECTORY.containsAll(names)) {
+            LOG.warn("{} is damaged or missing, so the directory is rebuilt from the journal", identityFile);
+            // An empty identity makes the next start repeat an interrupted rebuild.
+            disk.replaceFile(identityFile, new byte[0]);
+            // They may be another cluster's. Cached chunks are named by their hash, and stay valid.
+            for (String name : JOURNAL_FILE_NAMES) {
+                disk.delete(directory.resolve(name));
+            }
+            disk.syncDirectory(directory);
+        }
         disk.replaceFile(identityFile, (identity + "\n").getBytes(UTF_8));
         return lock;
+    }
+
+    private static String readIdentity(Disk disk, Path identityFile) throws IOException {
+        try {
+            return new String(FileReads.readAllBytes(disk, identityFile), UTF_8).strip();
+        } catch (DamagedFileException e) {
+            return "";
+        }
     }
 }
