@@ -67,15 +67,16 @@ final class NodeStateStore {
         }
     }
 
-    /** Creates the files of a volume that lacks them, while it has space. */
+    /**
+     * Creates the files of a volume that lacks them, while it has space. It also rewrites existing ones, because after a
+     * failed sync the loaded state may be only in the page cache.
+     */
     void reserveSpace(Volume volume) {
         try {
-            if (!volume.getDisk().exists(volume.getLayout().getNodeStateFiles().getFirst())) {
-                writeCopy(volume, current);
-            }
+            writeCopy(volume, current);
         } catch (IOException e) {
             LOG.warn(
-                    "Cannot create the node state on volume '{}': {}",
+                    "Cannot write the node state on volume '{}': {}",
                     volume.getLayout().root(),
                     e.toString());
         }
