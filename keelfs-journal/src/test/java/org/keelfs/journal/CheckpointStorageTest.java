@@ -1,5 +1,7 @@
 package org.keelfs.journal;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -55,7 +57,31 @@ class CheckpointStorageTest {
         assertThat(cluster.getNodeStatus(0).firstTransactionId()).isBetween(2L, olderId + 1);
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retainsCheckpointAndLogUntilTheReaderReleasesThemOrIsSilent(boolean readerPauses) {
+        long retainedId = cluster.writeRecords(1);
+        writeCheckpoint(retainedId, "a");
+        cluster.runPastTimeouts();
+        client.retainCheckpoint(simulation.awaitResult(client.list()).getFirst());
+        simulation.runFor(Duration.ofSeconds(70));
+        writeCheckpoint(cluster.writeRecords(50), "b");
+        writeCheckpoint(cluster.writeRecords(50), "c");
+        cluster.runPastTimeouts();
+        assertThat(fetchText("a")).isEqualTo("a");
+        assertThat(cluster.getNodeStatus(0).firstTransactionId()).isEqualTo(1);
+
+        if (readerPauses) {
+            simulation.getNode("client").pause();
+        } else {
+            client.releaseCheckpoint();
+        }
+        simulation.runFor(Duration.ofSeconds(70));
+
+        assertThat(cluster.getNodeStatus(0).firstTransactionId()).isGreaterThan(retainedId + 1);
+    }
+
+@Test
     void standbyBehindTrimmedLogReloads() {
         trimLogWhileStandbyIsPaused();
 

@@ -84,7 +84,8 @@ final class BackupWriter implements AutoCloseable {
         if (listed.isEmpty()) {
             return 0;
         }
-        store.write(listed.getFirst(), key -> awaitAnswer(checkpoints.fetchChunk(key)));
+        checkpoints.retainCheckpoint(listed.getFirst());
+store.write(listed.getFirst(), key -> awaitAnswer(checkpoints.fetchChunk(key)));
         return listed.getFirst().transactionId();
     }
 

@@ -1,5 +1,6 @@
 package org.keelfs.journal.checkpoint;
 
+import org.keelfs.journal.proto.StoredCheckpoint;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class CheckpointChannel implements ConnectionHandler<CheckpointReply> {
     private @Nullable Connection<CheckpointRequest> connection;
     private long lastRequestId;
     private long namespaceId;
+    private StoredCheckpoint retainedCheckpoint = StoredCheckpoint.getDefaultInstance();
     private int silentSeconds;
     private boolean answered;
     private boolean closed;
@@ -39,7 +41,15 @@ final class CheckpointChannel implements ConnectionHandler<CheckpointReply> {
         this.namespaceId = namespaceId;
     }
 
-    /** Sends {@code request}. A broken connection or a timeout produces a reply with an error. */
+    /** Makes the node retain {@code checkpoint}, also on later connections. An empty one ends that. */
+    void setRetainedCheckpoint(StoredCheckpoint checkpoint) {
+        if (!checkpoint.equals(retainedCheckpoint)) {
+            call(CheckpointRequest.newBuilder().setRetain(checkpoint), _ -> {});
+            retainedCheckpoint = checkpoint;
+        }
+    }
+
+/** Sends {@code request}. A broken connection or a timeout produces a reply with an error. */
     void call(CheckpointRequest.Builder request, Consumer<CheckpointReply> callback) {
         if (closed) {
             eventLoop.execute(() -> callback.accept(createFailure("the checkpoint client is closed")));
@@ -47,6 +57,9 @@ final class CheckpointChannel implements ConnectionHandler<CheckpointReply> {
         }
         if (connection == null) {
             connection = network.connect(address, CheckpointProtocol.PROTOCOL, eventLoop, this);
+            if (retainedCheckpoint.getTransactionId() != 0) {
+                call(CheckpointRequest.newBuilder().setRetain(retainedCheckpoint), _ -> {});
+            }
         }
         pendingCalls.put(++lastRequestId, callback);
         connection.send(
@@ -66,6 +79,9 @@ final class CheckpointChannel implements ConnectionHandler<CheckpointReply> {
     void checkTimeout() {
         if (!pendingCalls.isEmpty() && ++silentSeconds > TIMEOUT_SECONDS) {
             disconnect("no answer for " + TIMEOUT_SECONDS + " s");
+        } else if (pendingCalls.isEmpty() && retainedCheckpoint.getTransactionId() != 0) {
+            // Keeps the retention from timing out.
+            call(CheckpointRequest.newBuilder().setListAfter(Long.MAX_VALUE), _ -> {});
         }
     }
 

@@ -33,13 +33,17 @@ public final class CheckpointClient implements AutoCloseable {
     private static final int FETCHES_PER_NODE = 4;
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
+    /** Bounds the journal's disk space that a reader holds if it hangs. */
+    private static final Duration MAX_RETENTION = Duration.ofMinutes(30);
+
     private final NodeRuntime runtime;
     private final EventLoop eventLoop;
     private final long bytesPerSecond;
     private final List<CheckpointChannel> channels;
     private final Cancellable timeoutCheck;
     private final Queue<Fetch> waitingFetches = new ArrayDeque<>();
-    private int runningFetchCount;
+    private Cancellable retentionTimer = () -> {};
+private int runningFetchCount;
     private boolean closed;
 
     private record Fetch(
@@ -72,7 +76,16 @@ public final class CheckpointClient implements AutoCloseable {
         return result;
     }
 
-    /** Fetches a chunk from any node that has it intact. Any number of fetches may be requested at once. */
+    /** Asks the nodes to keep the chunks of {@code checkpoint} and the log after it, until {@link #releaseCheckpoint}. */
+    public void retainCheckpoint(Checkpoint checkpoint) {
+        setRetainedCheckpoint(CheckpointProtocol.encode(checkpoint));
+    }
+
+    public void releaseCheckpoint() {
+        setRetainedCheckpoint(StoredCheckpoint.getDefaultInstance());
+    }
+
+/** Fetches a chunk from any node that has it intact. Any number of fetches may be requested at once. */
     public CompletableFuture<ByteString> fetchChunk(String key) {
         Fetch fetch = new Fetch(key, new ArrayList<>(channels), new ArrayList<>(), new CompletableFuture<>());
         eventLoop.execute(() -> {
@@ -102,6 +115,7 @@ public final class CheckpointClient implements AutoCloseable {
         eventLoop.execute(() -> {
             closed = true;
             timeoutCheck.cancel();
+retentionTimer.cancel();
             channels.forEach(CheckpointChannel::close);
         });
     }
@@ -115,7 +129,17 @@ public final class CheckpointClient implements AutoCloseable {
         }
     }
 
-    private void listUntilAnswered(
+    private void setRetainedCheckpoint(StoredCheckpoint checkpoint) {
+        eventLoop.execute(() -> {
+            retentionTimer.cancel();
+            if (checkpoint.getTransactionId() != 0) {
+                retentionTimer = eventLoop.schedule(MAX_RETENTION, this::releaseCheckpoint);
+            }
+            channels.forEach(channel -> channel.setRetainedCheckpoint(checkpoint));
+        });
+    }
+
+private void listUntilAnswered(
             CheckpointChannel channel,
             Map<CheckpointChannel, CheckpointReply> replies, long earliestNanos, CompletableFuture<List<Checkpoint>> result) {
         if (closed) {

@@ -1,5 +1,8 @@
 package org.keelfs.journal.checkpoint;
 
+import org.keelfs.core.runtime.Cancellable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.time.Duration;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -24,6 +27,8 @@ public final class CheckpointService implements AutoCloseable {
     private final Executor diskPool;
     private final Listener listener;
     private final CheckpointReplicator replicator;
+    private final List<CheckpointRetention> retentions = new CopyOnWriteArrayList<>();
+    private final Cancellable retentionTimer;
 
     public CheckpointService(
             NodeRuntime runtime,
@@ -42,28 +47,41 @@ public final class CheckpointService implements AutoCloseable {
                         List.of(runtime.getEventLoop(CheckpointClient.EVENT_LOOP_NAME)),
                         RequestHandler::new);
         this.replicator = new CheckpointReplicator(runtime, configuration, store, identity);
+        this.retentionTimer = runtime.getEventLoop(CheckpointClient.EVENT_LOOP_NAME)
+                .scheduleRepeating(Duration.ofSeconds(1), () -> retentions.forEach(CheckpointRetention::checkTimeout));
+    }
+
+    /** Returns the transaction up to which neither a stored checkpoint nor a reader needs the log. Does not block. */
+    public long getTrimTransactionId() {
+        return retentions.stream().mapToLong(CheckpointRetention::getTransactionId).reduce(store.getTrimTransactionId(), Math::min);
     }
 
     @Override
     public void close() {
         listener.close();
+retentionTimer.cancel();
         replicator.close();
     }
 
     private final class RequestHandler implements ConnectionHandler<CheckpointRequest> {
         private final Connection<CheckpointReply> connection;
         private final CheckpointDirectory.Pin pin = new CheckpointDirectory.Pin();
+private final CheckpointRetention retention = new CheckpointRetention();
 
         RequestHandler(Connection<CheckpointReply> connection) {
             this.connection = connection;
+retentions.add(retention);
         }
 
         @Override
         public void onMessage(CheckpointRequest request) {
-            diskPool.execute(() -> {
+            retention.recordMessage();
+// Before the hand-off to the pool, which would reorder a retention and its release.
+CheckpointDirectory.Pin requestPin = selectPin(request);
+diskPool.execute(() -> {
                 CheckpointReply.Builder reply = CheckpointReply.newBuilder().setRequestId(request.getRequestId());
                 try {
-                    execute(request, reply);
+                    execute(request, requestPin, reply);
                 } catch (IOException | IllegalArgumentException e) {
                     reply.setError(e.toString());
                 }
@@ -74,9 +92,19 @@ public final class CheckpointService implements AutoCloseable {
         @Override
         public void onClosed(String reason) {
             pin.release();
+            retention.release();
+            retentions.remove(retention);
         }
 
-        private void execute(CheckpointRequest request, CheckpointReply.Builder reply) throws IOException {
+        private CheckpointDirectory.Pin selectPin(CheckpointRequest request) {
+            if (!request.hasRetain()) {
+                return pin;
+            }
+            long transactionId = request.getRetain().getTransactionId();
+            return retention.retainCheckpoint(transactionId == 0 ? Long.MAX_VALUE : transactionId);
+        }
+
+        private void execute(CheckpointRequest request, CheckpointDirectory.Pin requestPin, CheckpointReply.Builder reply) throws IOException {
             JournalIdentity own = identity.get();
             if (!request.hasListAfter()
                     && request.getNamespaceId() != 0
@@ -90,7 +118,12 @@ public final class CheckpointService implements AutoCloseable {
                             .setRestoreEpoch(own.getRestoreEpoch())
                             .setNamespaceId(own.getNamespaceId());
                 case GET_CHUNK -> reply.setChunk(store.getChunk(request.getGetChunk()));
-                case BEGIN -> reply.addAllMissingKeys(store.begin(pin, request.getBegin()));
+                case BEGIN -> reply.addAllMissingKeys(store.begin(requestPin, request.getBegin()));
+                case RETAIN -> {
+                    if (request.getRetain().getTransactionId() != 0) {
+                        store.begin(requestPin, request.getRetain());
+                    }
+                }
                 case PUT_CHUNK -> store.putChunk(request.getPutChunk());
                 case COMMIT -> store.commit(request.getCommit());
                 case KIND_NOT_SET -> throw new IllegalArgumentException("checkpoint request has no known kind");

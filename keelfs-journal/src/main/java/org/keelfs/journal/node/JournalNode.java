@@ -161,7 +161,7 @@ public final class JournalNode implements AutoCloseable {
         namespaceVerifier.tick();
         verifyIdentity();
         if (++tickCount % TICKS_PER_STATE_SAVE == 0) {
-            replica.trim(checkpoints.getTrimTransactionId());
+            replica.trim(checkpointService.getTrimTransactionId());
             replica.saveState();
         }
         if (!status.diskStalled() && replica.getLog().getWriteQueue().isStalled()) {

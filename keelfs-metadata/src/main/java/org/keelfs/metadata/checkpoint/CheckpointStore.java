@@ -69,7 +69,8 @@ public final class CheckpointStore implements AutoCloseable {
     }
 
     /**
-     * Loads {@code checkpoint} into state that is still empty. After a failure the state must be discarded.
+     * Loads {@code checkpoint} into state that is still empty. After a failure the state must be discarded. The journal
+     * nodes keep it, and the log after it, until {@link #releaseCheckpoint}.
      *
      * @param listener is given each component once it is restored, in order, while the later ones still load
      */
@@ -81,7 +82,8 @@ public final class CheckpointStore implements AutoCloseable {
             return completeOnApplyThread(CompletableFuture.failedFuture(e));
         }
         storedKeys = checkpoint.chunkKeys();
-        CheckpointImage image = previousImage;
+        client.retainCheckpoint(checkpoint);
+CheckpointImage image = previousImage;
         CompletableFuture<Void> tablesLoaded = CompletableFuture.allOf();
         CompletableFuture<ByteString> restored = loader.readSections(image);
         for (DurableState component : layout.getComponents()) {
@@ -125,7 +127,12 @@ public final class CheckpointStore implements AutoCloseable {
                 }));
     }
 
-    /** Makes the cache hold exactly {@code checkpoint}, so that a restart reads only the local disk. */
+    /** Lets the journal nodes delete the loaded checkpoint. Call it once the log has been replayed. */
+    public void releaseCheckpoint() {
+        client.releaseCheckpoint();
+    }
+
+/** Makes the cache hold exactly {@code checkpoint}, so that a restart reads only the local disk. */
     public CompletableFuture<?> refreshCache(Checkpoint checkpoint) {
         applyLoop.assertInEventLoop();
         storedKeys = checkpoint.chunkKeys();
@@ -137,6 +144,7 @@ public final class CheckpointStore implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+releaseCheckpoint();
     }
 
     private CompletableFuture<?> pruneCache(Stream<String> keys) {
