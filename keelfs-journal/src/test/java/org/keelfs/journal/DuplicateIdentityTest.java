@@ -1,5 +1,7 @@
 package org.keelfs.journal;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -87,7 +89,33 @@ class DuplicateIdentityTest {
         assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(recordId);
     }
 
+    /** journal-0 learns of the copy only from the active server. */
     @Test
+    void originalFormsNoMajorityWithNodeThatItsCopyNeverReached() throws IOException {
+        nodes.get(1).pause();
+        servers.get(1).pause();
+        network.partition(List.of(copy), List.of(nodes.get(0)));
+
+        commitOnCopyAndResumeOriginal();
+
+        assertThat(cluster.getServer(1).isActive()).isFalse();
+    }
+
+    /** Neither journal-0 nor the original nor the second server hears of the copy, which is verified by watermarks. */
+    @Test
+    @ExpectedToFail(
+            value = "A paused journal node and an isolated one elect a server without the records that the paused node's copy has acknowledged",
+            withExceptions = AssertionError.class)
+    void originalFormsNoMajorityWithNodeThatWasPausedWhileItsCopyRan() throws IOException {
+        nodes.get(0).pause();
+        nodes.get(1).pause();
+
+        commitOnCopyAndResumeOriginal();
+
+        assertThat(cluster.getServer(1).isActive()).isFalse();
+    }
+
+@Test
     void nodeThatIsListedTwiceCountsOnceAndStartsNoElection() {
         servers.forEach(SimulatedNode::crash);
         NodeAddress alias = new NodeAddress("alias", nodes.get(0).getAddress().port());
@@ -105,7 +133,25 @@ class DuplicateIdentityTest {
         assertThat(write).isNotDone();
     }
 
-    private void startCopyOfSecondNode() throws IOException {
+    private void commitOnCopyAndResumeOriginal() throws IOException {
+        startCopyOfSecondNode();
+        network.addHostAlias("journal-1", copy);
+        cluster.runPastTimeouts();
+        network.isolate(nodes.get(0));
+        CompletableFuture<Long> write = cluster.startWrite(cluster.getServer(0));
+        if (!simulation.tryRunUntil(write::isDone, Duration.ofSeconds(5))) {
+            throw new IllegalStateException("the copy and journal-2 did not commit the record");
+        }
+        List.of(copy, nodes.get(2), servers.get(0), servers.get(1)).forEach(SimulatedNode::losePower);
+        simulation.getNodes().forEach(network::resetConnections);
+        network.addHostAlias("journal-1", nodes.get(1));
+        network.heal();
+        simulation.getNodes().forEach(SimulatedNode::resume);
+        cluster.startServer(1);
+        cluster.runPastTimeouts();
+    }
+
+private void startCopyOfSecondNode() throws IOException {
         copy.getDisk().restore(nodes.get(1).getDisk().createSnapshot());
         Configuration configuration = replaceSecondAddress(copy.getAddress());
         JournalNode.start(copy.start(), configuration, 1, SimulatedJournal.DIRECTORY);

@@ -55,6 +55,7 @@ final class RoleMachine {
     private Role role = new Inactive();
     private int featureVersion = FeatureVersion.V1;
     private long committedNamespaceId;
+    private List<Long> announcedProcessIds = List.of();
     private Readiness readiness = Readiness.NOT_ELIGIBLE;
     private boolean caughtUp;
     private long tickCount;
@@ -192,7 +193,11 @@ final class RoleMachine {
         links.getAll().stream().filter(NodeLink::hasSameNamespace).forEach(link -> link.send(request));
     }
 
-    private void publishStatus() {
+    private List<Long> listReachableProcessIds() {
+        return links.getAll().stream().map(link -> link.isReachable() ? link.getReport().getProcessId() : 0).toList();
+    }
+
+private void publishStatus() {
         status = createStatus();
         standbyPresent =
                 links.count(link -> link.isReachable() && link.getReport().getStandbyPresent()) > 0;
@@ -500,6 +505,8 @@ final class RoleMachine {
                     .setRank(getRank())
                     .setWatermark(watermark.getCurrent()));
             health.completeHeartbeat(heartbeat);
+            announcedProcessIds = listReachableProcessIds();
+            heartbeat.addAllNodeProcessIds(announcedProcessIds);
         }
 
         @Override
@@ -525,7 +532,11 @@ final class RoleMachine {
                 watermark.setIdentity(links.getIdentity());
                 watermark.completeFrom(links);
             }
-            health.onReport(link);
+            // The other nodes must learn of a new process before they confirm the round that admits it.
+            if (role instanceof WritingRole && link.isReachable() && !announcedProcessIds.contains(link.getReport().getProcessId())) {
+                links.sendHeartbeats();
+            }
+health.onReport(link);
             role.onReport(link);
             publishStatus();
             advanceRole();

@@ -128,6 +128,11 @@ final class LogService {
             session.clearRank();
         } else {
             watermarks.onHeartbeat(heartbeat);
+            for (int nodeIndex = 0; nodeIndex < heartbeat.getNodeProcessIdsCount(); nodeIndex++) {
+                if (nodeIndex != replica.getNodeIndex()) {
+                    processes.recordNodeProcess(nodeIndex, heartbeat.getNodeProcessIds(nodeIndex));
+                }
+            }
         }
         if (processes.isDuplicate(session) || heartbeat.getClaimedEpoch() != replica.getPromisedEpoch()) {
             releaseWriter(session);

@@ -24,6 +24,9 @@ final class ProcessRegistry {
     private final Map<String, Session> holdersByName = new HashMap<>();
     private final Deque<Long> replacedProcessIds = new ArrayDeque<>();
 
+    /** For each journal node, its last process that this node or a metadata server has heard from. */
+    private final Map<Integer, Long> processIdsByNodeIndex = new HashMap<>();
+
     /** For each duplicate, the number of ticks in which both it and the holder of its name have sent a message. */
     private final Map<Session, Integer> conflictTickCounts = new LinkedHashMap<>();
 
@@ -33,20 +36,28 @@ final class ProcessRegistry {
             return;
         }
         Session holder = getHolder(session);
-        if (holder.getProcessId() != session.getProcessId()) {
-            if (holder.isLive() && !holder.isClosed()) {
-                conflictTickCounts.putIfAbsent(session, 0);
-                return;
-            }
-            if (!holder.isMetadataServer()) {
-                recordReplacement(holder.getProcessId());
-            }
+        if (holder.getProcessId() != session.getProcessId() && holder.isLive() && !holder.isClosed()) {
+            conflictTickCounts.putIfAbsent(session, 0);
+            return;
+        }
+        if (!session.isMetadataServer()) {
+            recordNodeProcess(session.getNodeIndex(), session.getProcessId());
         }
         conflictTickCounts.remove(session);
         holdersByName.put(session.getName(), session);
     }
 
-    boolean isDuplicate(Session session) {
+    /** Records that {@code processId}, unless it is 0, runs as journal node {@code nodeIndex}. It need not reach this node. */
+    void recordNodeProcess(int nodeIndex, long processId) {
+        if (processId != 0 && !replacedProcessIds.contains(processId)) {
+            Long previousId = processIdsByNodeIndex.put(nodeIndex, processId);
+            if (previousId != null && previousId != processId) {
+                recordReplacement(previousId);
+            }
+        }
+    }
+
+boolean isDuplicate(Session session) {
         return conflictTickCounts.containsKey(session);
     }
 

@@ -69,7 +69,11 @@ final class Session {
         return heartbeat.getServerIndex();
     }
 
-    long getProcessId() {
+    int getNodeIndex() {
+        return heartbeat.getNodeIndex();
+    }
+
+long getProcessId() {
         return heartbeat.getProcessId();
     }
 

@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -70,6 +71,23 @@ class NodeIdentityTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A copy that starts while its storage node is silent displaces it, and hides its later replicas",
+            withExceptions = AssertionError.class)
+    void servesReplicasOfOriginalThatWasSilentWhenItsCopyStarted() throws IOException {
+        copyDisk();
+        long blockId = cluster.writeFile("/file", 1, 0);
+        original.pause();
+        startOther(original.getName());
+        cluster.runSeconds(20);
+
+        original.resume();
+        cluster.runSeconds(20);
+
+        assertHolder(blockId, original.getAddress());
+    }
+
+@Test
     void admitsNodeThatHasMoved() throws IOException {
         long blockId = cluster.writeFile("/file", 1, 0);
         original.losePower();
