@@ -1,5 +1,8 @@
 package org.keelfs.cli.admin;
 
+import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
+import java.util.List;
+import java.util.ArrayList;
 import com.google.protobuf.Empty;
 import java.io.IOException;
 import org.keelfs.cli.client.AdminClient;
@@ -13,11 +16,20 @@ import picocli.CommandLine.Option;
         description = "After a restore of old metadata, recovers the blocks that were appended to since, by copying the"
                 + " start of their newer replicas.")
 final class RestoreAppendedCommand extends AdminSubcommand {
-    @Option(names = "--reason", paramLabel = "TEXT", description = "Why; it goes into the audit trail.")
+    @Option(
+            names = "--block",
+            paramLabel = "ID",
+            split = ",",
+            converter = BlockIdConverter.class,
+            description = "Also copy this block from replicas that were changed after another restore.")
+    private List<Long> blockIds = new ArrayList<>();
+
+@Option(names = "--reason", paramLabel = "TEXT", description = "Why; it goes into the audit trail.")
     private String reason = "";
 
     @Override
     int run(AdminClient client) throws IOException {
-        return printResult(client.call(RepairOperations.RESTORE_APPENDED, Empty.getDefaultInstance(), reason));
+        RestoreAppendedRequest request = RestoreAppendedRequest.newBuilder().addAllBlockIds(blockIds).build();
+return printResult(client.call(RepairOperations.RESTORE_APPENDED, request, reason));
     }
 }

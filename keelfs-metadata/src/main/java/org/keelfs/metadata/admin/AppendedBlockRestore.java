@@ -1,5 +1,9 @@
 package org.keelfs.metadata.admin;
 
+import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.util.Arrays;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
@@ -30,6 +34,8 @@ final class AppendedBlockRestore {
     /** Even if all are on one node, its orders finish within their timeout. */
     private static final int MAX_RUNNING_COUNT = 8;
 
+    private static final int MAX_LISTED_BLOCK_COUNT = 1000;
+
     private record Source(long blockId, long stamp) {}
 
     private final ClusterView cluster;
@@ -38,7 +44,11 @@ final class AppendedBlockRestore {
     private final Reply<ActionResult> reply;
     private final Queue<Map.Entry<Source, Set<Integer>>> waitingSources = new ArrayDeque<>();
     private final LongSortedSet blockIds = new LongAVLTreeSet();
-    private int runningCount;
+    
+    /** The blocks with a replica of a skipped incarnation that the operator has not named. */
+    private final LongSortedSet unverifiedBlockIds = new LongAVLTreeSet();
+
+private int runningCount;
 
     AppendedBlockRestore(ClusterView cluster, EditLog editLog, BlockReplacer replacer, Reply<ActionResult> reply) {
         this.cluster = cluster;
@@ -47,7 +57,7 @@ final class AppendedBlockRestore {
         this.reply = reply;
     }
 
-    void start(Operator operator) throws ClientException {
+    void start(Operator operator, RestoreAppendedRequest request) throws ClientException {
         if (cluster.safeMode().getStatus().rollbackEvidence() != null) {
             throw new ClientException(
                     ErrorKind.INVALID_ARGUMENT, "run 'keelfs admin safemode override-rollback' first");
@@ -58,14 +68,29 @@ final class AppendedBlockRestore {
             List<ClassifiedReplica> replicas = scanner.findAppendedReplicas();
             cluster.applyLoop().execute(() -> {
                 if (editLog.isOpen()) {
-                    queueSources(replicas);
+                    queueSources(selectSources(replicas, Set.copyOf(request.getBlockIdsList())));
                     startCopies();
                 }
             });
         });
     }
 
-    /** An older stamp is tried later, and only if its block still needs it. */
+    /** A skipped incarnation may have started from an earlier backup, and appended other bytes to a shorter replica. */
+    private List<ClassifiedReplica> selectSources(List<ClassifiedReplica> replicas, Set<Long> namedBlockIds) {
+        List<ClassifiedReplica> sources = new ArrayList<>();
+        for (ClassifiedReplica classified : replicas) {
+            long blockId = classified.replica().blockId();
+            if (namedBlockIds.contains(blockId)
+                    || cluster.blocks().getStampCounter().isOfEndedIncarnation(classified.replica().stamp())) {
+                sources.add(classified);
+            } else {
+                unverifiedBlockIds.add(blockId);
+            }
+        }
+        return sources;
+    }
+
+/** An older stamp is tried later, and only if its block still needs it. */
     private void queueSources(List<ClassifiedReplica> replicas) {
         replicas.stream()
                 .filter(classified -> replacer.isUnreadable(classified.replica().blockId()))
@@ -105,14 +130,22 @@ final class AppendedBlockRestore {
     private void sendReply() {
         long[] failedIds = blockIds.longStream().filter(replacer::isUnreadable).toArray();
         String summary = "Restored " + (blockIds.size() - failedIds.length) + " appended blocks";
-        if (failedIds.length == 0) {
+        long[] unverifiedIds = unverifiedBlockIds.longStream().filter(replacer::isUnreadable).toArray();
+        if (failedIds.length == 0 && unverifiedIds.length == 0) {
             reply.succeed(RepairOperations.createResult(summary));
-        } else {
-            reply.fail(new ClientException(
-                    ErrorKind.IO,
-                    summary + ", but no node could copy " + failedIds.length
-                            + " others. See 'keelfs admin fsck --block " + failedIds[0]
-                            + "' and the logs of its nodes."));
+            return;
         }
+        summary += failedIds.length == 0
+                ? "."
+                : ", but no node could copy " + failedIds.length + " others. See 'keelfs admin fsck --block " + failedIds[0]
+                        + "' and the logs of its nodes.";
+        if (unverifiedIds.length > 0) {
+            summary += " " + unverifiedIds.length + " blocks have only replicas that were changed after another restore. They"
+                    + " start with this backup's bytes, unless that restore was of an older backup and clients then"
+                    + " appended to those files. To accept them, run 'keelfs admin restore-appended --block "
+                    + Arrays.stream(unverifiedIds).limit(MAX_LISTED_BLOCK_COUNT).mapToObj(Long::toString).collect(Collectors.joining(","))
+                    + "'.";
+        }
+        reply.fail(new ClientException(ErrorKind.IO, summary));
     }
 }

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.admin;
 
+import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import org.keelfs.metadata.admin.proto.ActionResult;
@@ -35,8 +36,8 @@ public final class RepairOperations {
             new AdminOperation<>("restore-trash", RestoreTrashRequest.parser(), ActionResult.parser());
 
     /** Recovers the blocks that were appended to in the history that a restore has discarded. */
-    public static final AdminOperation<Empty, ActionResult> RESTORE_APPENDED =
-            new AdminOperation<>("restore-appended", Empty.parser(), ActionResult.parser());
+    public static final AdminOperation<RestoreAppendedRequest, ActionResult> RESTORE_APPENDED =
+            new AdminOperation<>("restore-appended", RestoreAppendedRequest.parser(), ActionResult.parser());
 
     public static final AdminOperation<FsckRequest, FsckReport> FSCK =
             new AdminOperation<>("fsck", FsckRequest.parser(), FsckReport.parser());
@@ -76,8 +77,7 @@ public final class RepairOperations {
                 .add(RESTORE_TRASH, replicaActions::restoreTrash)
                 .add(
                         RESTORE_APPENDED,
-                        (operator, _, reply) ->
-                                new AppendedBlockRestore(cluster, editLog, replacer, reply).start(operator))
+                        (operator, request, reply) -> new AppendedBlockRestore(cluster, editLog, replacer, reply).start(operator, request))
                 .add(
                         PROBE_JOURNAL,
                         (_, _, reply) -> reply.succeed(Int64Value.of(

@@ -106,8 +106,7 @@ public final class ReplicaScanner {
         int slot = locations.getMapSlot(replica.blockId());
         return rows.getState(slot) == BlockRows.CLOSED
                 && rows.getBlockId(slot) == replica.blockId()
-                && replica.stamp() >= rows.getStamp(slot)
-                && blocks.getStampCounter().isOfEndedIncarnation(replica.stamp());
+                && replica.stamp() >= rows.getStamp(slot);
     }
 
     /** Returns the slot count from which it visited. */

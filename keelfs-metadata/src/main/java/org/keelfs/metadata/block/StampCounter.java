@@ -51,7 +51,7 @@ public final class StampCounter {
      * Returns whether {@code stamp} is of an incarnation that this history has ended. Such a stamp was issued in this
      * history, or in a discarded continuation of it. A skipped incarnation may have started from any other backup.
      */
-    boolean isOfEndedIncarnation(long stamp) {
+    public boolean isOfEndedIncarnation(long stamp) {
         long[] currentFinalStamps = finalStamps;
         int incarnation = getIncarnation(stamp);
         return incarnation < currentFinalStamps.length

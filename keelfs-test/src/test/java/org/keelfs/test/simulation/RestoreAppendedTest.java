@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
@@ -104,13 +105,16 @@ class RestoreAppendedTest {
 
     /** That history may have started from an earlier backup, in which the block was shorter. */
     @Test
-    void ignoresReplicasOfASkippedIncarnation() throws IOException {
+    void copiesReplicasOfASkippedIncarnationOnlyWhenTheBlockIsNamed() throws IOException {
         long blockId = cluster.writeFile("/file", 1, 0);
         appendToReplicas(blockId, (1L << 48) + 1, 0);
         overrideRollback();
 
-        assertThat(restoreAppended()).isEqualTo("Restored 0 appended blocks");
+        assertThatThrownBy(this::restoreAppended).hasMessageContainingAll("Restored 0 appended blocks", "restore-appended --block " + blockId);
         assertThat(cluster.getOrders(Order.KindCase.COPY_PREFIX)).isEmpty();
+
+        assertThat(restoreAppended(blockId)).isEqualTo("Restored 1 appended blocks");
+        cluster.assertReplicas(getBlockIds("/file").getFirst(), 1, ScriptedCluster.createContents(blockId, BLOCK_LENGTH));
     }
 
     @Test
@@ -152,8 +156,8 @@ class RestoreAppendedTest {
         cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
     }
 
-    private String restoreAppended() {
-        return cluster.callAdmin(RepairOperations.RESTORE_APPENDED, Empty.getDefaultInstance())
+    private String restoreAppended(Long... blockIds) {
+        return cluster.callAdmin(RepairOperations.RESTORE_APPENDED, RestoreAppendedRequest.newBuilder().addAllBlockIds(List.of(blockIds)).build())
                 .getSummary();
     }
 
