@@ -44,7 +44,33 @@ class DiskErrorTest {
         cluster.awaitConvergence();
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oldWatermarkDoesNotVerifyNodeWhoseLastRecordIsDamaged(boolean restartsTwice) throws IOException {
+        cluster.getServer(0).getJournal().setNamespaceId(1);
+        cluster.runPastTimeouts();
+        SimulatedDisk serverDisk = cluster.serverMachines.getFirst().getDisk();
+        SimulatedDisk.Snapshot oldServerDisk = serverDisk.createSnapshot();
+        cluster.journalMachines.get(2).crash();
+        long lastId = cluster.writeRecords(1);
+        cluster.simulation.getNodes().forEach(SimulatedNode::crash);
+        cluster.corruptRecord(0, "record 1");
+        serverDisk.restore(oldServerDisk);
+        if (restartsTwice) {
+            cluster.startJournalNode(0);
+            machine.losePower();
+        }
+
+        cluster.simulation.getNetwork().isolate(cluster.journalMachines.get(1));
+        cluster.startStoppedNodes();
+        cluster.runPastTimeouts();
+
+        assertThat(cluster.findActiveServer()).isEmpty();
+        cluster.simulation.getNetwork().heal();
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+@Test
     void savesRecordThatAFailedSyncLeftOnlyInThePageCache() throws IOException {
         long lastId = cluster.writeRecords(3);
         cluster.awaitConvergence();

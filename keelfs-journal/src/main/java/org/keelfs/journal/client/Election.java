@@ -225,10 +225,12 @@ final class Election {
         return link.isReachable() && !link.isVoting();
     }
 
-    private boolean isVerified(NodeLink link) {
+    /** The watermarks do not verify a node that may have a damaged disk, because a server may have an old one at the same time. */
+private boolean isVerified(NodeLink link) {
         NodeReport report = link.getReport();
         return admitted.get(link.getIndex())
                 || (report.hasWatermark()
+&& !report.getTailRemoved()
                         && report.getWatermarkEpoch() < epoch
                         && !Positions.isBefore(bestPosition, report.getWatermark()));
     }

@@ -52,7 +52,17 @@ final class FrameReader {
         return null;
     }
 
-    private void fillBuffer(long offset, int byteCount) throws IOException {
+    boolean hasNonzeroByte(long fromOffset) throws IOException {
+        for (long offset = fromOffset; offset < size; offset++) {
+            fillBuffer(offset, 1);
+            if (buffer.get((int) (offset - bufferOffset)) != 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+private void fillBuffer(long offset, int byteCount) throws IOException {
         if (offset < bufferOffset || offset + byteCount > bufferOffset + buffer.limit()) {
             buffer = ByteBuffer.allocate((int) Math.min(size - offset, Math.max(byteCount, BUFFER_BYTES)));
             bufferOffset = offset;

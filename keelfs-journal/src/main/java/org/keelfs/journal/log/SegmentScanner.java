@@ -17,8 +17,11 @@ import org.keelfs.journal.protocol.Positions;
  * is damage if it had been synced: a later frame says so, a later segment exists, or it is committed.
  */
 final class SegmentScanner {
-    /** @param syncedBytes the length of the prefix that the frames prove to be on the disk */
-    record Result(Segment segment, List<DamagedRange> damagedRanges, long syncedBytes) {}
+    /**
+     * @param syncedBytes the length of the prefix that the frames prove to be on the disk
+     * @param hasBrokenTail whether anything but zeros follows the segment's end offset
+     */
+    record Result(Segment segment, List<DamagedRange> damagedRanges, long syncedBytes, boolean hasBrokenTail) {}
 
     private SegmentScanner() {}
 
@@ -54,7 +57,7 @@ syncedBytes = Math.max(syncedBytes, located.frame().syncedBytes());
         if (nextBase != null && !nextBase.equals(segment.getEnd())) {
             addDamagedRange(segment, damagedRanges, nextBase, reader.getSize());
         }
-        return new Result(segment, damagedRanges, syncedBytes);
+        return new Result(segment, damagedRanges, syncedBytes, reader.hasNonzeroByte(segment.getEndOffset()));
     }
 
     /** Returns whether a later frame says that the byte at {@code offset} had been synced. */

@@ -43,6 +43,7 @@ public final class SegmentedLog {
     private Position last = Positions.ORIGIN;
     private Position durable = Positions.ORIGIN;
     private boolean tailUnreadable;
+    private boolean tailRemoved;
     /** Invalidates the reads and flushes that began before a truncation. */
     private long truncationCount;
 
@@ -58,9 +59,13 @@ public final class SegmentedLog {
         this.writeQueue = new WriteQueue(runtime, eventLoop, files::sync);
     }
 
-    /** Verifies and indexes the log in {@code directory}, removes a torn tail, and syncs the rest. It blocks. */
+    /**
+     * Verifies and indexes the log in {@code directory}, removes a torn tail, and syncs the rest. It blocks.
+     *
+     * @param tailRemovalListener runs before broken frames are removed
+     */
     public static SegmentedLog open(
-            NodeRuntime runtime, EventLoop eventLoop, Path directory, StoredNodeState state, long segmentBytes)
+            NodeRuntime runtime, EventLoop eventLoop, Path directory, StoredNodeState state, long segmentBytes, WriteQueue.Operation tailRemovalListener)
             throws IOException {
         runtime.getDisk().createDirectories(directory);
         runtime.getDisk().syncDirectory(directory);
@@ -77,7 +82,10 @@ public final class SegmentedLog {
                 throw new IOException("cannot load " + file + ": " + e.getMessage(), e);
             }
         }
-        Segment current = log.getCurrentSegment();
+        if (log.tailRemoved) {
+    tailRemovalListener.run();
+}
+Segment current = log.getCurrentSegment();
         log.files.resume(current.getBase(), current.getEndOffset());
         log.last = current.getEnd();
         log.durable = log.last;
@@ -87,6 +95,11 @@ public final class SegmentedLog {
     /** Returns whether {@link #open} could not read the end of the log, which may have held acknowledged batches. */
     public boolean hadUnreadableTail() {
         return tailUnreadable;
+    }
+
+/** Returns whether {@link #open} removed broken frames. Damage to the last synced ones looks like a torn write. */
+    public boolean hasRemovedTail() {
+        return tailRemoved;
     }
 
 /** Returns the queue that orders other durable changes with those of the log. */
@@ -294,6 +307,7 @@ public final class SegmentedLog {
         result.damagedRanges().forEach(range -> recordDamage(segment, range));
         if (nextBase == null) {
             tailUnreadable = unreadableEndOffset > segment.getEndOffset();
+tailRemoved = tailUnreadable || result.hasBrokenTail();
             files.rewriteRange(base, result.syncedBytes(), segment.getEndOffset());
         }
     }

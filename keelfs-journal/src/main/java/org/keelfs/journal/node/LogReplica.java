@@ -52,6 +52,7 @@ final class LogReplica {
     private Position clusterCommitted;
 
     private boolean admitted;
+    private boolean tailRemoved;
     private long processId;
 
     LogReplica(
@@ -76,6 +77,8 @@ final class LogReplica {
         marks.setIdentity(getIdentity());
         marks.merge(storedState.getMarks());
         log.setDamageListener(this::handleDamage);
+tailRemoved = storedState.getTailRemoved() || log.hasRemovedTail();
+savedState = state.setTailRemoved(tailRemoved && durableNamespaceId != 0).build();
         if (log.getLast().getTransactionId() < clusterCommitted.getTransactionId()) {
             state.setCommitted(log.getLast());
             markRecovering("its log ends before the committed " + Positions.format(clusterCommitted));
@@ -155,7 +158,12 @@ final class LogReplica {
         return admitted;
     }
 
-    NodeReport.Builder createReport() {
+    /** Returns whether the log has lost broken frames at its end since the last admission. */
+    boolean hasRemovedTail() {
+        return tailRemoved;
+    }
+
+NodeReport.Builder createReport() {
         marks.raise(
                 state.getNodeIndex(),
                 HighWaterMark.newBuilder()
@@ -206,6 +214,8 @@ final class LogReplica {
 
     void admit() {
         admitted = true;
+        tailRemoved = false;
+        state.clearTailRemoved();
         if (state.getRecovering()) {
             LOG.info("Caught up to {}; voting again", Positions.format(log.getDurable()));
             state.setRecovering(false);

@@ -50,6 +50,7 @@ final class WatermarkCollector {
     }
 
     void completeReport(NodeReport.Builder report) {
+report.setTailRemoved(replica.hasRemovedTail() && !waived);
         if (awaitedServers.isEmpty() || waived) {
             report.setWatermark(watermarkPosition).setWatermarkEpoch(watermarkEpoch).setAllWatermarksReceived(awaitedServers.isEmpty());
         }
