@@ -348,7 +348,48 @@ class WatermarkTest {
         assertThat(write).isNotDone();
     }
 
-    private void startFirstTwoNodes() {
+    @Test
+    void serverThatRestartsOnFullDiskSavesItsWatermark() {
+        cluster.serverMachines.forEach(SimulatedNode::crash);
+        activeDisk.setCapacity(ROOT, 0);
+        cluster.startServer(0);
+        cluster.runPastTimeouts();
+        cluster.journalMachines.get(2).crash();
+
+        CompletableFuture<Long> write = cluster.startWrite(cluster.getServer(0));
+        cluster.runPastTimeouts();
+
+        assertThat(write).isCompleted();
+    }
+
+    @Test
+    void standbyWithHungDiskReportsImpairment() {
+        cluster.serverMachines.get(1).setWorkerDelay(Duration.ofHours(1), Duration.ofHours(2));
+        cluster.writeRecords(1);
+        simulation.runFor(Duration.ofSeconds(15));
+
+        assertThat(cluster.getServer(1).getJournal().findImpairment()).get().asString().contains("its directory");
+    }
+
+    @Test
+    void serverThatCannotSaveItsWatermarkDoesNotStarveTheOther() {
+        cluster.serverMachines.get(0).crash();
+        simulation.runUntil(cluster.getServer(1)::isActive);
+        activeDisk.failOperations(ROOT);
+        cluster.startServer(0);
+        cluster.runPastTimeouts();
+        assertThat(cluster.getServer(0).getJournal().findImpairment()).isPresent();
+        cluster.journalMachines.get(2).setWorkerDelay(Duration.ofHours(1), Duration.ofHours(2));
+        cluster.serverMachines.get(1).pause();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        cluster.serverMachines.get(1).resume();
+        cluster.runPastTimeouts();
+
+        assertThat(cluster.findActiveServer()).contains(cluster.getServer(1));
+    }
+
+private void startFirstTwoNodes() {
         cluster.startJournalNode(0);
         cluster.startJournalNode(1);
     }

@@ -13,11 +13,16 @@ import org.keelfs.journal.protocol.Ticks;
 final class CandidacyPolicy {
     private static final int MIN_DELAY_TICK_COUNT = Ticks.PER_ELECTION_TIMEOUT + 1;
 
-    private final NodeLinks links;
+    private static final int MAX_CONSECUTIVE_LOSS_COUNT = 3;
+
+private final NodeLinks links;
     private final int serverIndex;
     private final RandomGenerator random;
     private int delayTickCount;
     private int backoffTickCount;
+
+    /** The elections that this server has lost since it was active or saw another candidate. */
+    private int lossCount;
 
     CandidacyPolicy(NodeLinks links, int serverIndex, RandomGenerator random) {
         this.links = links;
@@ -27,6 +32,9 @@ final class CandidacyPolicy {
     }
 
     void onTick() {
+if (NodeReports.findOtherWriter(links, serverIndex).isPresent()) {
+    lossCount = 0;
+}
         backoffTickCount = Math.max(0, backoffTickCount - 1);
         if (links.count(CandidacyPolicy::isVacant) >= links.getMajority()) {
             delayTickCount = Math.max(0, delayTickCount - 1);
@@ -35,8 +43,16 @@ final class CandidacyPolicy {
         }
     }
 
+    void onPromoted() {
+        lossCount = 0;
+    }
+
+    /** A server that keeps losing waits longer than any other's delay, so that it cannot starve them. */
     void onElectionLost() {
         backoffTickCount = random.nextInt(1, 4);
+        if (++lossCount % MAX_CONSECUTIVE_LOSS_COUNT == 0) {
+            backoffTickCount += 2 * MIN_DELAY_TICK_COUNT;
+        }
         restartDelay();
     }
 

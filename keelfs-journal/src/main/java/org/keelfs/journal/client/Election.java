@@ -97,6 +97,9 @@ final class Election {
 
     /** Describes why the election is lost. */
     String getFailureReason() {
+if (phase == Phase.LOST && watermark.isFailing() && !isEpochRecorded()) {
+    return "this server cannot save its watermark, and not every journal node promised it";
+}
         return promised.cardinality() >= links.getMajority() && !isQuorum(promised)
                 ? "the journal nodes " + promised
                         + " promised it, but one has restarted and may have an old disk. Start"

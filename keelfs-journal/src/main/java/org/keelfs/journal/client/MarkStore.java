@@ -19,7 +19,9 @@ import org.slf4j.LoggerFactory;
 final class MarkStore {
     private static final Logger LOG = LoggerFactory.getLogger(MarkStore.class);
 
-    private final Disk disk;
+    private static final int STALL_SAVE_COUNT = 10;
+
+private final Disk disk;
     private final EventLoop eventLoop;
     private final Executor worker;
     private final Path directory;
@@ -27,6 +29,7 @@ final class MarkStore {
     private final MarkTable marks;
     private HighWaterMarks savedMarks = HighWaterMarks.getDefaultInstance();
     private boolean saving;
+    private int skippedSaveCount;
     /** Confined to the worker. */
     private boolean initialized;
 
@@ -55,9 +58,15 @@ final class MarkStore {
         });
     }
 
-    /** Starts saving the table, if it has changed and no save is running. */
+    /** Returns whether one write has outlasted several calls of {@link #save}. */
+    boolean isStalled() {
+        return saving && skippedSaveCount >= STALL_SAVE_COUNT;
+    }
+
+/** Starts saving the table, if it has changed and no save is running. */
     void save() {
-        HighWaterMarks snapshot = marks.getMarks();
+        skippedSaveCount = saving ? skippedSaveCount + 1 : 0;
+HighWaterMarks snapshot = marks.getMarks();
         if (!saving && !snapshot.equals(savedMarks)) {
             saving = true;
             savedMarks = snapshot;

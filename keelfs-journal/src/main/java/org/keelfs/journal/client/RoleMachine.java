@@ -164,14 +164,21 @@ final class RoleMachine {
     private void checkHealth() {
         ServerHealth own = health.getOwnHealth(getRank());
         Optional<HandoverPolicy.Successor> successor = HandoverPolicy.findSuccessor(own, health.getPeers());
-        impairment = successor.map(HandoverPolicy.Successor::reason).or(() -> Impairments.findImpairment(own));
+        impairment = successor.map(HandoverPolicy.Successor::reason).or(() -> Impairments.findImpairment(own))
+.or(this::findDiskImpairment);
         if (role instanceof WritingRole) {
             handover.onTick(own, successor.isPresent());
             handOverIfDue();
         }
     }
 
-    private void handOverIfDue() {
+    private Optional<String> findDiskImpairment() {
+        return watermark.isFailing() || markStore.isStalled()
+                ? Optional.of("writes to its directory fail or hang, so it can be active only with every journal node")
+                : Optional.empty();
+    }
+
+private void handOverIfDue() {
         ServerHealth own = health.getOwnHealth(getRank());
         HandoverPolicy.findSuccessor(own, health.getPeers())
                 .filter(successor -> handover.isHandoverDue(own, successor))
@@ -182,7 +189,7 @@ final class RoleMachine {
         if (!caughtUp || !isEligible()) {
             return 0;
         }
-        return (health.isStuck() ? Readiness.ELIGIBLE : readiness).getRank();
+        return (health.isStuck() || watermark.isFailing() ? Readiness.ELIGIBLE : readiness).getRank();
     }
 
     private void releaseEpoch(QuorumWriter writer, OptionalInt successorIndex) {
@@ -417,6 +424,7 @@ private void publishStatus() {
             } else if (applying && tailer.getAppliedTransactionId() == writer.getLastTransactionId()) {
                 LOG.info("Elected at {}", Positions.format(writer.getCommitted()));
                 role = new Active(writer);
+candidacy.onPromoted();
                 listener.onPromoted(writer);
             }
         }

@@ -53,6 +53,9 @@ final class WatermarkStore {
     /** Confined to the worker. */
     private boolean initialized;
 
+    /** Confined to the worker. */
+    private boolean intactFileLoaded;
+
     /** {@code saveListener} runs on the event loop when {@link #getDurable} has changed. */
     WatermarkStore(NodeRuntime runtime, EventLoop eventLoop, Path directory, Runnable saveListener) {
         this.disk = runtime.getDisk();
@@ -193,7 +196,9 @@ private Watermark.Builder createRaised(long epoch, Position position) {
     private Watermark read() {
         try {
             if (disk.exists(file)) {
-                return RecordFile.VERSIONED.decode(file, disk.readAllBytes(file), Watermark.parser());
+                Watermark stored = RecordFile.VERSIONED.decode(file, disk.readAllBytes(file), Watermark.parser());
+intactFileLoaded = true;
+return stored;
             }
         } catch (IOException e) {
             LOG.warn("Cannot load {}; it is rebuilt from the journal nodes: {}", file, e.toString());
@@ -203,12 +208,16 @@ private Watermark.Builder createRaised(long epoch, Position position) {
 
     private void write(Watermark snapshot) throws IOException {
         byte[] contents = RecordFile.VERSIONED.encode(snapshot);
-        boolean overwrites = initialized;
-        initialized = false;
-        if (overwrites) {
+        // Overwriting needs no free space.
+        if (initialized || (intactFileLoaded && disk.exists(file))) {
+            boolean syncsDirectory = !initialized;
+            initialized = false;
             try (DiskFile openFile = disk.open(file, Disk.OpenMode.WRITE)) {
                 openFile.write(ByteBuffer.wrap(contents), 0);
                 openFile.sync();
+            }
+            if (syncsDirectory) {
+                disk.syncDirectory(directory);
             }
         } else {
             disk.createDirectories(directory);
