@@ -1,14 +1,16 @@
 package org.keelfs.journal;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelfs.journal.backup.CommittedLogSource;
+import org.keelfs.journal.backup.LogEnd;
 import org.keelfs.journal.protocol.Positions;
 import org.keelfs.sim.SimulatedNode;
-import org.junit.jupiter.api.Test;
 import org.keelfs.sim.Simulation;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.keelfs.journal.backup.LogEnd;
-import java.util.List;
-import org.keelfs.journal.backup.CommittedLogSource;
+
 /** Where a backup ends after a power loss, before which no node has saved its last commit position. */
 class BackupEndTest {
     private final SimulatedJournal cluster = SimulatedJournal.startDefault(1);
@@ -43,9 +45,14 @@ class BackupEndTest {
 
     @Test
     void excludesRecordOfTheSurvivorThatALaterEpochHasReplaced() {
-        simulation.getNetwork().partition(
-                List.of(cluster.serverMachines.get(0), cluster.journalMachines.get(0)),
-                List.of(cluster.serverMachines.get(1), cluster.journalMachines.get(1), cluster.journalMachines.get(2)));
+        simulation
+                .getNetwork()
+                .partition(
+                        List.of(cluster.serverMachines.get(0), cluster.journalMachines.get(0)),
+                        List.of(
+                                cluster.serverMachines.get(1),
+                                cluster.journalMachines.get(1),
+                                cluster.journalMachines.get(2)));
         var _ = cluster.startWrite(cluster.getServer(0));
         simulation.runUntil(cluster.getServer(1)::isActive);
         loseOtherJournalDisks();
@@ -58,7 +65,9 @@ class BackupEndTest {
         simulation.getNodes().forEach(SimulatedNode::losePower);
         simulation.getNodes().forEach(simulation.getNetwork()::resetConnections);
         simulation.getNetwork().heal();
-        cluster.journalMachines.subList(1, 3).forEach(machine -> machine.getDisk().erase());
+        cluster.journalMachines
+                .subList(1, 3)
+                .forEach(machine -> machine.getDisk().erase());
         cluster.startStoppedJournalNodes();
     }
 

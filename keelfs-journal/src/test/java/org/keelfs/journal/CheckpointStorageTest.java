@@ -1,7 +1,5 @@
 package org.keelfs.journal;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.journal.checkpoint.Checkpoint;
 import org.keelfs.journal.checkpoint.CheckpointClient;
 import org.keelfs.sim.SimulatedNode;
@@ -81,7 +81,7 @@ class CheckpointStorageTest {
         assertThat(cluster.getNodeStatus(0).firstTransactionId()).isGreaterThan(retainedId + 1);
     }
 
-@Test
+    @Test
     void standbyBehindTrimmedLogReloads() {
         trimLogWhileStandbyIsPaused();
 

@@ -1,16 +1,18 @@
 package org.keelfs.journal;
 
-import org.keelfs.core.disk.Disk;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.keelfs.sim.SimulatedDisk;
-import java.nio.file.Path;
-import org.keelfs.sim.SimulatedNode;
-import org.keelfs.core.disk.DiskFile;
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.DiskFile;
+import org.keelfs.sim.SimulatedDisk;
+import org.keelfs.sim.SimulatedNode;
+
 /** A journal node restarts on a disk that has returned an error. */
 class DiskErrorTest {
     private final SimulatedJournal cluster = SimulatedJournal.startDefault(1);
@@ -70,7 +72,7 @@ class DiskErrorTest {
         assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
     }
 
-@Test
+    @Test
     void savesRecordThatAFailedSyncLeftOnlyInThePageCache() throws IOException {
         long lastId = cluster.writeRecords(3);
         cluster.awaitConvergence();

@@ -1,15 +1,15 @@
 package org.keelfs.journal;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.NodeAddress;
@@ -104,7 +104,8 @@ class DuplicateIdentityTest {
     /** Neither journal-0 nor the original nor the second server hears of the copy, which is verified by watermarks. */
     @Test
     @ExpectedToFail(
-            value = "A paused journal node and an isolated one elect a server without the records that the paused node's copy has acknowledged",
+            value =
+                    "A paused journal node and an isolated one elect a server without the records that the paused node's copy has acknowledged",
             withExceptions = AssertionError.class)
     void originalFormsNoMajorityWithNodeThatWasPausedWhileItsCopyRan() throws IOException {
         nodes.get(0).pause();
@@ -115,7 +116,7 @@ class DuplicateIdentityTest {
         assertThat(cluster.getServer(1).isActive()).isFalse();
     }
 
-@Test
+    @Test
     void nodeThatIsListedTwiceCountsOnceAndStartsNoElection() {
         servers.forEach(SimulatedNode::crash);
         NodeAddress alias = new NodeAddress("alias", nodes.get(0).getAddress().port());
@@ -151,7 +152,7 @@ class DuplicateIdentityTest {
         cluster.runPastTimeouts();
     }
 
-private void startCopyOfSecondNode() throws IOException {
+    private void startCopyOfSecondNode() throws IOException {
         copy.getDisk().restore(nodes.get(1).getDisk().createSnapshot());
         Configuration configuration = replaceSecondAddress(copy.getAddress());
         JournalNode.start(copy.start(), configuration, 1, SimulatedJournal.DIRECTORY);

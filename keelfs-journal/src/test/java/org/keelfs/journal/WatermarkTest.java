@@ -323,12 +323,13 @@ class WatermarkTest {
         simulation.getNetwork().isolate(cluster.journalMachines.get(0));
         cluster.startStoppedNodes();
 
-        simulation.awaitResult(WatermarkWaiver.send(simulation.getNode("operator").start(), cluster.configuration, "root", "fire"));
+        simulation.awaitResult(
+                WatermarkWaiver.send(simulation.getNode("operator").start(), cluster.configuration, "root", "fire"));
 
         assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
     }
 
-@Test
+    @Test
     void commitsWithoutWatermarkWhileEveryNodeAnswers() {
         activeDisk.failOperations(ROOT);
 
@@ -368,7 +369,10 @@ class WatermarkTest {
         cluster.writeRecords(1);
         simulation.runFor(Duration.ofSeconds(15));
 
-        assertThat(cluster.getServer(1).getJournal().findImpairment()).get().asString().contains("its directory");
+        assertThat(cluster.getServer(1).getJournal().findImpairment())
+                .get()
+                .asString()
+                .contains("its directory");
     }
 
     @Test
@@ -389,7 +393,7 @@ class WatermarkTest {
         assertThat(cluster.findActiveServer()).contains(cluster.getServer(1));
     }
 
-private void startFirstTwoNodes() {
+    private void startFirstTwoNodes() {
         cluster.startJournalNode(0);
         cluster.startJournalNode(1);
     }

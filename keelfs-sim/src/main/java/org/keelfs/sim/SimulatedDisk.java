@@ -1,6 +1,5 @@
 package org.keelfs.sim;
 
-import java.util.HashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -258,7 +258,7 @@ public final class SimulatedDisk implements Disk {
         badSectorPositions.put(getContents(file), position);
     }
 
-/** Makes reads of any file fail from {@code position} on, as bad sectors do. */
+    /** Makes reads of any file fail from {@code position} on, as bad sectors do. */
     public void setFirstUnreadablePosition(long position) {
         firstUnreadablePosition = position;
     }

@@ -1,12 +1,11 @@
 package org.keelfs.cli.admin;
 
-import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
-import java.util.List;
-import java.util.ArrayList;
-import com.google.protobuf.Empty;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.keelfs.cli.client.AdminClient;
 import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,12 +23,13 @@ final class RestoreAppendedCommand extends AdminSubcommand {
             description = "Also copy this block from replicas that were changed after another restore.")
     private List<Long> blockIds = new ArrayList<>();
 
-@Option(names = "--reason", paramLabel = "TEXT", description = "Why; it goes into the audit trail.")
+    @Option(names = "--reason", paramLabel = "TEXT", description = "Why; it goes into the audit trail.")
     private String reason = "";
 
     @Override
     int run(AdminClient client) throws IOException {
-        RestoreAppendedRequest request = RestoreAppendedRequest.newBuilder().addAllBlockIds(blockIds).build();
-return printResult(client.call(RepairOperations.RESTORE_APPENDED, request, reason));
+        RestoreAppendedRequest request =
+                RestoreAppendedRequest.newBuilder().addAllBlockIds(blockIds).build();
+        return printResult(client.call(RepairOperations.RESTORE_APPENDED, request, reason));
     }
 }

@@ -61,7 +61,9 @@ final class BackupWriter implements AutoCloseable {
                 Position end = awaitEnd(minEndId);
                 // A checkpoint is committed state, even if no node has saved a commit position that reaches it.
                 BackupManifest manifest = downloadLog(
-                        backup, checkpointId, Positions.of(end.getEpoch(), Math.max(end.getTransactionId(), checkpointId)));
+                        backup,
+                        checkpointId,
+                        Positions.of(end.getEpoch(), Math.max(end.getTransactionId(), checkpointId)));
                 backup.writeManifest(manifest);
                 return manifest;
             } catch (IOException e) {
@@ -85,7 +87,7 @@ final class BackupWriter implements AutoCloseable {
             return 0;
         }
         checkpoints.retainCheckpoint(listed.getFirst());
-store.write(listed.getFirst(), key -> awaitAnswer(checkpoints.fetchChunk(key)));
+        store.write(listed.getFirst(), key -> awaitAnswer(checkpoints.fetchChunk(key)));
         return listed.getFirst().transactionId();
     }
 
@@ -103,7 +105,7 @@ store.write(listed.getFirst(), key -> awaitAnswer(checkpoints.fetchChunk(key)));
         return awaitEnd(end.getTransactionId());
     }
 
-/** Returns the end of the committed log, once a reachable node has {@code minTransactionId}. */
+    /** Returns the end of the committed log, once a reachable node has {@code minTransactionId}. */
     private Position awaitEnd(long minTransactionId) throws IOException {
         AtomicReference<Position> end = new AtomicReference<>(Positions.ORIGIN);
         Polling.waitUntil(

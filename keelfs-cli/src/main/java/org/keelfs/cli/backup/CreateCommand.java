@@ -37,7 +37,7 @@ final class CreateCommand implements Callable<Integer> {
             description = "Leave out the last transactions if no running node can prove them committed. Default: fail.")
     private boolean committedOnly;
 
-@Parameters(paramLabel = "BACKUP", description = "A missing or empty directory.")
+    @Parameters(paramLabel = "BACKUP", description = "A missing or empty directory.")
     private Path backupPath;
 
     @Override

@@ -11,7 +11,6 @@ import org.keelfs.journal.protocol.LogReader;
 import org.keelfs.journal.protocol.MajorityWait;
 import org.keelfs.journal.protocol.NodeLink;
 import org.keelfs.journal.protocol.NodeLinks;
-import org.keelfs.journal.protocol.Positions;
 
 /**
  * Reads the committed log for a backup. It needs no metadata server and no voting node, so it also works on what is left
@@ -36,10 +35,12 @@ public final class CommittedLogSource implements AutoCloseable {
     /** Returns the end of the log as the nodes report it, once a majority is reachable. */
     public CompletableFuture<LogEnd> findEnd() {
         return connected.thenApplyAsync(
-                _ -> LogEnd.compute(links.getAll().stream()
-                        .filter(NodeLink::isReachable)
-                        .map(NodeLink::getReport)
-                        .toList(), links.getAll().size()),
+                _ -> LogEnd.compute(
+                        links.getAll().stream()
+                                .filter(NodeLink::isReachable)
+                                .map(NodeLink::getReport)
+                                .toList(),
+                        links.getAll().size()),
                 eventLoop);
     }
 

@@ -2,8 +2,9 @@ package org.keelfs.journal.backup;
 
 import java.util.List;
 import org.keelfs.journal.proto.NodeReport;
-import org.keelfs.journal.protocol.Positions;
 import org.keelfs.journal.proto.Position;
+import org.keelfs.journal.protocol.Positions;
+
 /**
  * Where a backup of the log ends. A node learns and saves its commit position late, so without a writer the records after
  * it may have been acknowledged. They may also belong to a deposed writer, whose block ids a later epoch has issued again.
@@ -19,7 +20,8 @@ public record LogEnd(Position position, long unresolvedCount) {
             return new LogEnd(committed, 0);
         }
         Position end = reports.stream()
-                .filter(report -> isHeldByMajority(report.getDurable(), reports, nodeCount) || isLastSurvivingLog(report, reports, nodeCount))
+                .filter(report -> isHeldByMajority(report.getDurable(), reports, nodeCount)
+                        || isLastSurvivingLog(report, reports, nodeCount))
                 .map(NodeReport::getDurable)
                 .reduce(committed, Positions::max);
         Position last = reports.stream().map(NodeReport::getDurable).reduce(end, Positions::max);
@@ -27,7 +29,9 @@ public record LogEnd(Position position, long unresolvedCount) {
     }
 
     private static boolean followsWriter(NodeReport report) {
-        return report.hasWriterIndex() && report.getAdmitted() && report.getCommitted().getEpoch() == report.getPromisedEpoch();
+        return report.hasWriterIndex()
+                && report.getAdmitted()
+                && report.getCommitted().getEpoch() == report.getPromisedEpoch();
     }
 
     /** Every later election adopts a position that all nodes hold, or that a majority holds before its next promise. */
@@ -38,7 +42,10 @@ public record LogEnd(Position position, long unresolvedCount) {
                         && !Positions.isBefore(report.getDurable(), position))
                 .toList();
         return holders.size() == nodeCount
-                || holders.stream().filter(report -> report.getPromisedEpoch() == position.getEpoch()).count() > nodeCount / 2;
+                || holders.stream()
+                                .filter(report -> report.getPromisedEpoch() == position.getEpoch())
+                                .count()
+                        > nodeCount / 2;
     }
 
     /** Returns whether no election can be won any more, and the watermarks prove that none was won without this log. */

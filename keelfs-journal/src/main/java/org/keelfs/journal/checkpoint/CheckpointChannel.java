@@ -1,6 +1,5 @@
 package org.keelfs.journal.checkpoint;
 
-import org.keelfs.journal.proto.StoredCheckpoint;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.journal.proto.CheckpointReply;
 import org.keelfs.journal.proto.CheckpointRequest;
+import org.keelfs.journal.proto.StoredCheckpoint;
 
 /** Calls to one journal node, on a connection that is opened on demand. Confined to one event loop. */
 final class CheckpointChannel implements ConnectionHandler<CheckpointReply> {
@@ -49,7 +49,7 @@ final class CheckpointChannel implements ConnectionHandler<CheckpointReply> {
         }
     }
 
-/** Sends {@code request}. A broken connection or a timeout produces a reply with an error. */
+    /** Sends {@code request}. A broken connection or a timeout produces a reply with an error. */
     void call(CheckpointRequest.Builder request, Consumer<CheckpointReply> callback) {
         if (closed) {
             eventLoop.execute(() -> callback.accept(createFailure("the checkpoint client is closed")));

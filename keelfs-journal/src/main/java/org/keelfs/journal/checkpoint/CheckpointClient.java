@@ -43,7 +43,7 @@ public final class CheckpointClient implements AutoCloseable {
     private final Cancellable timeoutCheck;
     private final Queue<Fetch> waitingFetches = new ArrayDeque<>();
     private Cancellable retentionTimer = () -> {};
-private int runningFetchCount;
+    private int runningFetchCount;
     private boolean closed;
 
     private record Fetch(
@@ -85,7 +85,7 @@ private int runningFetchCount;
         setRetainedCheckpoint(StoredCheckpoint.getDefaultInstance());
     }
 
-/** Fetches a chunk from any node that has it intact. Any number of fetches may be requested at once. */
+    /** Fetches a chunk from any node that has it intact. Any number of fetches may be requested at once. */
     public CompletableFuture<ByteString> fetchChunk(String key) {
         Fetch fetch = new Fetch(key, new ArrayList<>(channels), new ArrayList<>(), new CompletableFuture<>());
         eventLoop.execute(() -> {
@@ -115,7 +115,7 @@ private int runningFetchCount;
         eventLoop.execute(() -> {
             closed = true;
             timeoutCheck.cancel();
-retentionTimer.cancel();
+            retentionTimer.cancel();
             channels.forEach(CheckpointChannel::close);
         });
     }
@@ -139,9 +139,11 @@ retentionTimer.cancel();
         });
     }
 
-private void listUntilAnswered(
+    private void listUntilAnswered(
             CheckpointChannel channel,
-            Map<CheckpointChannel, CheckpointReply> replies, long earliestNanos, CompletableFuture<List<Checkpoint>> result) {
+            Map<CheckpointChannel, CheckpointReply> replies,
+            long earliestNanos,
+            CompletableFuture<List<Checkpoint>> result) {
         if (closed) {
             result.completeExceptionally(new IOException("the checkpoint client is closed"));
         }
@@ -155,7 +157,8 @@ private void listUntilAnswered(
             List<CheckpointReply> matchingReplies = replies.values().stream()
                     .filter(other -> other.getNamespaceId() == reply.getNamespaceId())
                     .toList();
-            if (matchingReplies.size() > channels.size() / 2 && runtime.getClock().nowNanos() - earliestNanos >= 0) {
+            if (matchingReplies.size() > channels.size() / 2
+                    && runtime.getClock().nowNanos() - earliestNanos >= 0) {
                 channels.forEach(other -> other.setNamespaceId(reply.getNamespaceId()));
                 result.complete(mergeListings(matchingReplies));
             } else {

@@ -1,6 +1,5 @@
 package org.keelfs.journal.checkpoint;
 
-import org.keelfs.journal.disk.FileReads;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -20,6 +19,7 @@ import org.keelfs.core.disk.DamagedFileException;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.core.disk.RecordFile;
+import org.keelfs.journal.disk.FileReads;
 import org.keelfs.journal.proto.Chunk;
 import org.keelfs.journal.proto.StoredCheckpoint;
 import org.slf4j.Logger;
@@ -220,8 +220,8 @@ public final class CheckpointDirectory {
             }
         } else if (name.endsWith(CHECKPOINT_SUFFIX)) {
             try {
-                StoredCheckpoint checkpoint =
-                        RecordFile.VERSIONED.decode(file, FileReads.readAllBytes(disk, file), StoredCheckpoint.parser());
+                StoredCheckpoint checkpoint = RecordFile.VERSIONED.decode(
+                        file, FileReads.readAllBytes(disk, file), StoredCheckpoint.parser());
                 checkpoints.put(checkpoint.getTransactionId(), checkpoint);
             } catch (DamagedFileException e) {
                 LOG.error("Ignoring a checkpoint: {}", e.getMessage());

@@ -1,6 +1,7 @@
 package org.keelfs.journal.checkpoint;
 
 import java.util.concurrent.atomic.AtomicInteger;
+
 /** The checkpoint that one connection is loading. The node deletes neither its chunks nor the log after it. Thread-safe. */
 final class CheckpointRetention {
     /** Bounds the disk space that a paused or partitioned reader holds. */

@@ -1,10 +1,9 @@
 package org.keelfs.journal.checkpoint;
 
-import org.keelfs.core.runtime.Cancellable;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.keelfs.core.config.Configuration;
@@ -12,6 +11,7 @@ import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.net.Listener;
 import org.keelfs.core.net.NodeAddress;
+import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.proto.CheckpointReply;
 import org.keelfs.journal.proto.CheckpointRequest;
@@ -53,32 +53,34 @@ public final class CheckpointService implements AutoCloseable {
 
     /** Returns the transaction up to which neither a stored checkpoint nor a reader needs the log. Does not block. */
     public long getTrimTransactionId() {
-        return retentions.stream().mapToLong(CheckpointRetention::getTransactionId).reduce(store.getTrimTransactionId(), Math::min);
+        return retentions.stream()
+                .mapToLong(CheckpointRetention::getTransactionId)
+                .reduce(store.getTrimTransactionId(), Math::min);
     }
 
     @Override
     public void close() {
         listener.close();
-retentionTimer.cancel();
+        retentionTimer.cancel();
         replicator.close();
     }
 
     private final class RequestHandler implements ConnectionHandler<CheckpointRequest> {
         private final Connection<CheckpointReply> connection;
         private final CheckpointDirectory.Pin pin = new CheckpointDirectory.Pin();
-private final CheckpointRetention retention = new CheckpointRetention();
+        private final CheckpointRetention retention = new CheckpointRetention();
 
         RequestHandler(Connection<CheckpointReply> connection) {
             this.connection = connection;
-retentions.add(retention);
+            retentions.add(retention);
         }
 
         @Override
         public void onMessage(CheckpointRequest request) {
             retention.recordMessage();
-// Before the hand-off to the pool, which would reorder a retention and its release.
-CheckpointDirectory.Pin requestPin = selectPin(request);
-diskPool.execute(() -> {
+            // Before the hand-off to the pool, which would reorder a retention and its release.
+            CheckpointDirectory.Pin requestPin = selectPin(request);
+            diskPool.execute(() -> {
                 CheckpointReply.Builder reply = CheckpointReply.newBuilder().setRequestId(request.getRequestId());
                 try {
                     execute(request, requestPin, reply);
@@ -104,7 +106,9 @@ diskPool.execute(() -> {
             return retention.retainCheckpoint(transactionId == 0 ? Long.MAX_VALUE : transactionId);
         }
 
-        private void execute(CheckpointRequest request, CheckpointDirectory.Pin requestPin, CheckpointReply.Builder reply) throws IOException {
+        private void execute(
+                CheckpointRequest request, CheckpointDirectory.Pin requestPin, CheckpointReply.Builder reply)
+                throws IOException {
             JournalIdentity own = identity.get();
             if (!request.hasListAfter()
                     && request.getNamespaceId() != 0

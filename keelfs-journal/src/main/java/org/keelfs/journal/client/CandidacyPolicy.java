@@ -15,7 +15,7 @@ final class CandidacyPolicy {
 
     private static final int MAX_CONSECUTIVE_LOSS_COUNT = 3;
 
-private final NodeLinks links;
+    private final NodeLinks links;
     private final int serverIndex;
     private final RandomGenerator random;
     private int delayTickCount;
@@ -32,9 +32,9 @@ private final NodeLinks links;
     }
 
     void onTick() {
-if (NodeReports.findOtherWriter(links, serverIndex).isPresent()) {
-    lossCount = 0;
-}
+        if (NodeReports.findOtherWriter(links, serverIndex).isPresent()) {
+            lossCount = 0;
+        }
         backoffTickCount = Math.max(0, backoffTickCount - 1);
         if (links.count(CandidacyPolicy::isVacant) >= links.getMajority()) {
             delayTickCount = Math.max(0, delayTickCount - 1);

@@ -97,9 +97,9 @@ final class Election {
 
     /** Describes why the election is lost. */
     String getFailureReason() {
-if (phase == Phase.LOST && watermark.isFailing() && !isEpochRecorded()) {
-    return "this server cannot save its watermark, and not every journal node promised it";
-}
+        if (phase == Phase.LOST && watermark.isFailing() && !isEpochRecorded()) {
+            return "this server cannot save its watermark, and not every journal node promised it";
+        }
         return promised.cardinality() >= links.getMajority() && !isQuorum(promised)
                 ? "the journal nodes " + promised
                         + " promised it, but one has restarted and may have an old disk. Start"
@@ -229,11 +229,11 @@ if (phase == Phase.LOST && watermark.isFailing() && !isEpochRecorded()) {
     }
 
     /** The watermarks do not verify a node that may have a damaged disk, because a server may have an old one at the same time. */
-private boolean isVerified(NodeLink link) {
+    private boolean isVerified(NodeLink link) {
         NodeReport report = link.getReport();
         return admitted.get(link.getIndex())
                 || (report.hasWatermark()
-&& !report.getTailRemoved()
+                        && !report.getTailRemoved()
                         && report.getWatermarkEpoch() < epoch
                         && !Positions.isBefore(bestPosition, report.getWatermark()));
     }

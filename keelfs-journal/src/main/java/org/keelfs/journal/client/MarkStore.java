@@ -21,7 +21,7 @@ final class MarkStore {
 
     private static final int STALL_SAVE_COUNT = 10;
 
-private final Disk disk;
+    private final Disk disk;
     private final EventLoop eventLoop;
     private final Executor worker;
     private final Path directory;
@@ -63,10 +63,10 @@ private final Disk disk;
         return saving && skippedSaveCount >= STALL_SAVE_COUNT;
     }
 
-/** Starts saving the table, if it has changed and no save is running. */
+    /** Starts saving the table, if it has changed and no save is running. */
     void save() {
         skippedSaveCount = saving ? skippedSaveCount + 1 : 0;
-HighWaterMarks snapshot = marks.getMarks();
+        HighWaterMarks snapshot = marks.getMarks();
         if (!saving && !snapshot.equals(savedMarks)) {
             saving = true;
             savedMarks = snapshot;

@@ -33,7 +33,9 @@ final class NodeReports {
 
     static NodeStatus describeNode(NodeLink link) {
         NodeReport report = link.getReport();
-        NodeState votingState = report.getAdmitted() || (report.hasWatermark() && !report.getTailRemoved()) ? NodeState.VOTING : NodeState.UNVERIFIED;
+        NodeState votingState = report.getAdmitted() || (report.hasWatermark() && !report.getTailRemoved())
+                ? NodeState.VOTING
+                : NodeState.UNVERIFIED;
         NodeState writingState = report.getVoting() ? votingState : NodeState.RECOVERING;
         NodeState reachableState = report.getDiskStalled() ? NodeState.STALLED : writingState;
         return new NodeStatus(

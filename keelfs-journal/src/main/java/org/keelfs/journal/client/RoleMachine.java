@@ -164,8 +164,10 @@ final class RoleMachine {
     private void checkHealth() {
         ServerHealth own = health.getOwnHealth(getRank());
         Optional<HandoverPolicy.Successor> successor = HandoverPolicy.findSuccessor(own, health.getPeers());
-        impairment = successor.map(HandoverPolicy.Successor::reason).or(() -> Impairments.findImpairment(own))
-.or(this::findDiskImpairment);
+        impairment = successor
+                .map(HandoverPolicy.Successor::reason)
+                .or(() -> Impairments.findImpairment(own))
+                .or(this::findDiskImpairment);
         if (role instanceof WritingRole) {
             handover.onTick(own, successor.isPresent());
             handOverIfDue();
@@ -178,7 +180,7 @@ final class RoleMachine {
                 : Optional.empty();
     }
 
-private void handOverIfDue() {
+    private void handOverIfDue() {
         ServerHealth own = health.getOwnHealth(getRank());
         HandoverPolicy.findSuccessor(own, health.getPeers())
                 .filter(successor -> handover.isHandoverDue(own, successor))
@@ -201,10 +203,12 @@ private void handOverIfDue() {
     }
 
     private List<Long> listReachableProcessIds() {
-        return links.getAll().stream().map(link -> link.isReachable() ? link.getReport().getProcessId() : 0).toList();
+        return links.getAll().stream()
+                .map(link -> link.isReachable() ? link.getReport().getProcessId() : 0)
+                .toList();
     }
 
-private void publishStatus() {
+    private void publishStatus() {
         status = createStatus();
         standbyPresent =
                 links.count(link -> link.isReachable() && link.getReport().getStandbyPresent()) > 0;
@@ -424,7 +428,7 @@ private void publishStatus() {
             } else if (applying && tailer.getAppliedTransactionId() == writer.getLastTransactionId()) {
                 LOG.info("Elected at {}", Positions.format(writer.getCommitted()));
                 role = new Active(writer);
-candidacy.onPromoted();
+                candidacy.onPromoted();
                 listener.onPromoted(writer);
             }
         }
@@ -541,10 +545,12 @@ candidacy.onPromoted();
                 watermark.completeFrom(links);
             }
             // The other nodes must learn of a new process before they confirm the round that admits it.
-            if (role instanceof WritingRole && link.isReachable() && !announcedProcessIds.contains(link.getReport().getProcessId())) {
+            if (role instanceof WritingRole
+                    && link.isReachable()
+                    && !announcedProcessIds.contains(link.getReport().getProcessId())) {
                 links.sendHeartbeats();
             }
-health.onReport(link);
+            health.onReport(link);
             role.onReport(link);
             publishStatus();
             advanceRole();

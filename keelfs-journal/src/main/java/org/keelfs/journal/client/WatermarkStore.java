@@ -1,18 +1,18 @@
 package org.keelfs.journal.client;
 
-import org.keelfs.journal.proto.NodeReport;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.core.disk.RecordFile;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.proto.JournalIdentity;
+import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.proto.Watermark;
 import org.keelfs.journal.protocol.NodeLink;
@@ -117,14 +117,19 @@ final class WatermarkStore {
         if (current.getComplete()) {
             return;
         }
-        if (upperBound == null && links.count(link -> link.isVoting() && link.getReport().getAdmitted()) >= links.getMajority()) {
+        if (upperBound == null
+                && links.count(link -> link.isVoting() && link.getReport().getAdmitted()) >= links.getMajority()) {
             upperBound = Watermark.newBuilder()
                     .setEpoch(links.getHighestPromisedEpoch())
                     .setPosition(findHighestPosition(links, NodeReport::getDurable))
                     .build();
         }
-        if (upperBound != null && !Positions.isBefore(findHighestPosition(links, NodeReport::getCommitted), upperBound.getPosition())) {
-            update(createRaised(upperBound.getEpoch(), upperBound.getPosition()).setComplete(true).build());
+        if (upperBound != null
+                && !Positions.isBefore(
+                        findHighestPosition(links, NodeReport::getCommitted), upperBound.getPosition())) {
+            update(createRaised(upperBound.getEpoch(), upperBound.getPosition())
+                    .setComplete(true)
+                    .build());
         }
     }
 
@@ -146,7 +151,7 @@ final class WatermarkStore {
                 .reduce(Positions.ORIGIN, Positions::max);
     }
 
-private Watermark.Builder createRaised(long epoch, Position position) {
+    private Watermark.Builder createRaised(long epoch, Position position) {
         return current.toBuilder()
                 .setEpoch(Math.max(current.getEpoch(), epoch))
                 .setPosition(Positions.max(current.getPosition(), position));
@@ -197,8 +202,8 @@ private Watermark.Builder createRaised(long epoch, Position position) {
         try {
             if (disk.exists(file)) {
                 Watermark stored = RecordFile.VERSIONED.decode(file, disk.readAllBytes(file), Watermark.parser());
-intactFileLoaded = true;
-return stored;
+                intactFileLoaded = true;
+                return stored;
             }
         } catch (IOException e) {
             LOG.warn("Cannot load {}; it is rebuilt from the journal nodes: {}", file, e.toString());

@@ -1,11 +1,12 @@
 package org.keelfs.journal.disk;
 
-import org.keelfs.core.disk.Disk;
-import org.keelfs.core.disk.DamagedFileException;
-import org.keelfs.core.disk.DiskFile;
-import java.nio.ByteBuffer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import org.keelfs.core.disk.DamagedFileException;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.DiskFile;
+
 /** Reads that report a bad sector as damage. A failure to open the file, such as a lack of permission, is none. */
 public final class FileReads {
     private FileReads() {}
@@ -19,7 +20,8 @@ public final class FileReads {
         }
     }
 
-    public static void readFully(DiskFile file, Path path, ByteBuffer target, long position) throws DamagedFileException {
+    public static void readFully(DiskFile file, Path path, ByteBuffer target, long position)
+            throws DamagedFileException {
         try {
             file.readFully(target, position);
         } catch (IOException e) {

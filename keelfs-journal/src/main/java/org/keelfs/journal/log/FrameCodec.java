@@ -50,7 +50,7 @@ record FrameCodec(long salt) {
         return intact ? contents.getInt(offset + 4) : -1;
     }
 
-/** Returns the frame at {@code offset} of a heap buffer, or null if no intact frame starts there. */
+    /** Returns the frame at {@code offset} of a heap buffer, or null if no intact frame starts there. */
     @Nullable
     Frame decode(ByteBuffer contents, int offset) {
         byte[] bytes = contents.array();

@@ -1,9 +1,10 @@
 package org.keelfs.journal.log;
 
-import org.keelfs.journal.log.FrameCodec.Frame;
-import org.jspecify.annotations.Nullable;
-import java.nio.ByteBuffer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.journal.log.FrameCodec.Frame;
+
 /** Finds the intact frames of a segment through a sliding buffer, so that its memory does not depend on the segment's size. */
 final class FrameReader {
     private static final int BUFFER_BYTES = 4 << 20;
@@ -62,7 +63,7 @@ final class FrameReader {
         return false;
     }
 
-private void fillBuffer(long offset, int byteCount) throws IOException {
+    private void fillBuffer(long offset, int byteCount) throws IOException {
         if (offset < bufferOffset || offset + byteCount > bufferOffset + buffer.limit()) {
             buffer = ByteBuffer.allocate((int) Math.min(size - offset, Math.max(byteCount, BUFFER_BYTES)));
             bufferOffset = offset;

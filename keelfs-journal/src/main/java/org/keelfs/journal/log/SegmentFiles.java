@@ -1,6 +1,5 @@
 package org.keelfs.journal.log;
 
-import org.keelfs.journal.disk.FileReads;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +13,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
+import org.keelfs.journal.disk.FileReads;
 import org.keelfs.journal.log.FrameCodec.Frame;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.Position;
@@ -28,7 +28,7 @@ final class SegmentFiles implements Closeable {
 
     private static final int REWRITE_BUFFER_BYTES = 1 << 20;
 
-private final Disk disk;
+    private final Disk disk;
     private final Path directory;
     private final FrameCodec codec;
     private final int preallocationBytes;
@@ -95,7 +95,8 @@ private final Disk disk;
     }
 
     /** Calls {@link SegmentScanner#scan}. A read error is a {@code DamagedFileException}. */
-    SegmentScanner.Result scanSegment(Position base, @Nullable Position nextBase, long committedTransactionId) throws IOException {
+    SegmentScanner.Result scanSegment(Position base, @Nullable Position nextBase, long committedTransactionId)
+            throws IOException {
         Path path = getPath(base);
         try (DiskFile file = disk.open(path, Disk.OpenMode.READ)) {
             FrameReader reader = new FrameReader(
@@ -104,7 +105,7 @@ private final Disk disk;
         }
     }
 
-void append(Batch batch) throws IOException {
+    void append(Batch batch) throws IOException {
         DiskFile file = Objects.requireNonNull(currentFile);
         file.write(codec.encode(batch, syncedBytes), writtenBytes);
         writtenBytes += FrameCodec.getFrameBytes(batch);

@@ -1,12 +1,13 @@
 package org.keelfs.journal.log;
 
-import org.keelfs.core.disk.Disk;
-import org.slf4j.LoggerFactory;
-import org.keelfs.core.disk.DiskFile;
-import java.nio.ByteBuffer;
-import org.slf4j.Logger;
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.DiskFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Replaces a segment that has bad sectors with a copy that has zeros there, which the scan then treats as damage. A repair
  * in place would fail, because the kernel reads a page before it overwrites a part of it. The original is kept (invariant I10).
@@ -35,8 +36,10 @@ final class SegmentSalvager {
                     source.readFully(page, offset);
                 } catch (IOException e) {
                     if (++unreadablePageCount > MAX_UNREADABLE_PAGE_COUNT) {
-                        throw new IOException("more than " + MAX_UNREADABLE_PAGE_COUNT + " pages cannot be read ("
-                                + e.getMessage() + "); repair the device, or start the node with an empty directory", e);
+                        throw new IOException(
+                                "more than " + MAX_UNREADABLE_PAGE_COUNT + " pages cannot be read (" + e.getMessage()
+                                        + "); repair the device, or start the node with an empty directory",
+                                e);
                     }
                     unreadableEndOffset = offset + page.capacity();
                 }
@@ -47,7 +50,11 @@ final class SegmentSalvager {
         disk.rename(path, originalPath);
         disk.rename(copyPath, path);
         disk.syncDirectory(path.resolveSibling(""));
-        LOG.error("{} pages of {} cannot be read. The node continues on a copy; {} is the original.", unreadablePageCount, path, originalPath);
+        LOG.error(
+                "{} pages of {} cannot be read. The node continues on a copy; {} is the original.",
+                unreadablePageCount,
+                path,
+                originalPath);
         return unreadableEndOffset;
     }
 }

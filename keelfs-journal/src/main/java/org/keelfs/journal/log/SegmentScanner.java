@@ -1,12 +1,10 @@
 package org.keelfs.journal.log;
 
-import org.keelfs.journal.log.FrameReader.LocatedFrame;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.keelfs.journal.log.FrameCodec.Frame;
+import org.keelfs.journal.log.FrameReader.LocatedFrame;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.protocol.Positions;
 
@@ -31,13 +29,14 @@ final class SegmentScanner {
      * @param nextBase the base of the following segment, or null if this is the last
      * @throws IOException if intact frames contradict each other
      */
-    static Result scan(
-            FrameReader reader, Position base, @Nullable Position nextBase, long committedTransactionId)
+    static Result scan(FrameReader reader, Position base, @Nullable Position nextBase, long committedTransactionId)
             throws IOException {
         Segment segment = new Segment(base);
         List<DamagedRange> damagedRanges = new ArrayList<>();
         long syncedBytes = 0;
-        for (LocatedFrame located = reader.findFrame(0); located != null; located = reader.findFrame(located.getEndOffset())) {
+        for (LocatedFrame located = reader.findFrame(0);
+                located != null;
+                located = reader.findFrame(located.getEndOffset())) {
             Position previous = Positions.getPrevious(located.frame().batch());
             if (located.offset() != segment.getEndOffset()) {
                 if (nextBase == null
@@ -49,10 +48,8 @@ final class SegmentScanner {
             } else if (!previous.equals(segment.getEnd())) {
                 throw createContradiction(segment, previous);
             }
-            segment.addEntry(
-                    Positions.getEnd(located.frame().batch()),
-                    located.getEndOffset());
-syncedBytes = Math.max(syncedBytes, located.frame().syncedBytes());
+            segment.addEntry(Positions.getEnd(located.frame().batch()), located.getEndOffset());
+            syncedBytes = Math.max(syncedBytes, located.frame().syncedBytes());
         }
         if (nextBase != null && !nextBase.equals(segment.getEnd())) {
             addDamagedRange(segment, damagedRanges, nextBase, reader.getSize());
@@ -69,7 +66,8 @@ syncedBytes = Math.max(syncedBytes, located.frame().syncedBytes());
         return located != null;
     }
 
-    private static void addDamagedRange(Segment segment, List<DamagedRange> damagedRanges, Position end, long endOffset) throws IOException {
+    private static void addDamagedRange(Segment segment, List<DamagedRange> damagedRanges, Position end, long endOffset)
+            throws IOException {
         Position previous = segment.getEnd();
         if (end.getTransactionId() <= previous.getTransactionId() || end.getEpoch() < previous.getEpoch()) {
             throw createContradiction(segment, end);

@@ -1,8 +1,5 @@
 package org.keelfs.journal.log;
 
-import org.keelfs.core.disk.Disk;
-import org.jspecify.annotations.Nullable;
-import org.keelfs.core.disk.DamagedFileException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +10,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.disk.DamagedFileException;
+import org.keelfs.core.disk.Disk;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.proto.Batch;
@@ -65,7 +65,12 @@ public final class SegmentedLog {
      * @param tailRemovalListener runs before broken frames are removed
      */
     public static SegmentedLog open(
-            NodeRuntime runtime, EventLoop eventLoop, Path directory, StoredNodeState state, long segmentBytes, WriteQueue.Operation tailRemovalListener)
+            NodeRuntime runtime,
+            EventLoop eventLoop,
+            Path directory,
+            StoredNodeState state,
+            long segmentBytes,
+            WriteQueue.Operation tailRemovalListener)
             throws IOException {
         runtime.getDisk().createDirectories(directory);
         runtime.getDisk().syncDirectory(directory);
@@ -74,18 +79,19 @@ public final class SegmentedLog {
         for (int index = 0; index < bases.size(); index++) {
             Path file = log.files.getPath(bases.get(index));
             try {
-                log.loadSegment(runtime.getDisk(),
+                log.loadSegment(
+                        runtime.getDisk(),
                         bases.get(index),
                         index + 1 < bases.size() ? bases.get(index + 1) : null,
                         state.getCommitted().getTransactionId());
-                } catch (IOException e) {
+            } catch (IOException e) {
                 throw new IOException("cannot load " + file + ": " + e.getMessage(), e);
             }
         }
         if (log.tailRemoved) {
-    tailRemovalListener.run();
-}
-Segment current = log.getCurrentSegment();
+            tailRemovalListener.run();
+        }
+        Segment current = log.getCurrentSegment();
         log.files.resume(current.getBase(), current.getEndOffset());
         log.last = current.getEnd();
         log.durable = log.last;
@@ -97,12 +103,12 @@ Segment current = log.getCurrentSegment();
         return tailUnreadable;
     }
 
-/** Returns whether {@link #open} removed broken frames. Damage to the last synced ones looks like a torn write. */
+    /** Returns whether {@link #open} removed broken frames. Damage to the last synced ones looks like a torn write. */
     public boolean hasRemovedTail() {
         return tailRemoved;
     }
 
-/** Returns the queue that orders other durable changes with those of the log. */
+    /** Returns the queue that orders other durable changes with those of the log. */
     public WriteQueue getWriteQueue() {
         return writeQueue;
     }
@@ -293,7 +299,8 @@ Segment current = log.getCurrentSegment();
         return bases;
     }
 
-    private void loadSegment(Disk disk, Position base, @Nullable Position nextBase, long committedTransactionId) throws IOException {
+    private void loadSegment(Disk disk, Position base, @Nullable Position nextBase, long committedTransactionId)
+            throws IOException {
         SegmentScanner.Result result;
         long unreadableEndOffset = 0;
         try {
@@ -307,12 +314,12 @@ Segment current = log.getCurrentSegment();
         result.damagedRanges().forEach(range -> recordDamage(segment, range));
         if (nextBase == null) {
             tailUnreadable = unreadableEndOffset > segment.getEndOffset();
-tailRemoved = tailUnreadable || result.hasBrokenTail();
+            tailRemoved = tailUnreadable || result.hasBrokenTail();
             files.rewriteRange(base, result.syncedBytes(), segment.getEndOffset());
         }
     }
 
-private List<Batch> readFile(Position base, long offset, int byteCount) {
+    private List<Batch> readFile(Position base, long offset, int byteCount) {
         try {
             return files.read(base, offset, byteCount);
         } catch (IOException e) {

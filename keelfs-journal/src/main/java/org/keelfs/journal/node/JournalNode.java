@@ -70,8 +70,12 @@ public final class JournalNode implements AutoCloseable {
                 directory.getLogDirectory(),
                 state,
                 configuration.get(JournalSettings.SEGMENT_SIZE),
-// Only a node at feature version 3 has a namespace id.
-() -> directory.getStateFile().save(state.toBuilder().setTailRemoved(state.getNamespaceId() != 0).build()));
+                // Only a node at feature version 3 has a namespace id.
+                () -> directory
+                        .getStateFile()
+                        .save(state.toBuilder()
+                                .setTailRemoved(state.getNamespaceId() != 0)
+                                .build()));
         replica = new LogReplica(runtime, log, directory.getStateFile(), state, marks, new ReplicaObserver());
         reads = new ReadService(replica);
         logService = new LogService(

@@ -77,8 +77,9 @@ final class LogReplica {
         marks.setIdentity(getIdentity());
         marks.merge(storedState.getMarks());
         log.setDamageListener(this::handleDamage);
-tailRemoved = storedState.getTailRemoved() || log.hasRemovedTail();
-savedState = state.setTailRemoved(tailRemoved && durableNamespaceId != 0).build();
+        tailRemoved = storedState.getTailRemoved() || log.hasRemovedTail();
+        savedState =
+                state.setTailRemoved(tailRemoved && durableNamespaceId != 0).build();
         if (log.getLast().getTransactionId() < clusterCommitted.getTransactionId()) {
             state.setCommitted(log.getLast());
             markRecovering("its log ends before the committed " + Positions.format(clusterCommitted));
@@ -163,7 +164,7 @@ savedState = state.setTailRemoved(tailRemoved && durableNamespaceId != 0).build(
         return tailRemoved;
     }
 
-NodeReport.Builder createReport() {
+    NodeReport.Builder createReport() {
         marks.raise(
                 state.getNodeIndex(),
                 HighWaterMark.newBuilder()

@@ -57,7 +57,7 @@ final class ProcessRegistry {
         }
     }
 
-boolean isDuplicate(Session session) {
+    boolean isDuplicate(Session session) {
         return conflictTickCounts.containsKey(session);
     }
 

@@ -73,7 +73,7 @@ final class Session {
         return heartbeat.getNodeIndex();
     }
 
-long getProcessId() {
+    long getProcessId() {
         return heartbeat.getProcessId();
     }
 

@@ -50,9 +50,11 @@ final class WatermarkCollector {
     }
 
     void completeReport(NodeReport.Builder report) {
-report.setTailRemoved(replica.hasRemovedTail() && !waived);
+        report.setTailRemoved(replica.hasRemovedTail() && !waived);
         if (awaitedServers.isEmpty() || waived) {
-            report.setWatermark(watermarkPosition).setWatermarkEpoch(watermarkEpoch).setAllWatermarksReceived(awaitedServers.isEmpty());
+            report.setWatermark(watermarkPosition)
+                    .setWatermarkEpoch(watermarkEpoch)
+                    .setAllWatermarksReceived(awaitedServers.isEmpty());
         }
     }
 }

@@ -22,7 +22,8 @@ class SegmentScannerTest {
     void dropsTailCutAtAnyByte() throws IOException {
         byte[] contents = createSegment(true);
         for (int length = 0; length <= contents.length; length++) {
-            SegmentScanner.Result result = SegmentScanner.scan(createReader(CODEC, Arrays.copyOf(contents, length)), BASE, null, 0);
+            SegmentScanner.Result result =
+                    SegmentScanner.scan(createReader(CODEC, Arrays.copyOf(contents, length)), BASE, null, 0);
 
             assertThat(result.segment().getEntryCount()).isEqualTo(length / FRAME_BYTES);
             assertThat(result.damagedRanges()).isEmpty();
@@ -51,7 +52,8 @@ class SegmentScannerTest {
                         .segment()
                         .getEnd())
                 .isEqualTo(Positions.of(1, 11));
-        assertThat(SegmentScanner.scan(createReader(CODEC, contents), BASE, null, 12).damagedRanges())
+        assertThat(SegmentScanner.scan(createReader(CODEC, contents), BASE, null, 12)
+                        .damagedRanges())
                 .containsExactly(SECOND_BATCH);
         assertThat(SegmentScanner.scan(createReader(CODEC, contents), BASE, Positions.of(1, 13), 0)
                         .damagedRanges())
@@ -69,7 +71,8 @@ class SegmentScannerTest {
     @Test
     void rejectsSegmentThatDoesNotFollowItsBase() {
         assertThatIOException()
-                .isThrownBy(() -> SegmentScanner.scan(createReader(CODEC, createSegment(true)), Positions.of(1, 9), null, 0))
+                .isThrownBy(() ->
+                        SegmentScanner.scan(createReader(CODEC, createSegment(true)), Positions.of(1, 9), null, 0))
                 .withMessageContaining("transaction 9");
     }
 
@@ -78,24 +81,30 @@ class SegmentScannerTest {
         ByteString record = ByteString.copyFrom(new byte[999_999]);
         ByteBuffer contents = ByteBuffer.allocate(24 << 20);
         for (long previousId = 10; previousId < 30; previousId++) {
-            contents.put(CODEC.encode(Positions.startBatch(1, Positions.of(1, previousId)).addRecords(record).build(), 0));
+            contents.put(CODEC.encode(
+                    Positions.startBatch(1, Positions.of(1, previousId))
+                            .addRecords(record)
+                            .build(),
+                    0));
         }
         FrameReader.Source source = (target, position) -> {
             assertThat(target.remaining()).isLessThanOrEqualTo(4 << 20);
             target.put(contents.array(), (int) position, target.remaining());
         };
 
-        SegmentScanner.Result result = SegmentScanner.scan(new FrameReader(CODEC, source, contents.capacity()), BASE, null, 0);
+        SegmentScanner.Result result =
+                SegmentScanner.scan(new FrameReader(CODEC, source, contents.capacity()), BASE, null, 0);
 
         assertThat(result.segment().getEnd()).isEqualTo(Positions.of(1, 30));
         assertThat(result.damagedRanges()).isEmpty();
     }
 
     private static FrameReader createReader(FrameCodec codec, byte[] contents) {
-        return new FrameReader(codec, (target, position) -> target.put(contents, (int) position, target.remaining()), contents.length);
+        return new FrameReader(
+                codec, (target, position) -> target.put(contents, (int) position, target.remaining()), contents.length);
     }
 
-private static byte[] createSegment(boolean syncedAfterEachFrame) throws IOException {
+    private static byte[] createSegment(boolean syncedAfterEachFrame) throws IOException {
         ByteBuffer contents = ByteBuffer.allocate(3 * FRAME_BYTES);
         for (long transactionId = 11; transactionId <= 13; transactionId++) {
             contents.put(CODEC.encode(createBatch(transactionId), syncedAfterEachFrame ? contents.position() : 0));

@@ -1,9 +1,5 @@
 package org.keelfs.metadata.admin;
 
-import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.Arrays;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
@@ -11,12 +7,16 @@ import static java.util.stream.Collectors.toSet;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.keelfs.metadata.admin.proto.ActionResult;
+import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
@@ -44,11 +44,11 @@ final class AppendedBlockRestore {
     private final Reply<ActionResult> reply;
     private final Queue<Map.Entry<Source, Set<Integer>>> waitingSources = new ArrayDeque<>();
     private final LongSortedSet blockIds = new LongAVLTreeSet();
-    
+
     /** The blocks with a replica of a skipped incarnation that the operator has not named. */
     private final LongSortedSet unverifiedBlockIds = new LongAVLTreeSet();
 
-private int runningCount;
+    private int runningCount;
 
     AppendedBlockRestore(ClusterView cluster, EditLog editLog, BlockReplacer replacer, Reply<ActionResult> reply) {
         this.cluster = cluster;
@@ -81,7 +81,9 @@ private int runningCount;
         for (ClassifiedReplica classified : replicas) {
             long blockId = classified.replica().blockId();
             if (namedBlockIds.contains(blockId)
-                    || cluster.blocks().getStampCounter().isOfEndedIncarnation(classified.replica().stamp())) {
+                    || cluster.blocks()
+                            .getStampCounter()
+                            .isOfEndedIncarnation(classified.replica().stamp())) {
                 sources.add(classified);
             } else {
                 unverifiedBlockIds.add(blockId);
@@ -90,7 +92,7 @@ private int runningCount;
         return sources;
     }
 
-/** An older stamp is tried later, and only if its block still needs it. */
+    /** An older stamp is tried later, and only if its block still needs it. */
     private void queueSources(List<ClassifiedReplica> replicas) {
         replicas.stream()
                 .filter(classified -> replacer.isUnreadable(classified.replica().blockId()))
@@ -130,20 +132,25 @@ private int runningCount;
     private void sendReply() {
         long[] failedIds = blockIds.longStream().filter(replacer::isUnreadable).toArray();
         String summary = "Restored " + (blockIds.size() - failedIds.length) + " appended blocks";
-        long[] unverifiedIds = unverifiedBlockIds.longStream().filter(replacer::isUnreadable).toArray();
+        long[] unverifiedIds =
+                unverifiedBlockIds.longStream().filter(replacer::isUnreadable).toArray();
         if (failedIds.length == 0 && unverifiedIds.length == 0) {
             reply.succeed(RepairOperations.createResult(summary));
             return;
         }
         summary += failedIds.length == 0
                 ? "."
-                : ", but no node could copy " + failedIds.length + " others. See 'keelfs admin fsck --block " + failedIds[0]
-                        + "' and the logs of its nodes.";
+                : ", but no node could copy " + failedIds.length + " others. See 'keelfs admin fsck --block "
+                        + failedIds[0] + "' and the logs of its nodes.";
         if (unverifiedIds.length > 0) {
-            summary += " " + unverifiedIds.length + " blocks have only replicas that were changed after another restore. They"
+            summary += " " + unverifiedIds.length
+                    + " blocks have only replicas that were changed after another restore. They"
                     + " start with this backup's bytes, unless that restore was of an older backup and clients then"
                     + " appended to those files. To accept them, run 'keelfs admin restore-appended --block "
-                    + Arrays.stream(unverifiedIds).limit(MAX_LISTED_BLOCK_COUNT).mapToObj(Long::toString).collect(Collectors.joining(","))
+                    + Arrays.stream(unverifiedIds)
+                            .limit(MAX_LISTED_BLOCK_COUNT)
+                            .mapToObj(Long::toString)
+                            .collect(Collectors.joining(","))
                     + "'.";
         }
         reply.fail(new ClientException(ErrorKind.IO, summary));

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.admin;
 
-import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import org.keelfs.metadata.admin.proto.ActionResult;
@@ -9,6 +8,7 @@ import org.keelfs.metadata.admin.proto.BlockReportRequest;
 import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
 import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.write.BlockReplacer;
@@ -77,7 +77,8 @@ public final class RepairOperations {
                 .add(RESTORE_TRASH, replicaActions::restoreTrash)
                 .add(
                         RESTORE_APPENDED,
-                        (operator, request, reply) -> new AppendedBlockRestore(cluster, editLog, replacer, reply).start(operator, request))
+                        (operator, request, reply) ->
+                                new AppendedBlockRestore(cluster, editLog, replacer, reply).start(operator, request))
                 .add(
                         PROBE_JOURNAL,
                         (_, _, reply) -> reply.succeed(Int64Value.of(

@@ -67,10 +67,10 @@ public final class CheckpointScheduler implements AutoCloseable {
     private boolean busy;
 
     /** Takes over {@code store} once the log has been replayed, so the journal nodes may delete the loaded checkpoint. */
-public CheckpointScheduler(EventLoop applyLoop, Configuration configuration, CheckpointStore store, Source source) {
+    public CheckpointScheduler(EventLoop applyLoop, Configuration configuration, CheckpointStore store, Source source) {
         this.store = store;
         this.source = source;
-store.releaseCheckpoint();
+        store.releaseCheckpoint();
         intervalRecords = configuration.get(CheckpointSettings.INTERVAL_RECORDS);
         intervalBytes = configuration.get(CheckpointSettings.INTERVAL_BYTES);
         timer = applyLoop.scheduleRepeating(POLL_INTERVAL, () -> {

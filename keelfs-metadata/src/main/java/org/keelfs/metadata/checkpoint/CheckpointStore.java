@@ -83,7 +83,7 @@ public final class CheckpointStore implements AutoCloseable {
         }
         storedKeys = checkpoint.chunkKeys();
         client.retainCheckpoint(checkpoint);
-CheckpointImage image = previousImage;
+        CheckpointImage image = previousImage;
         CompletableFuture<Void> tablesLoaded = CompletableFuture.allOf();
         CompletableFuture<ByteString> restored = loader.readSections(image);
         for (DurableState component : layout.getComponents()) {
@@ -132,7 +132,7 @@ CheckpointImage image = previousImage;
         client.releaseCheckpoint();
     }
 
-/** Makes the cache hold exactly {@code checkpoint}, so that a restart reads only the local disk. */
+    /** Makes the cache hold exactly {@code checkpoint}, so that a restart reads only the local disk. */
     public CompletableFuture<?> refreshCache(Checkpoint checkpoint) {
         applyLoop.assertInEventLoop();
         storedKeys = checkpoint.chunkKeys();
@@ -144,7 +144,7 @@ CheckpointImage image = previousImage;
     @Override
     public void close() {
         closed = true;
-releaseCheckpoint();
+        releaseCheckpoint();
     }
 
     private CompletableFuture<?> pruneCache(Stream<String> keys) {

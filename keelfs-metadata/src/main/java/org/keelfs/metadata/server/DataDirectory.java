@@ -1,10 +1,5 @@
 package org.keelfs.metadata.server;
 
-import org.slf4j.Logger;
-import org.keelfs.core.disk.DamagedFileException;
-import org.keelfs.journal.disk.FileReads;
-import java.util.regex.Pattern;
-import org.slf4j.LoggerFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -12,7 +7,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import org.keelfs.core.disk.DamagedFileException;
 import org.keelfs.core.disk.Disk;
+import org.keelfs.journal.disk.FileReads;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A metadata server's directory. It holds only caches, so an empty one needs no formatting. */
 public final class DataDirectory {
@@ -22,10 +22,11 @@ public final class DataDirectory {
 
     private static final Pattern WELL_FORMED_IDENTITY = Pattern.compile("format [0-9]+, cluster \\p{Print}+");
     private static final String WATERMARK_FILE_NAME = "journal-witness";
-    private static final List<String> JOURNAL_FILE_NAMES = List.of(WATERMARK_FILE_NAME, "journal-marks.0", "journal-marks.1");
+    private static final List<String> JOURNAL_FILE_NAMES =
+            List.of(WATERMARK_FILE_NAME, "journal-marks.0", "journal-marks.1");
     private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
 
-private DataDirectory() {}
+    private DataDirectory() {}
 
     /** Locks {@code directory}, which must be missing, empty, or a metadata server's of the same cluster. It replaces a damaged identity file. */
     public static Closeable lockDirectory(Disk disk, Path directory, String clusterId) throws IOException {

@@ -1,13 +1,15 @@
 package org.keelfs.metadata.server;
 
-import java.nio.file.Path;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.IOException;
-import org.keelfs.sim.SimulatedDisk;
-import java.util.SplittableRandom;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.sim.SimulatedDisk;
+
 class DataDirectoryTest {
     private static final Path DIRECTORY = Path.of("/data");
     private static final Path IDENTITY_FILE = DIRECTORY.resolve("metadata-server-identity");

@@ -1,13 +1,15 @@
 package org.keelfs.storage.volume;
 
-import org.keelfs.sim.SimulatedDisk;
-import org.keelfs.core.disk.DiskFile;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.disk.Disk;
-import java.io.IOException;
-import java.nio.file.Path;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.ByteBuffer;
+import org.keelfs.core.disk.DiskFile;
+import org.keelfs.sim.SimulatedDisk;
+
 class NodeStateStoreTest {
     @Test
     void savesStateThatAFailedSyncLeftOnlyInThePageCache() throws IOException {

@@ -67,7 +67,12 @@ final class JournalSegmentTarget implements FuzzTarget {
         SegmentedLog log;
         try {
             log = SegmentedLog.open(
-                    runtime, runtime.getEventLoop("journal"), DIRECTORY, StoredNodeState.getDefaultInstance(), 1024, () -> {});
+                    runtime,
+                    runtime.getEventLoop("journal"),
+                    DIRECTORY,
+                    StoredNodeState.getDefaultInstance(),
+                    1024,
+                    () -> {});
         } catch (IOException e) {
             return;
         }

@@ -1,9 +1,5 @@
 package org.keelfs.test.journal;
 
-import org.keelfs.journal.disk.MirroredFile;
-import org.keelfs.journal.protocol.Positions;
-import org.keelfs.journal.proto.StoredNodeState;
-import org.keelfs.core.disk.LocalDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.keelfs.test.journal.JournalCluster.TIMEOUT;
@@ -24,6 +20,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelfs.cli.cluster.NodeProcess;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.support.ExitCode;
+import org.keelfs.core.disk.LocalDisk;
+import org.keelfs.journal.disk.MirroredFile;
+import org.keelfs.journal.proto.StoredNodeState;
+import org.keelfs.journal.protocol.Positions;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.test.journal.JournalCluster.CommandResult;
 
@@ -184,7 +184,8 @@ class BackupRestoreIT {
     @Test
     void backsUpSurvivorWhoseSavedCommitPositionPrecedesItsCheckpoint() throws IOException {
         Path survivorDirectory = cluster.nodes.getNode("journal-2").getDataDirectory();
-        MirroredFile<StoredNodeState> stateFile = new MirroredFile<>(new LocalDisk(), survivorDirectory, "state", StoredNodeState.parser());
+        MirroredFile<StoredNodeState> stateFile =
+                new MirroredFile<>(new LocalDisk(), survivorDirectory, "state", StoredNodeState.parser());
         cluster.nodes.kill("journal-0");
         cluster.writeFiles(2);
         cluster.runSuccessfully("admin", "checkpoint");
@@ -207,7 +208,7 @@ class BackupRestoreIT {
         cluster.verifyClosedFiles();
     }
 
-private void assertFails(String expectedMessage, String... arguments) {
+    private void assertFails(String expectedMessage, String... arguments) {
         CommandResult result = cluster.runCommand(arguments);
         assertThat(result.exitCode()).isEqualTo(1);
         assertThat(result.output()).contains(expectedMessage);

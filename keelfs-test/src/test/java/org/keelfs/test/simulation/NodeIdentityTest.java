@@ -1,6 +1,5 @@
 package org.keelfs.test.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
@@ -87,7 +87,7 @@ class NodeIdentityTest {
         assertHolder(blockId, original.getAddress());
     }
 
-@Test
+    @Test
     void admitsNodeThatHasMoved() throws IOException {
         long blockId = cluster.writeFile("/file", 1, 0);
         original.losePower();

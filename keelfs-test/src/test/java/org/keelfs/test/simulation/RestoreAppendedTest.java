@@ -1,11 +1,9 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
-import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.storage.replica.ReplicaStore;
@@ -110,11 +109,13 @@ class RestoreAppendedTest {
         appendToReplicas(blockId, (1L << 48) + 1, 0);
         overrideRollback();
 
-        assertThatThrownBy(this::restoreAppended).hasMessageContainingAll("Restored 0 appended blocks", "restore-appended --block " + blockId);
+        assertThatThrownBy(this::restoreAppended)
+                .hasMessageContainingAll("Restored 0 appended blocks", "restore-appended --block " + blockId);
         assertThat(cluster.getOrders(Order.KindCase.COPY_PREFIX)).isEmpty();
 
         assertThat(restoreAppended(blockId)).isEqualTo("Restored 1 appended blocks");
-        cluster.assertReplicas(getBlockIds("/file").getFirst(), 1, ScriptedCluster.createContents(blockId, BLOCK_LENGTH));
+        cluster.assertReplicas(
+                getBlockIds("/file").getFirst(), 1, ScriptedCluster.createContents(blockId, BLOCK_LENGTH));
     }
 
     @Test
@@ -157,7 +158,11 @@ class RestoreAppendedTest {
     }
 
     private String restoreAppended(Long... blockIds) {
-        return cluster.callAdmin(RepairOperations.RESTORE_APPENDED, RestoreAppendedRequest.newBuilder().addAllBlockIds(List.of(blockIds)).build())
+        return cluster.callAdmin(
+                        RepairOperations.RESTORE_APPENDED,
+                        RestoreAppendedRequest.newBuilder()
+                                .addAllBlockIds(List.of(blockIds))
+                                .build())
                 .getSummary();
     }
 
