@@ -259,7 +259,9 @@ final class AdminCalls {
                 .setUsed(status.getUsedBytes())
                 .setRemaining(status.getRemainingBytes())
                 .setUnderReplicated(status.getUnderReplicatedBlocks())
-                .setCorruptBlocks(0)
+                .setCorruptBlocks(status.getRepair().getCorruptBlocks())
+                .setMissingReplOneBlocks(status.getRepair().getUnreportedSingleReplicaBlocks())
+                .setPendingDeletionBlocks(status.getRepair().getPendingDeletions())
                 .setMissingBlocks(status.getUnreportedBlocks())
                 .setBlocksInFuture(status.getFutureBytes())
                 .build();
@@ -268,11 +270,11 @@ final class AdminCalls {
     private static MessageLite encodeBlockStats(ServerStatus status) {
         return GetFsReplicatedBlockStatsResponseProto.newBuilder()
                 .setLowRedundancy(status.getUnderReplicatedBlocks())
-                .setCorruptBlocks(0)
+                .setCorruptBlocks(status.getRepair().getCorruptBlocks())
                 .setMissingBlocks(status.getUnreportedBlocks())
-                .setMissingReplOneBlocks(0)
+                .setMissingReplOneBlocks(status.getRepair().getUnreportedSingleReplicaBlocks())
                 .setBlocksInFuture(status.getFutureBytes())
-                .setPendingDeletionBlocks(0)
+                .setPendingDeletionBlocks(status.getRepair().getPendingDeletions())
                 .build();
     }
 

@@ -47,11 +47,13 @@ public final class ActiveServices implements AutoCloseable {
     private final BlockReportListener reportListener;
     private final Cancellable snapshotTimer;
     private StatusSnapshot committedSnapshot;
-    private boolean snapshotPending;
+    private StatusSnapshot pendingSnapshot;
+    private long pendingTransactionId;
 
     ActiveServices(ServerContext context, MetadataState state, StandingServices standing, EditLog editLog) {
         this.state = state;
         committedSnapshot = StatusSnapshot.captureState(state);
+        pendingSnapshot = committedSnapshot;
         NodeRuntime runtime = context.runtime();
         EventLoop applyLoop = context.getApplyLoop();
         Liveness liveness = standing.getLiveness();
@@ -173,14 +175,14 @@ public final class ActiveServices implements AutoCloseable {
         snapshotTimer.cancel();
     }
 
+    /** Starts no journal round, which would delay the next change. */
     private void updateSnapshot(EditLog editLog) {
-        StatusSnapshot snapshot = StatusSnapshot.captureState(state);
-        if (!snapshotPending && editLog.isOpen()) {
-            snapshotPending = true;
-            editLog.runWhenCommitted(() -> {
-                snapshotPending = false;
-                committedSnapshot = snapshot;
-            });
+        if (editLog.getCommittedTransactionId() >= pendingTransactionId) {
+            StatusSnapshot snapshot = StatusSnapshot.captureState(state);
+            pendingTransactionId = editLog.getLastAppliedTransactionId();
+            committedSnapshot =
+                    editLog.getCommittedTransactionId() >= pendingTransactionId ? snapshot : pendingSnapshot;
+            pendingSnapshot = snapshot;
         }
     }
 }
