@@ -15,6 +15,8 @@ import org.apache.hadoop.thirdparty.com.google.common.cache.CacheLoader;
 import org.apache.hadoop.thirdparty.com.google.common.cache.LoadingCache;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.hdfs.rpc.RpcCall;
+import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -93,7 +95,7 @@ public final class GroupResolver {
                 }
                 resolveUser(
                         context.user(),
-                        reply::fail,
+                        error -> reply.fail(markUnknownOutcome(context, request, error)),
                         user -> reply.runWhenWritable(
                                 () -> service.submit(context.withGroups(user.groups()), request, reply)));
             }
@@ -153,5 +155,15 @@ public final class GroupResolver {
                     e);
         }
         return source;
+    }
+
+    /** The retry cache never sees this attempt, so an earlier one may have taken effect, and is not fenced. */
+    private static ClientException markUnknownOutcome(
+            CallContext context, ClientRequest<?> request, ClientException error) {
+        boolean mayBeRetry = AttemptNumbers.getClientRetryCount(context.retryCount()) != 0
+                && context.origin().connectionId() == 0;
+        return mayBeRetry && request instanceof ClientRequest.Change
+                ? new ClientException(error.getKind(), RpcCall.UNKNOWN_OUTCOME + error.getMessage())
+                : error;
     }
 }

@@ -198,12 +198,15 @@ final class CallForwarder {
     }
 
     /** Takes a server's refusal of {@code call}, whose {@code kind} is STANDBY or RETRIABLE. */
-    void handleRefusal(RoutedCall call, ErrorKind kind, String message) {
+    void handleRefusal(RoutedCall call, ErrorKind kind, String serverMessage) {
         holdCall(call);
-        if (kind == ErrorKind.STANDBY || message.startsWith(RpcCall.UNKNOWN_OUTCOME)) {
+        if (kind == ErrorKind.STANDBY || serverMessage.equals(RpcCall.DEPOSED_MESSAGE)) {
             // A deposed server also refuses calls that it has run, and its successor may commit those.
             call.outcomeUnknown = true;
         } else {
+            boolean outcomeUnknown = serverMessage.startsWith(RpcCall.UNKNOWN_OUTCOME);
+            String message = serverMessage.substring(outcomeUnknown ? RpcCall.UNKNOWN_OUTCOME.length() : 0);
+            call.outcomeUnknown |= outcomeUnknown;
             if (call.refusalMessage == null) {
                 call.firstRefusalNanos = nanoClock.getAsLong();
             }

@@ -13,6 +13,8 @@ public final class RpcCall {
     /** Starts the message of a retryable error that is not a refusal. Any other means that the call has changed nothing. */
     public static final String UNKNOWN_OUTCOME = "The call may still take effect. ";
 
+    public static final String DEPOSED_MESSAGE = UNKNOWN_OUTCOME + "This server is no longer active";
+
     private final RpcConnection connection;
     private final RpcRequestHeaderProto header;
     private final int requestBytes;
@@ -150,7 +152,7 @@ public final class RpcCall {
                         isQuery(methodName)
                                 ? "org.apache.hadoop.ipc.StandbyException"
                                 : "org.apache.hadoop.ipc.RetriableException",
-                        UNKNOWN_OUTCOME + "This server is no longer active");
+                        DEPOSED_MESSAGE);
     }
 
     private void executeUnlessFailed(Runnable task) {

@@ -13,6 +13,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.hdfs.rpc.RpcCall;
+import org.keelfs.metadata.admin.CallbackReply;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -70,6 +72,25 @@ class GroupResolverTest {
 
         resolver.invalidateGroups();
         assertThat(canResolveUser(resolver, "alice")).isTrue();
+    }
+
+    @Test
+    void failedLookupLeavesTheOutcomeOfARetriedChangeUnknown(@TempDir Path directory) throws Exception {
+        Path file = Files.writeString(directory.resolve("groups"), "");
+        ClientService service = new GroupResolver(Configuration.of(Map.of("security.group-source", file.toString())))
+                .wrapService(new ClientService() {
+                    @Override
+                    public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {}
+                });
+        Files.delete(file);
+        CompletableFuture<ClientException> error = new CompletableFuture<>();
+
+        service.submit(
+                new CallContext("alice", 1, 2, 0, 1, "host"),
+                new ClientRequest.Delete("/f", false),
+                new CallbackReply<>(_ -> {}, error::complete));
+
+        assertThat(error.get(1, TimeUnit.MINUTES)).hasMessageStartingWith(RpcCall.UNKNOWN_OUTCOME);
     }
 
     private static boolean canResolveUser(GroupResolver resolver, String name) throws Exception {

@@ -97,6 +97,15 @@ class CallForwarderTest {
     }
 
     @Test
+    void passesOnTheCauseOfARefusalThatLeavesTheOutcomeUnknown() {
+        announceActive(0, 1, SafeModePhase.INDEFINITE);
+
+        forwarder.handleRefusal(addCall(1, 1, Kind.CHANGE), ErrorKind.RETRIABLE, RpcCall.UNKNOWN_OUTCOME + "groups");
+
+        assertThat(refusals).containsExactly(new Refusal(1, ErrorKind.RETRIABLE, RpcCall.UNKNOWN_OUTCOME + "groups"));
+    }
+
+    @Test
     void refusesWithinMaxHoldAndNeverRedirectsChangeOfUnknownOutcome() {
         addCall(1, 0, Kind.CHANGE);
         forwarder.updateServer(0, null);

@@ -51,9 +51,6 @@ abstract class NamespaceFixture {
     boolean recordsUndo;
     FeatureVersion featureVersion = FeatureVersion.createNewest();
 
-    /** Journal rounds finish when it completes. */
-    CompletableFuture<Void> journalRound = CompletableFuture.completedFuture(null);
-
     /** The user whom calls are sent as. */
     String user = SUPERUSER;
 
@@ -242,11 +239,7 @@ abstract class NamespaceFixture {
 
         @Override
         public void runWhenCommitted(Runnable action) {
-            if (journalRound.isDone()) {
-                action.run();
-            } else {
-                var _ = journalRound.thenRun(action);
-            }
+            action.run();
         }
 
         @Override

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,10 +67,10 @@ class TrashEmptierTest extends NamespaceFixture {
         simulation.runFor(Duration.ofMinutes(2));
 
         cluster.safeMode = safeMode;
-        journalRound = safeMode ? journalRound : new CompletableFuture<>();
+        service.setQuorumReached(safeMode);
         simulation.runFor(Duration.ofMinutes(30));
         cluster.safeMode = false;
-        journalRound.complete(null);
+        service.setQuorumReached(true);
 
         assertExpiresAfterTenToFourteenMinutes();
     }

@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.security.PrivilegedExceptionAction;
 import java.time.Duration;
 import java.util.Map;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FsShell;
+import org.apache.hadoop.fs.Trash;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.util.ToolRunner;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 
@@ -63,6 +66,22 @@ class SharedClusterIT {
     }
 
     @Test
+    void expungeKeepsACheckpointThatHasNotExpired() throws IOException {
+        assertThat(survivesExpunge(cluster.createClientConfiguration())).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A client without fs.trash.interval deletes every trash checkpoint with a plain -expunge",
+            withExceptions = AssertionError.class)
+    void expungeKeepsACheckpointWithHadoopsDefaultInterval() throws IOException {
+        var configuration = cluster.createClientConfiguration();
+        configuration.unset("fs.trash.interval");
+
+        assertThat(survivesExpunge(configuration)).isTrue();
+    }
+
+    @Test
     void aclsAndQuotasHoldAfterACheckpointAndARestartWithRefreshedGroups() throws Exception {
         assertThat(runShell(
                         "operator",
@@ -98,5 +117,14 @@ class SharedClusterIT {
             return true;
         };
         return UserGroupInformation.createRemoteUser(user).doAs(action);
+    }
+
+    private static boolean survivesExpunge(org.apache.hadoop.conf.Configuration configuration) throws IOException {
+        try (FileSystem fileSystem = FileSystem.newInstance(configuration)) {
+            var checkpoint = new org.apache.hadoop.fs.Path(fileSystem.getHomeDirectory(), ".Trash/250101000000");
+            fileSystem.mkdirs(checkpoint);
+            new Trash(fileSystem, configuration).expunge();
+            return fileSystem.exists(checkpoint);
+        }
     }
 }

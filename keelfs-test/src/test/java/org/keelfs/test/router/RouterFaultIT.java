@@ -2,6 +2,7 @@ package org.keelfs.test.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -13,15 +14,21 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.SafeModeAction;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
+import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
+import org.apache.hadoop.util.functional.FunctionRaisingIOE;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -29,15 +36,19 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.cluster.PortRange;
+import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.config.NodeSettings;
+import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.hdfs.router.Router;
 import org.keelfs.hdfs.router.RouterSpec;
 import org.keelfs.hdfs.rpc.RpcFrames;
 import org.keelfs.hdfs.rpc.RpcHandshake;
+import org.keelfs.test.clients.Rclone;
 
 @Timeout(300)
 class RouterFaultIT {
@@ -99,6 +110,45 @@ class RouterFaultIT {
         }
     }
 
+    /** Like dfsadmin, a client of one address retries nothing. */
+    @Test
+    void adminCallOutlastsTheGeneratedTimeout() throws Exception {
+        assertThat(runDuringServerPause(fileSystem -> fileSystem.setSafeMode(SafeModeAction.GET)))
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "With the generated configuration, a slow call to hdfs://HOST:PORT/ fails",
+            withExceptions = AssertionError.class)
+    void callToOneAddressOutlastsTheGeneratedTimeout() throws Exception {
+        try {
+            runDuringServerPause(fileSystem -> fileSystem.exists(new Path("/")));
+        } catch (RemoteException error) {
+            assertThat(error).hasMessageNotContaining("It is in progress");
+            throw error;
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A Go client waits for a hung router although the other one serves",
+            withExceptions = AssertionError.class)
+    void goClientLeavesHungRouter() throws Exception {
+        assumeTrue(Rclone.isAvailable());
+        ProcessBuilder rclone = new ProcessBuilder(Rclone.buildCommand(
+                cluster.getConfiguration().get(ClusterSettings.METADATA_SERVERS), "mkdir", ":hdfs:/from-go"));
+        cluster.pause("router-0");
+        try {
+            Process process = rclone.start();
+            boolean finished = process.waitFor(10, TimeUnit.SECONDS);
+            process.destroyForcibly().waitFor();
+            assertThat(finished).isTrue();
+        } finally {
+            cluster.resume("router-0");
+        }
+    }
+
     @Test
     void stoppingRouterServesUntilOtherRouterListens() throws IOException {
         cluster.kill("router-1");
@@ -125,6 +175,28 @@ class RouterFaultIT {
             stoppingRouter.onExit().join();
             cluster.restart("router-0");
             cluster.waitUntilWritable();
+        }
+    }
+
+    /** Runs {@code query} at router-0 with the generated configuration, while the servers pause for three RPC timeouts. */
+    private static boolean runDuringServerPause(FunctionRaisingIOE<DistributedFileSystem, Boolean> query)
+            throws Exception {
+        URI uri = URI.create("hdfs://" + NodeSettings.getAddress(cluster.getConfiguration(), "router-0"));
+        FutureTask<Boolean> resumption = new FutureTask<>(() -> {
+            Thread.sleep(Duration.ofSeconds(3));
+            cluster.resume("metadata-0", "metadata-1");
+            cluster.waitUntilWritable();
+            return true;
+        });
+        try (FileSystem fileSystem = FileSystem.newInstance(
+                uri, ClientConfiguration.createHadoopConfiguration(cluster.getConfiguration()))) {
+            cluster.pause("metadata-0", "metadata-1");
+            Thread.startVirtualThread(resumption);
+            try {
+                return query.apply((DistributedFileSystem) fileSystem);
+            } finally {
+                resumption.get();
+            }
         }
     }
 

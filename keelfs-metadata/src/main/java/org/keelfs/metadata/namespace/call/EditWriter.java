@@ -66,11 +66,6 @@ public final class EditWriter {
         return appendRecord(EditRecord.newBuilder().setNamespace(edit), edit);
     }
 
-    /** Runs {@code action} after a journal round that starts now. */
-    public void runWhenCommitted(Runnable action) {
-        editLog.runWhenCommitted(action);
-    }
-
     /** While {@code readOnly} is set, an append throws {@link FencedAttemptException} and changes nothing. */
     public void setReadOnly(boolean readOnly) {
         this.readOnly = readOnly;

@@ -83,7 +83,7 @@ public final class TrashEmptier {
     private final long startNanos;
     private long lastSliceNanos;
     private long servingNanos;
-    private boolean awaitingJournalRound;
+    private boolean quorumReached = true;
     private long passStartMillis;
     private long lastSliceMillis;
     private boolean createsCheckpoints;
@@ -116,6 +116,11 @@ public final class TrashEmptier {
         lastSliceMillis = startWallMillis;
     }
 
+    /** Called when the server loses or regains its journal majority. */
+    public void setQuorumReached(boolean quorumReached) {
+        this.quorumReached = quorumReached;
+    }
+
     /** Returns whether moving {@code directory} to {@code targetPath} newly exposes something in it to the expiry. */
     static boolean entersTrash(DirectoryTree tree, int directory, String targetPath) {
         return HOME_PATH.matcher(targetPath).matches()
@@ -129,7 +134,7 @@ public final class TrashEmptier {
      * to a release without expiry.
      */
     public void runSlice() {
-        if (retentionMillis == 0 || !edits.isVersion2() || awaitingJournalRound) {
+        if (retentionMillis == 0 || !edits.isVersion2() || !quorumReached) {
             return;
         }
         advanceServingTime();
@@ -172,15 +177,12 @@ public final class TrashEmptier {
         lastSliceMillis = steadyMillis;
     }
 
-    /** Counts the time since the previous slice, and starts the journal round without which no further slice runs. */
     private void advanceServingTime() {
         long intervalNanos = clock.nowNanos() - lastSliceNanos;
         lastSliceNanos += intervalNanos;
         if (intervalNanos <= MAX_SLICE_INTERVAL.toNanos()) {
             servingNanos += intervalNanos;
         }
-        awaitingJournalRound = true;
-        edits.runWhenCommitted(() -> awaitingJournalRound = false);
     }
 
     /** Advances the age of each checkpoint among {@code entries}, deletes those above the retention, and returns their number. */

@@ -212,6 +212,7 @@ public final class NamespaceService implements AutoCloseable {
     /** Called when the server loses or regains its journal majority. */
     public void setQuorumReached(boolean quorumReached) {
         leaseManager.getRenewals().setQuorumReached(quorumReached);
+        trashEmptier.setQuorumReached(quorumReached);
     }
 
     public BlockReplacer getBlockReplacer() {
