@@ -261,6 +261,19 @@ class RecoveryEvidenceTest {
     }
 
     @Test
+    void leavesADeadHolderOutOfAGoAppend() throws IOException {
+        cluster.finishFile(file, file.members(), 700);
+        cluster.runSeconds(1);
+        cluster.getStorageNode(2).crash();
+        cluster.runSeconds(1);
+
+        assertThat(cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false)).lastBlock().nodes())
+                .map(NodeLocation::name).containsExactlyInAnyOrder("storage-0", "storage-1");
+        closeEmptyAppend();
+        cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
     void dropsAnUnwrittenBlockWithoutWaitingForADeadMember() {
         cluster.getStorageNode(0).crash();
 

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace.write;
 
+import org.keelfs.metadata.lease.ClientLibrary;
 import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
 import com.google.protobuf.ByteString;
@@ -141,7 +142,7 @@ public final class OpenFileCalls {
                     .checkFileGrowth(
                             file,
                             (inodes.getBlockSize(file) - blocks.getLength(lastBlockId)) * inodes.getReplication(file));
-            edit.addAllMembers(IntList.of(locator.getHoldersForChange(lastBlockId, blocks.getMinReplicaCount(file))));
+            edit.addAllMembers(IntList.of(selectAppendMembers(lastBlockId, blocks.getMinReplicaCount(file), request.clientName())));
         }
         return createReply(
                 call,
@@ -168,6 +169,13 @@ public final class OpenFileCalls {
         FileStatus status = QueryCalls.createStatus(state, file, ByteString.EMPTY, null);
         return new AppendResult(
                 lastBlock, lease.getStreamId() == 0 ? status : status.withFileId(createStreamId(call, file)));
+    }
+
+    /** Go cannot drop a member, so it gets no unreachable holder if the others are enough. */
+    private int[] selectAppendMembers(long blockId, int minReplicaCount, String clientName) throws ClientException {
+        int[] holders = locator.getHoldersForChange(blockId, minReplicaCount);
+        int[] reachable = Arrays.stream(holders).filter(node -> !cluster.isSilent(node)).toArray();
+        return ClientLibrary.of(clientName) == ClientLibrary.GO && reachable.length >= minReplicaCount ? reachable : holders;
     }
 
     /** Derives the id from the call's identity, so that a late retry does not get the id of a later append. */
