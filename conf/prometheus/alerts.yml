@@ -31,6 +31,11 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "A metadata server's directory and the journal nodes belong to different file systems. 'keelfs admin status' names the remedy."}
+      - alert: KeelfsUnrecoverableBlocks
+        expr: keelfs_blocked{condition="unrecoverable_blocks"} == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Files stay open, because closing them could lose saved bytes. 'keelfs admin status' names a block and the remedy."}
       - alert: KeelfsUnloadableCheckpoints
         expr: keelfs_blocked{condition="unloadable_checkpoints"} == 1
         for: 30s

@@ -27,7 +27,8 @@ final class DeclareLostCommand extends AdminSubcommand {
     @Option(
             names = "--blocks",
             description =
-                    "Instead of nodes, declare the blocks that no node has lost, so that safe mode stops waiting for them.")
+                    "Instead of nodes, declare the blocks that no node has lost, so that safe mode stops waiting for them."
+                            + " Also closes the files whose recovery is blocked.")
     private boolean declaresBlocks;
 
     @Override

@@ -83,6 +83,9 @@ final class AppendedBlockRestore {
             if (namedBlockIds.contains(blockId)
                     || cluster.blocks()
                             .getStampCounter()
+                            .isIssued(classified.replica().stamp())
+                    || cluster.blocks()
+                            .getStampCounter()
                             .isOfEndedIncarnation(classified.replica().stamp())) {
                 sources.add(classified);
             } else {

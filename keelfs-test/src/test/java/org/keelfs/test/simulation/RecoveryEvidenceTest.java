@@ -14,6 +14,7 @@ import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.Blocker;
+import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.LocatedBlock;
@@ -267,10 +268,30 @@ class RecoveryEvidenceTest {
         cluster.getStorageNode(2).crash();
         cluster.runSeconds(1);
 
-        assertThat(cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false)).lastBlock().nodes())
-                .map(NodeLocation::name).containsExactlyInAnyOrder("storage-0", "storage-1");
+        assertThat(cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false))
+                        .lastBlock()
+                        .nodes())
+                .map(NodeLocation::name)
+                .containsExactlyInAnyOrder("storage-0", "storage-1");
         closeEmptyAppend();
         cluster.assertOrderCounts(0, 0);
+    }
+
+    /** A storage node of an earlier release leaves such replicas after a late setup. */
+    @Test
+    void restoresAClosedBlockFromReplicasThatWereReopened() throws IOException {
+        startAppend(GO_CLIENT);
+        closeEmptyAppend();
+        for (SimulatedNode member : file.members()) {
+            try (ReplicaWriter writer = resumeReplica(member, stamp)) {
+                ScriptedCluster.writeBytes(writer, blockId, 701);
+            }
+        }
+        cluster.runSeconds(1);
+
+        assertThat(cluster.callAdmin(RepairOperations.RESTORE_APPENDED, RestoreAppendedRequest.getDefaultInstance())
+                        .getSummary())
+                .contains("Restored 1 ");
     }
 
     @Test

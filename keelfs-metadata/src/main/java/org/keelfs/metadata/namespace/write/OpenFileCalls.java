@@ -1,6 +1,5 @@
 package org.keelfs.metadata.namespace.write;
 
-import org.keelfs.metadata.lease.ClientLibrary;
 import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
 import com.google.protobuf.ByteString;
@@ -17,6 +16,7 @@ import org.keelfs.metadata.api.ClientRequest.Create;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.AppendedFile;
 import org.keelfs.metadata.namespace.CreatedFile;
@@ -142,7 +142,8 @@ public final class OpenFileCalls {
                     .checkFileGrowth(
                             file,
                             (inodes.getBlockSize(file) - blocks.getLength(lastBlockId)) * inodes.getReplication(file));
-            edit.addAllMembers(IntList.of(selectAppendMembers(lastBlockId, blocks.getMinReplicaCount(file), request.clientName())));
+            edit.addAllMembers(IntList.of(
+                    selectAppendMembers(lastBlockId, blocks.getMinReplicaCount(file), request.clientName())));
         }
         return createReply(
                 call,
@@ -174,8 +175,11 @@ public final class OpenFileCalls {
     /** Go cannot drop a member, so it gets no unreachable holder if the others are enough. */
     private int[] selectAppendMembers(long blockId, int minReplicaCount, String clientName) throws ClientException {
         int[] holders = locator.getHoldersForChange(blockId, minReplicaCount);
-        int[] reachable = Arrays.stream(holders).filter(node -> !cluster.isSilent(node)).toArray();
-        return ClientLibrary.of(clientName) == ClientLibrary.GO && reachable.length >= minReplicaCount ? reachable : holders;
+        int[] reachable =
+                Arrays.stream(holders).filter(node -> !cluster.isSilent(node)).toArray();
+        return ClientLibrary.of(clientName) == ClientLibrary.GO && reachable.length >= minReplicaCount
+                ? reachable
+                : holders;
     }
 
     /** Derives the id from the call's identity, so that a late retry does not get the id of a later append. */
