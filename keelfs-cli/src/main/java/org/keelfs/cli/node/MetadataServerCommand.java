@@ -26,6 +26,7 @@ import org.keelfs.core.token.BlockTokens;
 import org.keelfs.hdfs.link.RouterListener;
 import org.keelfs.hdfs.namenode.GroupResolver;
 import org.keelfs.hdfs.namenode.NameNodeProtocols;
+import org.keelfs.hdfs.reader.ReaderTracker;
 import org.keelfs.hdfs.router.RouterSpec;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
@@ -88,7 +89,7 @@ public final class MetadataServerCommand extends NodeCommand {
         List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
                 configuration,
                 AuditedClientService.addAuditLog(
-                        new OpenBlockLocator(new FirstMemberSelector(server.getClientService())),
+                        new ReaderTracker(new OpenBlockLocator(new FirstMemberSelector(server.getClientService()))),
                         configuration,
                         NodeSettings.getDirectory(configuration, name)),
                 server.getAdminService(),

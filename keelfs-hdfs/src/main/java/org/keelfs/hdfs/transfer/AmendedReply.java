@@ -1,16 +1,30 @@
 package org.keelfs.hdfs.transfer;
 
+import com.google.common.base.Throwables;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
 
-/** Passes a result to {@code reply} once {@code amendment}, which keeps the result's class, has completed. */
-record AmendedReply<R>(Reply<R> reply, Function<Object, CompletableFuture<?>> amendment) implements Reply<R> {
+/**
+ * Passes a result to {@code reply} once {@code amendment} has completed. That keeps the result's class, or fails with a {@link
+ * ClientException}.
+ */
+public record AmendedReply<R>(Reply<R> reply, Function<Object, CompletableFuture<?>> amendment) implements Reply<R> {
     @Override
     @SuppressWarnings("unchecked")
     public void succeed(R result) {
-        var _ = amendment.apply(result).thenAccept(value -> reply.succeed((R) value));
+        var _ = amendment.apply(result).whenComplete((value, error) -> {
+            if (error == null) {
+                reply.succeed((R) value);
+            } else {
+                reply.fail(
+                        Throwables.getRootCause(error) instanceof ClientException refusal
+                                ? refusal
+                                : new ClientException(ErrorKind.IO, error.toString()));
+            }
+        });
     }
 
     @Override

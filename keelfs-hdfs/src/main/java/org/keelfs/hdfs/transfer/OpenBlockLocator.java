@@ -2,6 +2,7 @@ package org.keelfs.hdfs.transfer;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,10 +13,19 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations.Purpose;
+import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
+import org.keelfs.metadata.api.ClientRequest.GetListing;
 import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.DirectoryListing;
+import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
@@ -23,7 +33,7 @@ import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.metadata.api.Reply;
 
 /**
- * Asks the members of an open last block for their lengths before a reader gets its locations, and amends the reply as {@link
+ * Asks the members of an open last block for their lengths before a reader gets its locations or its length, and amends the reply as {@link
  * VisibleLengths} decides. Thread-safe.
  */
 public final class OpenBlockLocator implements ClientService {
@@ -48,36 +58,96 @@ public final class OpenBlockLocator implements ClientService {
 
     @Override
     public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
-        boolean opensFile = (request instanceof ClientRequest.GetBlockLocations locations && locations.offset() == 0)
-                || (request instanceof ClientRequest.GetFileInfo info && info.needTokens());
-        delegate.submit(context, request, opensFile ? new AmendedReply<>(reply, this::amendResult) : reply);
+        Function<Object, CompletableFuture<?>> amendment = switch (request) {
+            case GetBlockLocations locations
+            when locations.purpose() == Purpose.WHOLE_READ -> result -> resolveLength((LocatedBlocks) result);
+            case GetBlockLocations locations
+            when locations.offset() == 0 -> result -> amendLocations((LocatedBlocks) result);
+            case GetFileInfo info when info.needTokens() -> amendIfPresent(FileStatus.class, this::amendStatus);
+            case GetFileInfo info when info.needOpenBlock() -> amendIfPresent(FileStatus.class, this::resolveStatus);
+            case GetListing listing
+            when listing.needOpenBlock() -> amendIfPresent(DirectoryListing.class, this::resolveListing);
+            default -> null;
+        };
+        delegate.submit(context, request, amendment == null ? reply : new AmendedReply<>(reply, amendment));
     }
 
-    private CompletableFuture<?> amendResult(Object result) {
-        if (result instanceof Optional<?> found
-                && found.orElse(null) instanceof FileStatus status
-                && status.locations() != null) {
-            return amendLocations(status.locations())
-                    .thenApply(located -> Optional.of(replaceLocations(status, located)));
-        }
-        return result instanceof LocatedBlocks located
-                ? amendLocations(located)
+    private static <T> Function<Object, CompletableFuture<?>> amendIfPresent(
+            Class<T> type, Function<T, CompletableFuture<T>> amendment) {
+        return result -> result instanceof Optional<?> found && found.isPresent()
+                ? amendment.apply(type.cast(found.get())).thenApply(Optional::of)
                 : CompletableFuture.completedFuture(result);
+    }
+
+    private CompletableFuture<FileStatus> amendStatus(FileStatus status) {
+        return status.locations() == null
+                ? CompletableFuture.completedFuture(status)
+                : amendLocations(status.locations()).thenApply(located -> replaceLocations(status, located));
     }
 
     private CompletableFuture<LocatedBlocks> amendLocations(LocatedBlocks located) {
         LocatedBlock lastBlock = located.lastBlock();
         return lastBlock == null || located.lastBlockComplete()
                 ? CompletableFuture.completedFuture(located)
-                : CompletableFuture.supplyAsync(() -> located.withLastBlock(amendBlock(lastBlock)), threads);
+                : CompletableFuture.supplyAsync(
+                        () -> located.withLastBlock(VisibleLengths.applyAnswers(lastBlock, collectAnswers(lastBlock))),
+                        threads);
     }
 
-    /** An unchanged block is safe too, because a member that does not know the acknowledged length refuses the reader. */
-    private LocatedBlock amendBlock(LocatedBlock block) {
+    /** A file of unknown length keeps the recorded one, so that it does not fail the listing of its directory. */
+    private CompletableFuture<DirectoryListing> resolveListing(DirectoryListing listing) {
+        List<CompletableFuture<FileStatus>> entries = listing.entries().stream()
+                .map(entry -> resolveStatus(entry).exceptionally(_ -> replaceLocations(entry, null)))
+                .toList();
+        return CompletableFuture.allOf(entries.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> new DirectoryListing(
+                        entries.stream().map(CompletableFuture::join).toList(), listing.remainingCount()));
+    }
+
+    private CompletableFuture<FileStatus> resolveStatus(FileStatus status) {
+        return status.locations() == null
+                ? CompletableFuture.completedFuture(status)
+                : resolveLength(status.locations())
+                        .thenApply(located -> replaceLocations(status, null).withLength(located.fileLength()));
+    }
+
+    /** Presents the visible bytes of an open block as those of a closed one. */
+    private CompletableFuture<LocatedBlocks> resolveLength(LocatedBlocks located) {
+        LocatedBlock lastBlock = located.lastBlock();
+        if (lastBlock == null || located.lastBlockComplete()) {
+            return CompletableFuture.completedFuture(located);
+        }
+        return CompletableFuture.supplyAsync(
+                        () -> VisibleLengths.resolveLength(lastBlock, collectAnswers(lastBlock)), threads)
+                .thenCompose(resolved -> resolved.isPresent()
+                        ? CompletableFuture.completedFuture(completeLastBlock(located, resolved.get()))
+                        : CompletableFuture.failedFuture(new ClientException(
+                                ErrorKind.RETRIABLE,
+                                "The length of open block " + lastBlock.block().blockId()
+                                        + " is unknown until more of its members answer, or its lease is recovered")));
+    }
+
+    private static LocatedBlocks completeLastBlock(LocatedBlocks located, LocatedBlock lastBlock) {
+        List<LocatedBlock> blocks = new ArrayList<>(located.blocks());
+        blocks.removeIf(block -> block.offset() == lastBlock.offset());
+        if (lastBlock.block().length() > 0) {
+            blocks.add(lastBlock);
+        }
+        return new LocatedBlocks(
+                located.fileId(),
+                lastBlock.offset() + lastBlock.block().length(),
+                located.underConstruction(),
+                blocks,
+                lastBlock,
+                true);
+    }
+
+    /** Without a permit, every member counts as silent. */
+    private List<MemberLength> collectAnswers(LocatedBlock block) {
         try {
             if (permits.tryAcquire(QUERY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
                 try {
-                    return VisibleLengths.applyAnswers(block, queryMembers(block));
+                    return queryMembers(block);
                 } finally {
                     permits.release();
                 }
@@ -85,7 +155,7 @@ public final class OpenBlockLocator implements ClientService {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        return block;
+        return Collections.nCopies(block.nodes().size(), MemberLength.NO_ANSWER);
     }
 
     /** Asks the members in turn until one can answer the reader. While no length is recorded, it asks all of them. */
@@ -127,7 +197,7 @@ public final class OpenBlockLocator implements ClientService {
         return query.state() == Future.State.SUCCESS ? query.resultNow() : MemberLength.NO_ANSWER;
     }
 
-    private static FileStatus replaceLocations(FileStatus status, LocatedBlocks locations) {
+    private static FileStatus replaceLocations(FileStatus status, @Nullable LocatedBlocks locations) {
         return new FileStatus(
                 status.fileId(),
                 status.name(),

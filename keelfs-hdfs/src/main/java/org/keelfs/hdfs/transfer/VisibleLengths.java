@@ -3,8 +3,10 @@ package org.keelfs.hdfs.transfer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.keelfs.hdfs.transfer.MemberLength.Kind;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.LocatedBlock;
@@ -47,6 +49,20 @@ public final class VisibleLengths {
         return length.isPresent()
                 ? replaceLocations(block, ~length.getAsLong(), nodes)
                 : replaceLocations(block, Math.max(1, recordedLength), List.of());
+    }
+
+    /** Like {@link #applyAnswers}, but the block has the length that a reader would learn. Empty if that is unknown. */
+    static Optional<LocatedBlock> resolveLength(LocatedBlock block, List<MemberLength> answers) {
+        LocatedBlock amended = applyAnswers(block, answers);
+        long recordedLength = block.block().length();
+        LongStream memberLengths = answers.stream()
+                .filter(MemberLength::canAnswerReader)
+                .sorted(Comparator.comparing(MemberLength::kind))
+                .mapToLong(answer -> answer.kind() == Kind.UNSUPPORTED ? recordedLength : answer.length());
+        return LongStream.concat(decodeDecidedLength(amended.block().length()).stream(), memberLengths)
+                .filter(length -> length >= recordedLength)
+                .mapToObj(length -> replaceLocations(block, length, amended.nodes()))
+                .findFirst();
     }
 
     /**

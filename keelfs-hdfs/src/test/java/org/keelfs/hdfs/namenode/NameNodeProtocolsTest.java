@@ -141,7 +141,7 @@ class NameNodeProtocolsTest {
             NodeLocation node = new NodeLocation("storage-0", "127.0.0.1", port, port + 3, "rack-0");
             LocatedBlock block = new LocatedBlock(
                     new BlockVersion(11, 3, 700), 0, List.of(node), _ -> ByteString.copyFromUtf8("token"));
-            outcome = new LocatedBlocks(700, false, List.of(block), block, true);
+            outcome = new LocatedBlocks(1, 700, false, List.of(block), block, true);
 
             RawRpcClient.Response response = call(
                     "getBlockLocations",

@@ -24,7 +24,7 @@ class ResultEncoderTest {
                 .toList());
         SharedBlockList sharedList = new SharedBlockList(List.copyOf(blocks));
         for (int index : List.of(3, 0, 5, 4)) {
-            LocatedBlocks unshared = new LocatedBlocks(6, false, blocks, blocks.getLast(), true);
+            LocatedBlocks unshared = new LocatedBlocks(1, 6, false, blocks, blocks.getLast(), true);
             assertThat(encodeBlocks(unshared.withBlocks(blocks, sharedList))).isEqualTo(encodeBlocks(unshared));
             blocks.set(index, createBlock(index, "local"));
         }

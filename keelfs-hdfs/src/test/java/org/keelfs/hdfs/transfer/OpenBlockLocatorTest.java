@@ -3,7 +3,9 @@ package org.keelfs.hdfs.transfer;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage.PIPELINE_SETUP_CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -11,6 +13,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +22,9 @@ import org.keelfs.hdfs.datanode.ClientDatanodeService;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations.Purpose;
+import org.keelfs.metadata.api.DirectoryListing;
+import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.storage.replica.ReplicaStore;
@@ -108,6 +114,57 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
         assertThat(requestLength(locateBlock(0))).isEqualTo(1000);
     }
 
+    @Test
+    void addsAcknowledgedBytesToLengthsForGoAndRust() throws IOException {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2).sendPacket(contents, 0, 5000);
+        FileStatus status = createOpenFileStatus();
+
+        LocatedBlocks located = submitRequest(
+                OpenBlockLocator::new,
+                new ClientRequest.GetBlockLocations("/file", 0, Long.MAX_VALUE).withPurpose(Purpose.WHOLE_READ),
+                status.locations());
+
+        assertThat(located.fileLength()).isEqualTo(5000);
+        assertThat(located.blocks()).extracting(block -> block.block().length()).containsExactly(5000L);
+        assertThat(requestStatus(status).length()).isEqualTo(5000);
+        assertThat(requestListingEntry(status).length()).isEqualTo(5000);
+    }
+
+    @Test
+    void failsStatusButNotListingWhileLengthIsUnknown() throws IOException {
+        addresses.set(2, (InetSocketAddress) reserveRefusingPort().getLocalSocketAddress());
+        writeRestartedReplica(0, 5000);
+        writeRestartedReplica(1, 1000);
+
+        assertThatThrownBy(() -> requestStatus(createOpenFileStatus())).hasMessageContaining("is unknown");
+        assertThat(requestListingEntry(createOpenFileStatus()).length()).isEqualTo(1000);
+    }
+
+    private FileStatus createOpenFileStatus() {
+        LocatedBlock block =
+                new LocatedBlock(new BlockVersion(BLOCK_ID, 1, 1000), 0, getLocations(), BlockTokenSource.NONE);
+        LocatedBlocks located = new LocatedBlocks(1, 0, true, List.of(block), block, false);
+        return new FileStatus(1, ByteString.EMPTY, false, 1000, 3, 1 << 20, 0, 0, 0, false, "", "", 0, located);
+    }
+
+    private static FileStatus requestStatus(FileStatus recorded) {
+        return submitRequest(
+                        OpenBlockLocator::new,
+                        new ClientRequest.GetFileInfo("/file", false, false, true),
+                        Optional.of(recorded))
+                .orElseThrow();
+    }
+
+    private static FileStatus requestListingEntry(FileStatus recorded) {
+        return submitRequest(
+                        OpenBlockLocator::new,
+                        new ClientRequest.GetListing("/", ByteString.EMPTY, false, true),
+                        Optional.of(new DirectoryListing(List.of(recorded), 0)))
+                .orElseThrow()
+                .entries()
+                .getFirst();
+    }
+
     private Socket reserveRefusingPort() throws IOException {
         Socket socket = closeLater(new Socket());
         socket.bind(new InetSocketAddress(LOOPBACK, 0));
@@ -134,7 +191,7 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
         return submitRequest(
                         OpenBlockLocator::new,
                         new ClientRequest.GetBlockLocations("/file", 0, 1),
-                        new LocatedBlocks(0, true, List.of(block), block, false))
+                        new LocatedBlocks(1, 0, true, List.of(block), block, false))
                 .lastBlock();
     }
 

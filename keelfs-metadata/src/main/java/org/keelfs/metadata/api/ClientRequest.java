@@ -23,16 +23,38 @@ public sealed interface ClientRequest<R> {
     /** A change that returns true whenever it changed something. */
     sealed interface BooleanChange extends Change<Boolean> {}
 
-    /** Returns empty if the path does not exist. Also serves {@code getLocatedFileInfo}. */
-    record GetFileInfo(String path, boolean needLocations, boolean needTokens) implements Query<Optional<FileStatus>> {}
+    /**
+     * Returns empty if the path does not exist. Also serves {@code getLocatedFileInfo}. With {@code needOpenBlock}, a file whose
+     * last block is open has at least that block's locations.
+     */
+    record GetFileInfo(String path, boolean needLocations, boolean needTokens, boolean needOpenBlock)
+            implements Query<Optional<FileStatus>> {
+        public GetFileInfo(String path, boolean needLocations, boolean needTokens) {
+            this(path, needLocations, needTokens, false);
+        }
+    }
 
     /** Returns the entries whose names sort after {@code startAfter}, or empty if the path does not exist. */
-    record GetListing(String path, ByteString startAfter, boolean needLocations)
-            implements Query<Optional<DirectoryListing>> {}
+    record GetListing(String path, ByteString startAfter, boolean needLocations, boolean needOpenBlock)
+            implements Query<Optional<DirectoryListing>> {
+        public GetListing(String path, ByteString startAfter, boolean needLocations) {
+            this(path, startAfter, needLocations, false);
+        }
+    }
 
     /** {@code tenBlocksLong} tells whether {@code length} is ten times the cluster's {@code client.block-size}. */
-    record GetBlockLocations(String path, long offset, long length, boolean tenBlocksLong)
+    record GetBlockLocations(String path, long offset, long length, boolean tenBlocksLong, Purpose purpose)
             implements Query<LocatedBlocks> {
+        /** What the front end knows about the caller. */
+        public enum Purpose {
+            /** Only {@code length} can identify a stream. */
+            UNKNOWN,
+            /** The client's streams ask for another length. */
+            RANGE,
+            /** The reader fetches locations once, and asks no storage node for the length of an open block. */
+            WHOLE_READ
+        }
+
         /** By default a stream asks for ten times its client's block size setting, which is a multiple of 64 MiB. */
         private static final long PREFETCH_UNIT = 10 * (64L << 20);
 
@@ -43,9 +65,22 @@ public sealed interface ClientRequest<R> {
             this(path, offset, length, false);
         }
 
+        public GetBlockLocations(String path, long offset, long length, boolean tenBlocksLong) {
+            this(path, offset, length, tenBlocksLong, Purpose.UNKNOWN);
+        }
+
+        public GetBlockLocations withPurpose(Purpose newPurpose) {
+            return new GetBlockLocations(path, offset, length, tenBlocksLong, newPurpose);
+        }
+
+        /** Returns whether {@code length} is ten times a valid block size, or a prefetch size in whole MiB. */
+        public boolean mayHavePrefetchLength() {
+            return purpose != Purpose.WHOLE_READ && length > 0 && (length % (10 * 512) == 0 || length % (1 << 20) == 0);
+        }
+
         /** Returns whether the request is taken to come from an input stream. */
         public boolean hasPrefetchLength() {
-            return length > 0 && length % PREFETCH_UNIT == 0;
+            return purpose == Purpose.UNKNOWN && length > 0 && length % PREFETCH_UNIT == 0;
         }
     }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param sharedList if present, a list as long as {@code blocks} that has the same instance at most indexes
  */
 public record LocatedBlocks(
+        long fileId,
         long fileLength,
         boolean underConstruction,
         List<LocatedBlock> blocks,
@@ -18,19 +19,22 @@ public record LocatedBlocks(
         boolean lastBlockComplete,
         @Nullable SharedBlockList sharedList) {
     public LocatedBlocks(
+            long fileId,
             long fileLength,
             boolean underConstruction,
             List<LocatedBlock> blocks,
             @Nullable LocatedBlock lastBlock,
             boolean lastBlockComplete) {
-        this(fileLength, underConstruction, blocks, lastBlock, lastBlockComplete, null);
+        this(fileId, fileLength, underConstruction, blocks, lastBlock, lastBlockComplete, null);
     }
 
     public LocatedBlocks withBlocks(List<LocatedBlock> newBlocks, @Nullable SharedBlockList newSharedList) {
-        return new LocatedBlocks(fileLength, underConstruction, newBlocks, lastBlock, lastBlockComplete, newSharedList);
+        return new LocatedBlocks(
+                fileId, fileLength, underConstruction, newBlocks, lastBlock, lastBlockComplete, newSharedList);
     }
 
     public LocatedBlocks withLastBlock(LocatedBlock newLastBlock) {
-        return new LocatedBlocks(fileLength, underConstruction, blocks, newLastBlock, lastBlockComplete, sharedList);
+        return new LocatedBlocks(
+                fileId, fileLength, underConstruction, blocks, newLastBlock, lastBlockComplete, sharedList);
     }
 }

@@ -234,4 +234,52 @@ class BlockLocationsTest extends NamespaceFixture {
                 "/f", 0, WRITER, startFile("/f"), List.of("0", "2"), List.of("1"), 1));
         assertThat(block.issueToken().toStringUtf8()).contains("host-3:1");
     }
+
+    @Test
+    void listsFirstBlockWithoutRecordedLengthToAStream() {
+        BlockVersion block = startFile("/f");
+
+        for (long prefetchLength : List.of(PREFETCH_LENGTH, 10L * BLOCK_SIZE)) {
+            assertThat(call(new GetBlockLocations("/f", 0, prefetchLength)).blocks())
+                    .extracting(LocatedBlock::block)
+                    .containsExactly(block);
+        }
+        assertThat(getBlocks("/f")).as("a checksum's request").isEmpty();
+    }
+
+    @Test
+    void returnsExactRangeOfPrefetchLengthToACallerThatIsNoStream() {
+        writeFile("/f", 3 * BLOCK_SIZE);
+        cluster.nodesByBlock.put(getBlocks("/f").get(1).blockId(), new int[0]);
+        cluster.safeMode = true;
+        cluster.unaccountedVolume = true;
+        GetBlockLocations range =
+                new GetBlockLocations("/f", 0, PREFETCH_LENGTH).withPurpose(GetBlockLocations.Purpose.RANGE);
+
+        cluster.safeModeEndingSoon = true;
+        simulation.runFor(Duration.ofSeconds(10));
+        assertRefused(RETRIABLE, range.withPurpose(GetBlockLocations.Purpose.WHOLE_READ));
+
+        cluster.safeModeEndingSoon = false;
+        assertThat(call(range).blocks())
+                .extracting(block -> block.nodes().size())
+                .containsExactly(3, 0, 3);
+    }
+
+    @Test
+    void addsOnlyAnOpenBlockToAStatusOnRequest() {
+        BlockVersion block = startFile("/open");
+        writeFile("/closed", 1);
+
+        assertThat(call(new ClientRequest.GetFileInfo("/open", false, false, true))
+                        .orElseThrow()
+                        .locations()
+                        .lastBlock()
+                        .block())
+                .isEqualTo(block);
+        assertThat(call(new ClientRequest.GetFileInfo("/closed", false, false, true))
+                        .orElseThrow()
+                        .locations())
+                .isNull();
+    }
 }

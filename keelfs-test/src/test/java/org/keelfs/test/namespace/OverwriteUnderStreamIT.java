@@ -10,6 +10,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.SocketTimeoutException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileChecksum;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -77,8 +79,55 @@ class OverwriteUnderStreamIT {
     @ParameterizedTest
     @EnumSource
     void streamNeverReturnsBytesOfTheNewFile(InterveningEvent event) throws IOException {
-        Path path = new Path("/" + event);
-        try (FileSystem fileSystem = createFileSystem(3)) {
+        overwriteUnderStream(createFileSystem(3), new Path("/" + event), event);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void streamWithShortPrefetchNeverReturnsBytesOfTheNewFile(InterveningEvent event) throws IOException {
+        Path path = new Path("/short-prefetch-" + event);
+        overwriteUnderStream(createShortPrefetchFileSystem(), path, event);
+    }
+
+    @Test
+    void streamWithShortPrefetchReadsUnchangedFileAcrossFailover() throws IOException {
+        Path path = new Path("/short-prefetch-unchanged");
+        try (FileSystem fileSystem = createShortPrefetchFileSystem()) {
+            writeFile(fileSystem, path, OLD_BYTE);
+            try (FSDataInputStream stream = fileSystem.open(path);
+                    FSDataInputStream positionalStream = fileSystem.open(path)) {
+                cluster.restart(cluster.getActiveServerName());
+                byte[] contents = new byte[FILE_BYTES];
+                positionalStream.readFully(0, contents);
+                assertThat(contents).containsOnly(OLD_BYTE);
+
+                cluster.restart(cluster.getActiveServerName());
+                assertThat(stream.readAllBytes()).isEqualTo(contents);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RUST", "GO"})
+    void nativeClientReadsEveryFlushedByte(ClientKind kind) throws Exception {
+        String path = "/flushed-" + kind;
+        try (ClientDriver driver = startDriver(kind);
+                ClientSession session = driver.openSession(Duration.ofMinutes(1));
+                FileSystem fileSystem = createFileSystem(3);
+                FSDataOutputStream output = fileSystem.create(new Path(path))) {
+            for (int flushCount = 1; flushCount <= 7; flushCount++) {
+                output.write(new byte[1000]);
+                output.hflush();
+
+                assertThat(session.readFile(path)).hasSize(1000 * flushCount);
+            }
+        }
+    }
+
+    /** Closes {@code fileSystem}. */
+    private static void overwriteUnderStream(FileSystem fileSystem, Path path, InterveningEvent event)
+            throws IOException {
+        try (fileSystem) {
             writeFile(fileSystem, path, OLD_BYTE);
             try (FSDataInputStream stream = fileSystem.open(path)) {
                 // Stops at the end of the ten blocks that the client asked for.
@@ -91,6 +140,9 @@ class OverwriteUnderStreamIT {
                     case TOKENS_EXPIRE -> invalidateTokens(stream);
                 }
                 assertFinishesOnOldBytesOrFails(stream);
+            }
+            try (FSDataInputStream stream = fileSystem.open(path)) {
+                assertThat(stream.readAllBytes()).hasSize(FILE_BYTES).containsOnly(NEW_BYTE);
             }
         }
     }
@@ -181,12 +233,9 @@ class OverwriteUnderStreamIT {
     @ParameterizedTest
     @EnumSource(names = {"RUST", "GO"})
     void nativeClientFailsInsteadOfEndingAtAnUnreportedBlock(ClientKind kind) throws Exception {
-        assumeTrue(kind == ClientKind.GO ? Rclone.isAvailable() : DeltaLake.isAvailable(), kind + " is not installed");
         String path = "/" + kind;
-        Map<String, String> settings = ClientConfiguration.createProperties(cluster.getConfiguration());
         try (FileSystem fileSystem = createFileSystem(1);
-                ClientDriver driver =
-                        kind.startDriver(settings, System.getProperty("user.name"), directory.resolve(kind.name()))) {
+                ClientDriver driver = startDriver(kind)) {
             writeFileWithUnreportedBlock(fileSystem, new Path(path));
             try (ClientSession session = driver.openSession(Duration.ofMinutes(1))) {
                 assertThat(session.getFileLength(path)).isEqualTo(FILE_BYTES);
@@ -237,12 +286,29 @@ class OverwriteUnderStreamIT {
                 unreportedBlock.get().getStartOffset(), blocks.getLast().getStartOffset());
     }
 
+    private static ClientDriver startDriver(ClientKind kind) throws Exception {
+        assumeTrue(kind == ClientKind.GO ? Rclone.isAvailable() : DeltaLake.isAvailable(), kind + " is not installed");
+        Map<String, String> settings = ClientConfiguration.createProperties(cluster.getConfiguration());
+        return kind.startDriver(settings, System.getProperty("user.name"), Files.createTempDirectory(directory, ""));
+    }
+
+    private static FileSystem createShortPrefetchFileSystem() throws IOException {
+        Configuration configuration = createConfiguration(3);
+        configuration.unset("dfs.client.read.prefetch.size");
+        configuration.unset("dfs.client.max.block.acquire.failures");
+        return FileSystem.newInstance(configuration);
+    }
+
     private static FileSystem createFileSystem(int replication) throws IOException {
+        return FileSystem.newInstance(createConfiguration(replication));
+    }
+
+    private static Configuration createConfiguration(int replication) {
         Configuration configuration = cluster.createClientConfiguration();
         configuration.setInt("dfs.blocksize", BLOCK_BYTES);
         configuration.setInt("dfs.replication", replication);
         configuration.setInt("dfs.client.retry.window.base", 10);
-        return FileSystem.newInstance(configuration);
+        return configuration;
     }
 
     private static String getHolder(LocatedBlock block) {

@@ -157,7 +157,7 @@ public final class BlockLocator {
         boolean underConstruction = state.isOpenForWriting(file);
         int blockCount = inodes.getBlockCount(file);
         if (blockCount == 0) {
-            return new LocatedBlocks(0, underConstruction, List.of(), null, false);
+            return new LocatedBlocks(inodes.getFileId(file), 0, underConstruction, List.of(), null, false);
         }
         long lastBlockId = blocks.getLastBlock(file);
         long lastOffset = blocks.getLastBlockOffset(file);
@@ -178,7 +178,8 @@ public final class BlockLocator {
         }
         boolean lastBlockOpen = blocks.isOpen(lastBlockId);
         long fileLength = lastBlockOpen ? lastOffset : inodes.getLength(file);
-        return new LocatedBlocks(fileLength, underConstruction, locatedBlocks, lastBlock, !lastBlockOpen);
+        return new LocatedBlocks(
+                inodes.getFileId(file), fileLength, underConstruction, locatedBlocks, lastBlock, !lastBlockOpen);
     }
 
     /** Orders the holders: those on the client's host first, silent ones last, and the rest in an order that varies from call to call. */

@@ -12,6 +12,7 @@ import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations.Purpose;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.NodeLocation;
@@ -25,7 +26,8 @@ import org.keelfs.metadata.namespace.tree.InodeTable;
  * (I13): most clients take a shorter list for the end of the file. Thread-safe. journal/0400 has each client's requests.
  */
 public final class ReaderLocations {
-    private static final BlockTokenSource PLACEHOLDER_TOKENS =
+    /** A storage node answers these such that Hadoop's stream asks for the block's locations again. */
+    public static final BlockTokenSource PLACEHOLDER_TOKENS =
             _ -> UnsafeByteOperations.unsafeWrap(BlockTokens.createPlaceholderToken());
 
     private final NamespaceState state;
@@ -62,7 +64,8 @@ public final class ReaderLocations {
         long offset = request.offset();
         long endOffset = offset + Math.min(request.length(), Long.MAX_VALUE - offset);
         // The client configurations that release 0.1.0 generated set a block size, but no prefetch size.
-        boolean fromStream = request.hasPrefetchLength() || (request.tenBlocksLong() && state.isFormattedAtVersion1());
+        boolean fromStream = request.hasPrefetchLength()
+                || (request.purpose() == Purpose.UNKNOWN && request.tenBlocksLong() && state.isFormattedAtVersion1());
         if (fromStream && offset == 0) {
             return locateForStream(file, context);
         }
@@ -70,7 +73,8 @@ public final class ReaderLocations {
             checkReported(locator.findUnlocatedBlock(file, offset, offset));
             return locator.locateForScheduling(file, offset, endOffset, context);
         }
-        return locateRange(file, offset, endOffset, context);
+        LocatedBlocks located = locateRange(file, offset, endOffset, context);
+        return offset == 0 && request.mayHavePrefetchLength() ? listEmptyFirstBlock(located) : located;
     }
 
     /**
@@ -80,7 +84,7 @@ public final class ReaderLocations {
      */
     public LocatedBlocks locateForStream(int file, CallContext context) throws ClientException {
         checkReported(locator.findUnlocatedBlock(file, 0, 0));
-        LocatedBlocks located = locateWithTokens(file, 0, Long.MAX_VALUE, context);
+        LocatedBlocks located = listEmptyFirstBlock(locateWithTokens(file, 0, Long.MAX_VALUE, context));
         if (isFullyLocated(located)) {
             return located;
         }
@@ -169,6 +173,13 @@ public final class ReaderLocations {
             blocks.set(index, ordered.nodes().isEmpty() ? shared : ordered);
         });
         return entry.located().withBlocks(blocks, entry.located().sharedList());
+    }
+
+    /** A stream that opens its file again compares only the listed blocks, so it needs one even without a recorded length. */
+    private static LocatedBlocks listEmptyFirstBlock(LocatedBlocks located) {
+        return located.blocks().isEmpty() && located.lastBlock() != null
+                ? located.withBlocks(List.of(located.lastBlock()), null)
+                : located;
     }
 
     private void checkReported(@Nullable BlockVersion unlocatedBlock) throws ClientException {

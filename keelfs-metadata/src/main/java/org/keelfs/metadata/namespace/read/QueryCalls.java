@@ -112,7 +112,8 @@ public final class QueryCalls {
             LocatedBlocks locations = readerLocations.locateForStream(inode, context);
             return Optional.of(createStatus(state, inode, ByteString.EMPTY, locations));
         }
-        return Optional.of(createEntry(context, inode, ByteString.EMPTY, request.needLocations()));
+        return Optional.of(
+                createEntry(context, inode, ByteString.EMPTY, request.needLocations(), request.needOpenBlock()));
     }
 
     public Optional<DirectoryListing> getListing(User user, CallContext context, GetListing request)
@@ -128,7 +129,8 @@ public final class QueryCalls {
             return Optional.empty();
         }
         if (!inodes.isDirectory(inode)) {
-            FileStatus entry = createEntry(context, inode, ByteString.EMPTY, request.needLocations());
+            FileStatus entry =
+                    createEntry(context, inode, ByteString.EMPTY, request.needLocations(), request.needOpenBlock());
             return Optional.of(new DirectoryListing(List.of(entry), 0));
         }
         permissions.checkAccess(user, inode, READ | EXECUTE);
@@ -138,7 +140,11 @@ public final class QueryCalls {
         while (entries.size() < Math.min(children.size(), pageSize) && blockBudget > 0) {
             int child = children.getInt(entries.size());
             entries.add(createEntry(
-                    context, child, UnsafeByteOperations.unsafeWrap(inodes.getName(child)), request.needLocations()));
+                    context,
+                    child,
+                    UnsafeByteOperations.unsafeWrap(inodes.getName(child)),
+                    request.needLocations(),
+                    request.needOpenBlock()));
             if (request.needLocations() && !inodes.isDirectory(child)) {
                 blockBudget -= inodes.getBlockCount(child);
             }
@@ -227,9 +233,13 @@ public final class QueryCalls {
                 locations);
     }
 
-    private FileStatus createEntry(CallContext context, int inode, ByteString name, boolean needLocations) {
-        LocatedBlocks locations = needLocations && !inodes.isDirectory(inode)
-                ? locator.locateForScheduling(inode, 0, Long.MAX_VALUE, context)
+    private FileStatus createEntry(
+            CallContext context, int inode, ByteString name, boolean needLocations, boolean needOpenBlock) {
+        boolean located = !inodes.isDirectory(inode)
+                && (needLocations || (needOpenBlock && state.getFileBlocks().findOpenBlock(inode) != 0));
+        // A range beyond the end of the file yields only the last block.
+        LocatedBlocks locations = located
+                ? locator.locateForScheduling(inode, needLocations ? 0 : Long.MAX_VALUE, Long.MAX_VALUE, context)
                 : null;
         return createStatus(state, inode, name, locations);
     }

@@ -1,0 +1,120 @@
+package org.keelfs.hdfs.reader;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.hdfs.transfer.AmendedReply;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations.Purpose;
+import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
+import org.keelfs.metadata.api.ClientRequest.GetListing;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.LocatedBlocks;
+import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.lease.ClientLibrary;
+
+/** Adapts each read to its client's library, and checks it against that client's earlier calls. Thread-safe. */
+public final class ReaderTracker implements ClientService {
+    private final ClientService delegate;
+    private final ClientClassifier classifier = new ClientClassifier();
+    private final ReportedLengths lengths = new ReportedLengths();
+    private final OpenedStreams streams = new OpenedStreams();
+
+    public ReaderTracker(ClientService delegate) {
+        this.delegate = delegate;
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // The class of the request determines R.
+    public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+        ClientLibrary library = classifier.classifyCall(context, request);
+        boolean usesStatusLength = library == ClientLibrary.GO || library == ClientLibrary.RUST;
+        switch (request) {
+            case GetBlockLocations locations ->
+                submitLocations(library, context, locations, (Reply<LocatedBlocks>) reply);
+            case GetFileInfo info
+            when usesStatusLength && !info.needLocations() ->
+                submitStatus(library, context, info.path(), (Reply<Optional<FileStatus>>) reply);
+            case GetListing listing
+            when usesStatusLength && !listing.needLocations() ->
+                delegate.submit(
+                        context,
+                        (ClientRequest<R>) new GetListing(listing.path(), listing.startAfter(), false, true),
+                        reply);
+            default -> {
+                String replacedPath = library == ClientLibrary.RUST ? findReplacedPath(request) : null;
+                if (replacedPath != null) {
+                    lengths.removeRustStatus(ReaderKey.of(context, replacedPath));
+                }
+                delegate.submit(context, request, reply);
+            }
+        }
+    }
+
+    private void submitStatus(
+            ClientLibrary library, CallContext context, String path, Reply<Optional<FileStatus>> reply) {
+        delegate.submit(context, new GetFileInfo(path, false, false, true), new AmendedReply<>(reply, result -> {
+            if (((Optional<?>) result).orElse(null) instanceof FileStatus status && !status.directory()) {
+                lengths.recordStatus(library, ReaderKey.of(context, path), status);
+            }
+            return CompletableFuture.completedFuture(result);
+        }));
+    }
+
+    private void submitLocations(
+            ClientLibrary library, CallContext context, GetBlockLocations request, Reply<LocatedBlocks> reply) {
+        GetBlockLocations classified = request.withPurpose(findPurpose(library, context, request));
+        if (library == ClientLibrary.JAVA && classified.hasPrefetchLength()) {
+            // Such a stream gets every block when it opens the file, and no token later.
+            delegate.submit(context, classified, reply);
+            return;
+        }
+        ReaderKey key = ReaderKey.of(context, request.path());
+        GetBlockLocations submitted = streams.needsWholeFile(key, classified)
+                ? new GetBlockLocations(request.path(), 0, GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH)
+                : classified;
+        delegate.submit(
+                context,
+                submitted,
+                new AmendedReply<>(reply, result -> checkLocations(library, key, submitted, (LocatedBlocks) result)));
+    }
+
+    private Purpose findPurpose(ClientLibrary library, CallContext context, GetBlockLocations request) {
+        if (library == ClientLibrary.GO || library == ClientLibrary.RUST) {
+            return Purpose.WHOLE_READ;
+        }
+        return request.length() != GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH
+                        && classifier.prefetchesWholeFiles(context)
+                ? Purpose.RANGE
+                : Purpose.UNKNOWN;
+    }
+
+    private CompletableFuture<LocatedBlocks> checkLocations(
+            ClientLibrary library, ReaderKey key, GetBlockLocations request, LocatedBlocks located) {
+        try {
+            switch (library) {
+                case JAVA -> {
+                    return CompletableFuture.completedFuture(streams.filterJavaReply(key, request, located));
+                }
+                case GO -> lengths.checkGoRead(key, request, located);
+                case RUST -> lengths.checkRustRead(key, request, located);
+                case UNKNOWN -> streams.checkLibhdfs3Read(key, request, located);
+            }
+            return CompletableFuture.completedFuture(located);
+        } catch (ClientException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private static @Nullable String findReplacedPath(ClientRequest<?> request) {
+        return switch (request) {
+            case ClientRequest.Create create -> create.path();
+            case ClientRequest.Rename2 rename -> rename.targetPath();
+            default -> null;
+        };
+    }
+}

@@ -1,0 +1,73 @@
+package org.keelfs.hdfs.reader;
+
+import java.util.Collections;
+import java.util.Set;
+import java.util.concurrent.ConcurrentMap;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.LocatedBlocks;
+import org.keelfs.metadata.lease.ClientLibrary;
+
+/**
+ * Go and Rust take a file's length from its status, and fetch its locations later by path. This refuses the locations of a file
+ * that the client would read with another file's length. Thread-safe.
+ */
+final class ReportedLengths {
+    private record GoStatus(ReaderKey key, long fileId, long length) {}
+
+    /**
+     * What a Rust client has been told about a path since it last fetched locations.
+     *
+     * @param minEarlierLength the shortest length among the files before {@code fileId}
+     */
+    private record RustStatus(long fileId, long length, long minEarlierLength) {
+        RustStatus mergeLater(RustStatus later) {
+            return later.fileId == fileId
+                    ? new RustStatus(fileId, Math.min(length, later.length), minEarlierLength)
+                    : new RustStatus(later.fileId, later.length, Math.min(length, minEarlierLength));
+        }
+    }
+
+    private final Set<GoStatus> goStatuses = Collections.newSetFromMap(ReaderKey.createTable());
+    private final ConcurrentMap<ReaderKey, RustStatus> rustStatuses = ReaderKey.createTable();
+
+    void recordStatus(ClientLibrary library, ReaderKey key, FileStatus status) {
+        if (library == ClientLibrary.GO) {
+            goStatuses.add(new GoStatus(key, status.fileId(), status.length()));
+        } else {
+            rustStatuses.merge(
+                    key, new RustStatus(status.fileId(), status.length(), Long.MAX_VALUE), RustStatus::mergeLater);
+        }
+    }
+
+    /** A client that replaces a file itself expects the new one. */
+    void removeRustStatus(ReaderKey key) {
+        rustStatuses.remove(key);
+    }
+
+    /** Go asks for exactly the length that it will read, so a missing entry can only cause a refusal. */
+    void checkGoRead(ReaderKey key, GetBlockLocations request, LocatedBlocks located) throws ClientException {
+        boolean appended = request.length() < located.fileLength()
+                && goStatuses.contains(new GoStatus(key, located.fileId(), request.length()));
+        if (request.length() != located.fileLength() && !appended) {
+            throw createChangedError(request);
+        }
+    }
+
+    /** Rust's request has no length. deltalake gets a status at the open and another at each read, but uses the first. */
+    void checkRustRead(ReaderKey key, GetBlockLocations request, LocatedBlocks located) throws ClientException {
+        RustStatus status = rustStatuses.remove(key);
+        if (status != null
+                && (status.minEarlierLength() < located.fileLength()
+                        || (status.fileId() != located.fileId() && status.length() != located.fileLength()))) {
+            throw createChangedError(request);
+        }
+    }
+
+    static ClientException createChangedError(GetBlockLocations request) {
+        return new ClientException(
+                ErrorKind.IO, "File " + request.path() + " has changed since this client opened it; open it again");
+    }
+}

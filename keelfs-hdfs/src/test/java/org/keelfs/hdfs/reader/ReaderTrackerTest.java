@@ -1,0 +1,245 @@
+package org.keelfs.hdfs.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.LocatedBlock;
+import org.keelfs.metadata.api.LocatedBlocks;
+import org.keelfs.metadata.api.Reply;
+
+/** The calls of each client library, for one path whose file is replaced. */
+final class ReaderTrackerTest {
+    private static final String PATH = "/file";
+    private static final long SHORT_PREFETCH_LENGTH = 10 * 512;
+    private static final long DEFAULT_PREFETCH_LENGTH = 10 * (64L << 20);
+    private static final CallContext GO = new CallContext("ana", 0x6162636465666748L, 0x3031323334353637L, 1, -1, "");
+    private static final CallContext RUST = new CallContext("ana", 0x0040, Long.MIN_VALUE, 1, 0, "");
+    private static final CallContext JAVA = new CallContext("ana", 0x4000, Long.MIN_VALUE, 1, 0, "");
+    private static final CallContext LIBHDFS3 = new CallContext("ana", 0x4001, Long.MIN_VALUE, 1, -1, "");
+
+    private final List<ClientRequest<?>> submittedRequests = new ArrayList<>();
+    private ReaderTracker tracker = createTracker();
+    private long fileId = 1;
+    private long fileLength = 10_000;
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 9000, 30_000})
+    void refusesReplacementOfAnotherLengthUntilItsStatusIsFetched(long newLength) {
+        fetchStatus(GO);
+        fetchStatus(RUST);
+        replaceFile(newLength);
+
+        assertThat(canRead(GO, 0, 10_000)).isFalse();
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
+
+        fetchStatus(GO);
+        fetchStatus(RUST);
+        assertThat(canRead(GO, 0, 10_000)).isFalse();
+        assertThat(canRead(GO, 0, newLength)).isTrue();
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isTrue();
+    }
+
+    @Test
+    void grantsFileThatHasGrownSinceItsStatus() {
+        fetchStatus(GO);
+        fetchStatus(RUST);
+        fileLength++;
+
+        assertThat(canRead(GO, 0, 10_000)).isTrue();
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isTrue();
+    }
+
+    @Test
+    void checksGoLengthAfterFailover() {
+        fetchStatus(GO);
+        tracker = createTracker();
+        assertThat(canRead(GO, 0, 10_000)).isTrue();
+
+        replaceFile(30_000);
+        assertThat(canRead(GO, 0, 10_000)).isFalse();
+    }
+
+    @Test
+    void refusesReplacementBetweenTheTwoStatusCallsOfRust() {
+        fetchStatus(RUST);
+        replaceFile(30_000);
+        fetchStatus(RUST);
+
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
+    }
+
+    @Test
+    void grantsRustItsOwnReplacement() {
+        fetchStatus(RUST);
+        submitRequest(RUST, new ClientRequest.Rename2("/temporary", PATH, true, false));
+        replaceFile(30_000);
+
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isTrue();
+    }
+
+    @Test
+    void classifiesAmbiguousIdAsJavaAfterItOpensAStream() {
+        CallContext ambiguous = new CallContext("ana", 0x4040, Long.MIN_VALUE, 1, 0, "");
+        fetchStatus(ambiguous);
+        assertThat(submittedRequests.getLast()).isEqualTo(new GetFileInfo(PATH, false, false, true));
+
+        canRead(ambiguous, 0, DEFAULT_PREFETCH_LENGTH);
+        fetchStatus(ambiguous);
+        assertThat(submittedRequests.getLast()).isEqualTo(new GetFileInfo(PATH, false, false));
+    }
+
+    @Test
+    void grantsLaterRangeOnlyOfTheOpenedFile() {
+        for (CallContext client : List.of(JAVA, LIBHDFS3)) {
+            openStream(client);
+            assertThat(canReadLaterRange(client)).isTrue();
+
+            replaceFile(fileLength);
+            assertThat(canReadLaterRange(client)).isFalse();
+
+            openStream(client);
+            assertThat(getLastLocationRequest().length()).isGreaterThan(fileLength);
+            assertThat(canReadLaterRange(client)).isFalse();
+        }
+    }
+
+    @Test
+    void makesJavaStreamCompareItsBlocksAfterFailover() {
+        openStream(JAVA);
+        tracker = createTracker();
+        assertThat(canReadLaterRange(JAVA)).isFalse();
+
+        openStream(JAVA);
+        assertThat(canReadLaterRange(JAVA)).isTrue();
+    }
+
+    @Test
+    void classifiesDefaultPrefetchLengthAsRangeForGoAndGeneratedConfiguration() {
+        canRead(JAVA, 0, GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH);
+        assertThat(getLastLocationRequest().hasPrefetchLength()).isTrue();
+
+        for (CallContext client : List.of(JAVA, GO)) {
+            canRead(client, 0, DEFAULT_PREFETCH_LENGTH);
+            assertThat(getLastLocationRequest().hasPrefetchLength()).isFalse();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "getFileBlockLocations of the first 640 MiB lists every block if the client has opened no stream",
+            withExceptions = AssertionError.class)
+    void classifiesFirstCallOfDefaultPrefetchLengthAsRange() {
+        canRead(JAVA, 0, DEFAULT_PREFETCH_LENGTH);
+
+        assertThat(getLastLocationRequest().hasPrefetchLength()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The second read of one deltalake file object returns bytes of the file that has replaced it",
+            withExceptions = AssertionError.class)
+    void refusesReplacementBetweenTwoReadsOfRust() {
+        fetchStatus(RUST);
+        canRead(RUST, 0, Long.MAX_VALUE);
+        replaceFile(30_000);
+        fetchStatus(RUST);
+
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A stream with a short prefetch size continues in a replacement that its JVM has opened after a failover",
+            withExceptions = AssertionError.class)
+    void refusesLaterRangeOfReplacementThatWasOpenedAfterFailover() {
+        openStream(JAVA);
+        replaceFile(fileLength);
+        tracker = createTracker();
+        openStream(JAVA);
+
+        assertThat(canReadLaterRange(JAVA)).isFalse();
+    }
+
+    private void replaceFile(long newLength) {
+        fileId++;
+        fileLength = newLength;
+    }
+
+    private void fetchStatus(CallContext client) {
+        submitRequest(client, new GetFileInfo(PATH, false, false));
+    }
+
+    private void openStream(CallContext client) {
+        submitRequest(client, new GetBlockLocations(PATH, 0, SHORT_PREFETCH_LENGTH));
+    }
+
+    private boolean canReadLaterRange(CallContext client) {
+        return canRead(client, SHORT_PREFETCH_LENGTH, SHORT_PREFETCH_LENGTH);
+    }
+
+    private boolean canRead(CallContext client, long offset, long length) {
+        return submitRequest(client, new GetBlockLocations(PATH, offset, length)) instanceof LocatedBlocks located
+                && !located.blocks().getFirst().issueToken().isEmpty();
+    }
+
+    private GetBlockLocations getLastLocationRequest() {
+        return (GetBlockLocations) submittedRequests.getLast();
+    }
+
+    /** Returns the result or the error. */
+    private <R> Object submitRequest(CallContext client, ClientRequest<R> request) {
+        List<Object> outcomes = new ArrayList<>();
+        tracker.submit(client, request, new Reply<>() {
+            @Override
+            public void succeed(R result) {
+                outcomes.add(result);
+            }
+
+            @Override
+            public void fail(ClientException error) {
+                outcomes.add(error);
+            }
+        });
+        return outcomes.getFirst();
+    }
+
+    private ReaderTracker createTracker() {
+        return new ReaderTracker(new ClientService() {
+            @Override
+            @SuppressWarnings("unchecked")
+            public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+                submittedRequests.add(request);
+                reply.succeed((R) createResult(request));
+            }
+        });
+    }
+
+    private Object createResult(ClientRequest<?> request) {
+        LocatedBlock block = new LocatedBlock(
+                new BlockVersion(fileId, 1, fileLength), 0, List.of(), _ -> ByteString.copyFromUtf8("token"));
+        return switch (request) {
+            case GetBlockLocations _ -> new LocatedBlocks(fileId, fileLength, false, List.of(block), block, true);
+            case GetFileInfo _ ->
+                Optional.of(new FileStatus(
+                        fileId, ByteString.EMPTY, false, fileLength, 3, 512, 0, 0, 0, false, "", "", 0, null));
+            default -> Done.INSTANCE;
+        };
+    }
+}
