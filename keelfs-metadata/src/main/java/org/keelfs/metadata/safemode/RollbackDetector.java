@@ -1,5 +1,7 @@
 package org.keelfs.metadata.safemode;
 
+import org.keelfs.core.version.FeatureVersion;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.report.proto.LogPosition;
@@ -68,8 +70,11 @@ public final class RollbackDetector implements AutoCloseable {
             throw new IllegalStateException("a file system can be restored at most " + StampCounter.MAX_INCARNATION
                     + " times, and incarnation " + highestIncarnation + " exists");
         }
-        return SafeModeEdit.newBuilder()
-                .setRollbackOverride(RollbackOverride.newBuilder().setIncarnation((int) highestIncarnation + 1))
+        RollbackOverride.Builder override = RollbackOverride.newBuilder().setIncarnation((int) highestIncarnation + 1);
+        if (editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
+            override.setFileIdOffset(HashCommon.murmurHash3(override.getIncarnation()) & (Integer.MAX_VALUE - 1));
+        }
+        return SafeModeEdit.newBuilder().setRollbackOverride(override)
                 .build();
     }
 

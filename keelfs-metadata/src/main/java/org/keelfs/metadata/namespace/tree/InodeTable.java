@@ -82,7 +82,9 @@ public final class InodeTable {
     /** For each inode with {@link #ACL_FLAG}, the id of its ACL. */
     private final RowTable aclIds;
 
-    InodeTable(TableMemory memory) {
+    private int fileIdOffset;
+
+InodeTable(TableMemory memory) {
         rows = new RowTable(memory, "inodes", ROW_BYTES, MAX_INODE_COUNT);
         allocator = new RowAllocator(rows);
         blobs = new BlobStore(memory, "inode-blobs");
@@ -109,17 +111,29 @@ public final class InodeTable {
         return (long) rows.getInt(inode, REUSE_COUNT) << Integer.SIZE | inode;
     }
 
-    /** Returns the ids that the next {@code inodeCount} new inodes would get. */
+    public int getFileIdOffset() {
+        return fileIdOffset;
+    }
+
+    /**
+     * Sets what each new inode adds to its row's reuse count, modulo 2^31. After a restore, it keeps new file ids apart from
+     * those of the discarded history. It must be even, so that a row takes every count before it repeats one.
+     */
+    public void setFileIdOffset(int offset) {
+        fileIdOffset = offset;
+    }
+
+/** Returns the ids that the next {@code inodeCount} new inodes would get. */
     public List<Long> peekFileIds(int inodeCount) {
         return Arrays.stream(allocator.peekRows(inodeCount))
-                .mapToObj(this::getFileId)
+                .mapToObj(this::getNextFileId)
                 .toList();
     }
 
     /** Gives {@code fileId} to the next new inode, whatever the order of the free rows. */
     public void selectNextFileId(long fileId) {
         allocator.selectNextRow((int) fileId);
-        if (getFileId((int) fileId) != fileId) {
+        if (getNextFileId((int) fileId) != fileId) {
             throw new IllegalStateException("file id " + fileId + " is not the next id of its row");
         }
     }
@@ -297,6 +311,7 @@ public final class InodeTable {
 
     int allocateInode(boolean directory) {
         int inode = allocator.allocateRow();
+rows.putInt(inode, REUSE_COUNT, (int) (getNextFileId(inode) >>> Integer.SIZE));
         setParent(inode, 0);
         rows.putByte(inode, FLAGS, (byte) (directory ? DIRECTORY_FLAG : FILE_FLAG));
         return inode;
@@ -312,6 +327,10 @@ public final class InodeTable {
             rows.putInt(inode, REUSE_COUNT, reuseCount + 1);
             allocator.freeRow(inode);
         }
+    }
+
+    private long getNextFileId(int freeRow) {
+        return (getFileId(freeRow) + ((long) fileIdOffset << Integer.SIZE)) & Long.MAX_VALUE;
     }
 
     void setParent(int inode, int parent) {
