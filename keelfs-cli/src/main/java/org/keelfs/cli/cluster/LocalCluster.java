@@ -1,5 +1,7 @@
 package org.keelfs.cli.cluster;
 
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
@@ -385,14 +387,31 @@ public final class LocalCluster implements AutoCloseable {
         } catch (AdminException _) {
             return;
         }
-        boolean held = status.getRole() == ServerStatus.Role.ACTIVE
+        if (status.getRole() == ServerStatus.Role.ACTIVE && isAwaitingUnconfiguredStorageNode(status)) {
+            adminClient.call(
+                    AdminOperation.SAFE_MODE,
+                    SafeModeRequest.newBuilder().setAction(SafeModeRequest.Action.LEAVE).build(),
+                    "the local cluster has no storage nodes");
+        }
+boolean held = status.getRole() == ServerStatus.Role.ACTIVE
                 && (status.getManualSafeMode() || !status.getRollbackEvidence().isEmpty());
         if (held || !status.getBlockersList().stream().allMatch(Blockers::canEndByItself)) {
             throw new IOException("the cluster is running, but not writable. " + StatusText.formatProgress(status));
         }
     }
 
-    private boolean isWritable() throws IOException {
+    /** A new namespace waits for its first storage node, which a cluster without any never gets. */
+    private boolean isAwaitingUnconfiguredStorageNode(ServerStatus status) {
+        return getNodeNames(NodeKind.STORAGE_NODE).isEmpty()
+                && status.getStorageNodeCount() == 0
+                && status.getInodeCount() <= 1
+                && status.getSafeMode()
+                && !status.getManualSafeMode()
+                && status.getRollbackEvidence().isEmpty()
+                && status.getBlockersCount() == 0;
+    }
+
+private boolean isWritable() throws IOException {
         List<String> runningNames = new ArrayList<>();
         for (NodeProcess node : getNodes()) {
             if (node.getState() == NodeProcess.State.RUNNING) {

@@ -56,6 +56,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
     private Supplier<@Nullable String> rollbackEvidenceSource = () -> null;
     private BooleanSupplier allVolumesAccounted = () -> false;
     private IntSupplier foreignMajorityCount = () -> 0;
+    private BooleanSupplier awaitsFirstNode = () -> false;
     private boolean foreignNodesIgnored;
     private boolean applyingInheritedRecords;
     private volatile boolean endingSoon;
@@ -85,7 +86,15 @@ public final class SafeMode implements DurableState, AutoCloseable {
         };
     }
 
-    /** Adds a listener for each new startup phase and each applied edit. It must not append an edit record. */
+    /**
+     * Keeps the startup rule from ending while {@code condition} holds. Until a storage node has registered, an empty
+     * namespace may be the result of formatting by mistake, and its changes would be lost with it.
+     */
+    public void setFirstNodeCondition(BooleanSupplier condition) {
+        awaitsFirstNode = condition;
+    }
+
+/** Adds a listener for each new startup phase and each applied edit. It must not append an edit record. */
     public void addListener(Runnable listener) {
         listeners.add(listener);
     }
@@ -242,7 +251,8 @@ public final class SafeMode implements DurableState, AutoCloseable {
      * restart it, because the threshold was then met for fewer blocks than there are.
      */
     private void checkCoverage() {
-        boolean covered = getCoveredBlockCount() >= getRequiredBlockCount();
+        boolean covered = getCoveredBlockCount() >= getRequiredBlockCount()
+&& !awaitsFirstNode.getAsBoolean();
         if (startupPhase != StartupPhase.GRACE_PERIOD) {
             graceStartNanos = covered && wasCovered ? graceStartNanos : clock.nowNanos();
             wasCovered = covered;

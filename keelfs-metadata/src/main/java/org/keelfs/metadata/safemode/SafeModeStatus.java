@@ -43,7 +43,12 @@ public record SafeModeStatus(
         return manualEntry != null || rollbackEvidence != null || foreignNodeCount > 0;
     }
 
-    /** Returns the fraction of expected blocks that have a current replica, which is 1 if there are none. */
+    /** Returns whether a new namespace waits for its first storage node. Without blocks, nothing else holds this phase. */
+    public boolean isAwaitingFirstNode() {
+        return startupPhase == StartupPhase.AWAITING_REPORTS && expectedBlockCount == 0;
+    }
+
+/** Returns the fraction of expected blocks that have a current replica, which is 1 if there are none. */
     public double getCoverage() {
         return expectedBlockCount == 0 ? 1 : (double) coveredBlockCount / expectedBlockCount;
     }
@@ -62,7 +67,10 @@ public record SafeModeStatus(
             return "Safe mode is on until an operator decides, because this namespace is newly formatted and "
                     + foreignNodeCount + " storage nodes hold another.";
         }
-        return switch (startupPhase) {
+        if (isAwaitingFirstNode()) {
+            return "Safe mode is on until the first storage node registers with this new namespace, or an operator leaves it.";
+        }
+return switch (startupPhase) {
             case LOADING -> "Safe mode is on while the namespace is loaded.";
             case AWAITING_REPORTS, GRACE_PERIOD ->
                 String.format(

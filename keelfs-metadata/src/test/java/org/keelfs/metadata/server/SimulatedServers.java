@@ -1,5 +1,8 @@
 package org.keelfs.metadata.server;
 
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.Operator;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -51,6 +54,12 @@ final class SimulatedServers {
             JournalNode.start(runtime, configuration, index, DIRECTORY);
         }
         startServer(0);
+        simulation.runUntil(() -> servers[0].getInstance().isActive());
+        servers[0].getAdminService().submit(
+                new Operator("root", "no storage nodes"),
+                AdminOperation.SAFE_MODE,
+                SafeModeRequest.newBuilder().setAction(SafeModeRequest.Action.LEAVE).build(),
+                new CallbackReply<>(_ -> {}, _ -> {}));
         awaitActive(0);
         startServer(1);
         simulation.runFor(Duration.ofSeconds(1));

@@ -50,6 +50,20 @@ class BlockedStartTest {
     }
 
     @Test
+    void newNamespaceRefusesChangesUntilAStorageNodeRegisters() throws IOException {
+        cluster.nodes.storageMachines.forEach(cluster.simulation.getNetwork()::isolate);
+        formatJournalAgain();
+        cluster.runSeconds(60);
+
+        assertThatThrownBy(() -> createDirectory("/lost")).hasMessageContaining("first storage node");
+
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.restartServers();
+        cluster.runSeconds(10);
+        createDirectory("/accepted");
+    }
+
+@Test
     void newNamespaceAcceptsChangesOnceMostStorageNodesHaveNewVolumes() throws IOException {
         formatJournalAgain();
         for (int index = 0; index < 2; index++) {
