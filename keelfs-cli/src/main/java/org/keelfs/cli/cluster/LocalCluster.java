@@ -1,7 +1,5 @@
 package org.keelfs.cli.cluster;
 
-import org.keelfs.metadata.admin.AdminOperation;
-import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
@@ -38,7 +36,9 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.core.net.Port;
 import org.keelfs.core.netty.ProcessRuntime;
+import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.Blockers;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.supervision.StorageSupervisor;
@@ -390,10 +390,12 @@ public final class LocalCluster implements AutoCloseable {
         if (status.getRole() == ServerStatus.Role.ACTIVE && isAwaitingUnconfiguredStorageNode(status)) {
             adminClient.call(
                     AdminOperation.SAFE_MODE,
-                    SafeModeRequest.newBuilder().setAction(SafeModeRequest.Action.LEAVE).build(),
+                    SafeModeRequest.newBuilder()
+                            .setAction(SafeModeRequest.Action.LEAVE)
+                            .build(),
                     "the local cluster has no storage nodes");
         }
-boolean held = status.getRole() == ServerStatus.Role.ACTIVE
+        boolean held = status.getRole() == ServerStatus.Role.ACTIVE
                 && (status.getManualSafeMode() || !status.getRollbackEvidence().isEmpty());
         if (held || !status.getBlockersList().stream().allMatch(Blockers::canEndByItself)) {
             throw new IOException("the cluster is running, but not writable. " + StatusText.formatProgress(status));
@@ -411,7 +413,7 @@ boolean held = status.getRole() == ServerStatus.Role.ACTIVE
                 && status.getBlockersCount() == 0;
     }
 
-private boolean isWritable() throws IOException {
+    private boolean isWritable() throws IOException {
         List<String> runningNames = new ArrayList<>();
         for (NodeProcess node : getNodes()) {
             if (node.getState() == NodeProcess.State.RUNNING) {

@@ -38,7 +38,7 @@ final class QuorumWriter {
     private record Confirmation(long round, Runnable action) {}
 
     /** The actions that wait for one round. */
-    private record Gate(long round, long transactionId, List<Runnable> actions) {}
+    private record Gate(long round, long transactionId, boolean hasRecords, List<Runnable> actions) {}
 
     private final EventLoop eventLoop;
     private final NodeLinks links;
@@ -234,8 +234,8 @@ final class QuorumWriter {
             return;
         }
         if (!pendingActions.isEmpty() && countUnreplicatedGates() < MAX_GATES_IN_FLIGHT) {
+            gates.add(new Gate(round + 1, getLastTransactionId(), !pendingRecords.isEmpty(), pendingActions));
             sealBatches();
-            gates.add(new Gate(round + 1, getLastTransactionId(), pendingActions));
             pendingActions = new ArrayList<>();
             sendRound(true);
         } else if (followers.values().stream().anyMatch(Follower::hasUnsentBatches)) {
@@ -243,10 +243,12 @@ final class QuorumWriter {
         }
     }
 
+    /** Pending records do not wait for gates without any, of which the server's timers alone can open several at once. */
     private int countUnreplicatedGates() {
         int count = 0;
         for (Gate gate : gates) {
-            count += gate.round() > confirmedRound || gate.transactionId() > majorityId ? 1 : 0;
+            boolean unreplicated = gate.round() > confirmedRound || gate.transactionId() > majorityId;
+            count += unreplicated && (gate.hasRecords() || pendingRecords.isEmpty()) ? 1 : 0;
         }
         return count;
     }

@@ -90,13 +90,17 @@ public final class ClusterStatus {
                         loaded ? "loaded" : "loading the checkpoint and the edit log from the journal"),
                 createCondition(
                         "coverage",
-                        finished || (loaded && !state.isAwaitingFirstNode() && state.coveredBlockCount() >= state.requiredBlockCount()),
-state.isAwaitingFirstNode() ? "no storage node has registered with this new namespace" :
-                        String.format(
-                                Locale.ROOT,
-                                "%,d of the %,d required blocks are reported",
-                                Math.min(state.coveredBlockCount(), state.requiredBlockCount()),
-                                state.requiredBlockCount())),
+                        finished
+                                || (loaded
+                                        && !state.isAwaitingFirstNode()
+                                        && state.coveredBlockCount() >= state.requiredBlockCount()),
+                        state.isAwaitingFirstNode()
+                                ? "no storage node has registered with this new namespace"
+                                : String.format(
+                                        Locale.ROOT,
+                                        "%,d of the %,d required blocks are reported",
+                                        Math.min(state.coveredBlockCount(), state.requiredBlockCount()),
+                                        state.requiredBlockCount())),
                 createCondition(
                         "grace period",
                         finished,

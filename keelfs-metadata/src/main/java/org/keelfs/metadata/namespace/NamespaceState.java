@@ -130,8 +130,9 @@ public final class NamespaceState implements DurableState {
 
     @Override
     public Supplier<ByteString> captureSection() {
-        NamespaceSection.Builder section = NamespaceSection.newBuilder().setFirstFeatureVersion(firstFeatureVersion)
-.setFileIdOffset(getInodes().getFileIdOffset());
+        NamespaceSection.Builder section = NamespaceSection.newBuilder()
+                .setFirstFeatureVersion(firstFeatureVersion)
+                .setFileIdOffset(getInodes().getFileIdOffset());
         Stream<StoredOwnership> capturedOwnerships = new ArrayList<>(ownerships.getOwnerships())
                 .stream()
                         .map(ownership -> StoredOwnership.newBuilder()
@@ -176,7 +177,7 @@ public final class NamespaceState implements DurableState {
         }
         section.getLeasesList().forEach(leases::putLease);
         firstFeatureVersion = section.getFirstFeatureVersion();
-getInodes().setFileIdOffset(section.getFileIdOffset());
+        getInodes().setFileIdOffset(section.getFileIdOffset());
         acls.loadAcls(section.getAclsList());
         quotas.loadQuotas(section.getQuotasList());
         fileBlocks.restoreReservedBlocks(section.getReservedBlockIdsList());

@@ -1,12 +1,12 @@
 package org.keelfs.metadata.safemode;
 
-import org.keelfs.core.version.FeatureVersion;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.report.proto.LogPosition;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.ReplicaUpdater;
 import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.editlog.EditLog;
@@ -74,8 +74,7 @@ public final class RollbackDetector implements AutoCloseable {
         if (editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
             override.setFileIdOffset(HashCommon.murmurHash3(override.getIncarnation()) & (Integer.MAX_VALUE - 1));
         }
-        return SafeModeEdit.newBuilder().setRollbackOverride(override)
-                .build();
+        return SafeModeEdit.newBuilder().setRollbackOverride(override).build();
     }
 
     @Override

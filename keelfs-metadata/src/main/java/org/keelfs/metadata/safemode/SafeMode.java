@@ -94,7 +94,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
         awaitsFirstNode = condition;
     }
 
-/** Adds a listener for each new startup phase and each applied edit. It must not append an edit record. */
+    /** Adds a listener for each new startup phase and each applied edit. It must not append an edit record. */
     public void addListener(Runnable listener) {
         listeners.add(listener);
     }
@@ -251,8 +251,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
      * restart it, because the threshold was then met for fewer blocks than there are.
      */
     private void checkCoverage() {
-        boolean covered = getCoveredBlockCount() >= getRequiredBlockCount()
-&& !awaitsFirstNode.getAsBoolean();
+        boolean covered = getCoveredBlockCount() >= getRequiredBlockCount() && !awaitsFirstNode.getAsBoolean();
         if (startupPhase != StartupPhase.GRACE_PERIOD) {
             graceStartNanos = covered && wasCovered ? graceStartNanos : clock.nowNanos();
             wasCovered = covered;

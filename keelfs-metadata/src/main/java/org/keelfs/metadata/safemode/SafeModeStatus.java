@@ -48,7 +48,7 @@ public record SafeModeStatus(
         return startupPhase == StartupPhase.AWAITING_REPORTS && expectedBlockCount == 0;
     }
 
-/** Returns the fraction of expected blocks that have a current replica, which is 1 if there are none. */
+    /** Returns the fraction of expected blocks that have a current replica, which is 1 if there are none. */
     public double getCoverage() {
         return expectedBlockCount == 0 ? 1 : (double) coveredBlockCount / expectedBlockCount;
     }
@@ -70,7 +70,7 @@ public record SafeModeStatus(
         if (isAwaitingFirstNode()) {
             return "Safe mode is on until the first storage node registers with this new namespace, or an operator leaves it.";
         }
-return switch (startupPhase) {
+        return switch (startupPhase) {
             case LOADING -> "Safe mode is on while the namespace is loaded.";
             case AWAITING_REPORTS, GRACE_PERIOD ->
                 String.format(

@@ -60,11 +60,14 @@ public record MetadataState(
             case NAMESPACE -> namespace.apply(record);
             case ROSTER -> roster.apply(record.getRoster());
             case SAFE_MODE -> {
-    if (record.getSafeMode().hasRollbackOverride()) {
-        namespace.getInodes().setFileIdOffset(record.getSafeMode().getRollbackOverride().getFileIdOffset());
-    }
-    safeMode.apply(record.getSafeMode());
-}
+                if (record.getSafeMode().hasRollbackOverride()) {
+                    namespace
+                            .getInodes()
+                            .setFileIdOffset(
+                                    record.getSafeMode().getRollbackOverride().getFileIdOffset());
+                }
+                safeMode.apply(record.getSafeMode());
+            }
             case BALANCER -> balancer.apply(record.getBalancer());
             case FEATURE_VERSION -> features.apply(record.getFeatureVersion());
             case EDIT_NOT_SET -> {

@@ -54,7 +54,11 @@ public final class StandingServices implements AutoCloseable {
                 updater,
                 scanner);
         state.safeMode().watchStorageNodes(state.roster(), accounting, heartbeatServer.getForeignNodes());
-state.safeMode().setFirstNodeCondition(() -> state.roster().getNodeCount() == 0 && state.namespace().getInodes().getInodeCount() <= 1 && state.auditTrail().getLog().getEntriesList().stream().noneMatch(entry -> entry.getAction().equals("safemode leave")));
+        state.safeMode()
+                .setFirstNodeCondition(() -> state.roster().getNodeCount() == 0
+                        && state.namespace().getInodes().getInodeCount() <= 1
+                        && state.auditTrail().getLog().getEntriesList().stream()
+                                .noneMatch(entry -> entry.getAction().equals("safemode leave")));
         heartbeatServer.requireFeatureVersion(state.features().getVersion());
         heartbeatServer.setUnreachablePredicate(health::isUnreachable);
         heartbeatServer.listen(context.getAddress());

@@ -1,8 +1,5 @@
 package org.keelfs.metadata.server;
 
-import org.keelfs.metadata.admin.AdminOperation;
-import org.keelfs.metadata.admin.Operator;
-import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -18,7 +15,10 @@ import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.journal.JournalSettings;
 import org.keelfs.journal.node.JournalNode;
+import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.CallbackReply;
+import org.keelfs.metadata.admin.Operator;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.safemode.SafeModeSettings;
@@ -55,11 +55,15 @@ final class SimulatedServers {
         }
         startServer(0);
         simulation.runUntil(() -> servers[0].getInstance().isActive());
-        servers[0].getAdminService().submit(
-                new Operator("root", "no storage nodes"),
-                AdminOperation.SAFE_MODE,
-                SafeModeRequest.newBuilder().setAction(SafeModeRequest.Action.LEAVE).build(),
-                new CallbackReply<>(_ -> {}, _ -> {}));
+        servers[0]
+                .getAdminService()
+                .submit(
+                        new Operator("root", "no storage nodes"),
+                        AdminOperation.SAFE_MODE,
+                        SafeModeRequest.newBuilder()
+                                .setAction(SafeModeRequest.Action.LEAVE)
+                                .build(),
+                        new CallbackReply<>(_ -> {}, _ -> {}));
         awaitActive(0);
         startServer(1);
         simulation.runFor(Duration.ofSeconds(1));

@@ -24,7 +24,7 @@ final class RecordFormatChecker {
 
     private static boolean hasVersion3Field(EditRecord record) {
         return record.getFeatureVersion() >= FeatureVersion.V3
-|| record.getSafeMode().getRollbackOverride().getFileIdOffset() != 0
+                || record.getSafeMode().getRollbackOverride().getFileIdOffset() != 0
                 || record.getNamespace().getAppend().getStreamId() != 0
                 || record.getBalancer().getMovedBytes() != 0
                 || record.getSafeMode().hasDeclaredLossWithdrawn()

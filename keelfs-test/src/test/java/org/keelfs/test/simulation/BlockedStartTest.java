@@ -63,7 +63,7 @@ class BlockedStartTest {
         createDirectory("/accepted");
     }
 
-@Test
+    @Test
     void newNamespaceAcceptsChangesOnceMostStorageNodesHaveNewVolumes() throws IOException {
         formatJournalAgain();
         for (int index = 0; index < 2; index++) {

@@ -1,16 +1,18 @@
 package org.keelfs.test.simulation;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.keelfs.metadata.admin.proto.SafeModeRequest;
-import java.util.ArrayList;
+
 import com.google.protobuf.Empty;
-import org.keelfs.sim.SimulatedDisk;
-import org.keelfs.metadata.admin.AdminOperation;
-import org.keelfs.sim.SimulatedNode;
-import java.util.Map;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.sim.SimulatedDisk;
+import org.keelfs.sim.SimulatedNode;
+
 /** The journal returns to an earlier state, in which the ids of later files were free. */
 class RestoredFileIdTest {
     private final ScriptedCluster cluster = new ScriptedCluster(1, 3, Map.of());

@@ -84,7 +84,7 @@ public final class InodeTable {
 
     private int fileIdOffset;
 
-InodeTable(TableMemory memory) {
+    InodeTable(TableMemory memory) {
         rows = new RowTable(memory, "inodes", ROW_BYTES, MAX_INODE_COUNT);
         allocator = new RowAllocator(rows);
         blobs = new BlobStore(memory, "inode-blobs");
@@ -123,7 +123,7 @@ InodeTable(TableMemory memory) {
         fileIdOffset = offset;
     }
 
-/** Returns the ids that the next {@code inodeCount} new inodes would get. */
+    /** Returns the ids that the next {@code inodeCount} new inodes would get. */
     public List<Long> peekFileIds(int inodeCount) {
         return Arrays.stream(allocator.peekRows(inodeCount))
                 .mapToObj(this::getNextFileId)
@@ -311,7 +311,7 @@ InodeTable(TableMemory memory) {
 
     int allocateInode(boolean directory) {
         int inode = allocator.allocateRow();
-rows.putInt(inode, REUSE_COUNT, (int) (getNextFileId(inode) >>> Integer.SIZE));
+        rows.putInt(inode, REUSE_COUNT, (int) (getNextFileId(inode) >>> Integer.SIZE));
         setParent(inode, 0);
         rows.putByte(inode, FLAGS, (byte) (directory ? DIRECTORY_FLAG : FILE_FLAG));
         return inode;
