@@ -119,6 +119,10 @@ public final class ClientConfiguration {
                 // A router answers the ping, so that only its own silence causes a timeout.
                 "ipc.ping.interval",
                 formatMillis(configuration.get(RPC_TIMEOUT).plusMillis(1).dividedBy(2)),
+                // A reader asks storage nodes for the length of an open block, and by default tries a dead one 45 more
+                // times.
+                "ipc.client.connect.max.retries.on.timeouts",
+                "1",
                 "ipc.client.connect.timeout",
                 timeoutMillis,
                 "fs.trash.interval",

@@ -1,5 +1,7 @@
 package org.keelfs.cli.config;
 
+import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_MAX_RETRIES_ON_SOCKET_TIMEOUTS_DEFAULT;
+import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_MAX_RETRIES_ON_SOCKET_TIMEOUTS_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
@@ -10,11 +12,27 @@ class ClientConfigurationTest {
     /** Hadoop's write timeout runs while a flush or close waits for a block that safe mode refuses. */
     @Test
     void writeTimeoutOutlastsTheRetriesOfARefusedCall() {
-        var client = ClientConfiguration.createHadoopConfiguration(
-                Configuration.of(Map.of("cluster.id", "genomics", "cluster.metadata-servers", "127.0.0.1:8020")));
+        var client = createClientConfiguration();
 
         long retryMillis = client.getLong("dfs.client.retry.max.attempts", Integer.MAX_VALUE)
                 * client.getLong("dfs.client.failover.sleep.max.millis", Integer.MAX_VALUE);
         assertThat(client.getLong("dfs.datanode.socket.write.timeout", 0)).isGreaterThan(retryMillis);
+    }
+
+    @Test
+    void readerGivesUpDeadStorageMachineWithinTwoDataTimeouts() {
+        var client = createClientConfiguration();
+
+        long attemptCount = 1
+                + client.getLong(
+                        IPC_CLIENT_CONNECT_MAX_RETRIES_ON_SOCKET_TIMEOUTS_KEY,
+                        IPC_CLIENT_CONNECT_MAX_RETRIES_ON_SOCKET_TIMEOUTS_DEFAULT);
+        assertThat(attemptCount * client.getLong("ipc.client.connect.timeout", Integer.MAX_VALUE))
+                .isLessThanOrEqualTo(2 * client.getLong("dfs.client.socket-timeout", 0));
+    }
+
+    private static org.apache.hadoop.conf.Configuration createClientConfiguration() {
+        return ClientConfiguration.createHadoopConfiguration(
+                Configuration.of(Map.of("cluster.id", "genomics", "cluster.metadata-servers", "127.0.0.1:8020")));
     }
 }

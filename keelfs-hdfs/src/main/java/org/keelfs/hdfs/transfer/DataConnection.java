@@ -74,8 +74,7 @@ record DataConnection(TransferContext context, DataSocket socket, InetSocketAddr
             case WireFormat.PROBE ->
                 PeerMonitor.serveProbe(socket, context.disks().getPeakWaitMillis());
             case WireFormat.MEMBER_LENGTH ->
-                socket.writeMessage(
-                        MemberLength.createResponse(context.replicas(), readRequest(ExtendedBlockProto.parser())));
+                socket.writeMessage(MemberLength.createResponse(context, readRequest(ExtendedBlockProto.parser())));
             case WireFormat.BLOCK_CHECKSUM -> {
                 OpBlockChecksumProto request = readRequest(OpBlockChecksumProto.parser());
                 try (var _ = context.limiter().awaitPermit(socket)) {

@@ -13,8 +13,12 @@ import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.ReplicaState;
 
-/** MEMBER_LENGTH: what one pipeline member knows about the length of an open block. */
-record MemberLength(Kind kind, long length) {
+/**
+ * MEMBER_LENGTH: what one pipeline member knows about the length of an open block.
+ *
+ * @param fanOut whether the member is a pipeline of one, so that its acknowledged length says nothing about the others
+ */
+record MemberLength(Kind kind, long length, boolean fanOut) {
     /** A reader gets the members in this order. */
     enum Kind {
         /** The member has stayed in its pipeline, which has acknowledged {@code length} bytes to it. */
@@ -31,6 +35,10 @@ record MemberLength(Kind kind, long length) {
 
     static final MemberLength NO_ANSWER = new MemberLength(Kind.SILENT, 0);
 
+    MemberLength(Kind kind, long length) {
+        this(kind, length, false);
+    }
+
     /** The metadata server's side. It blocks. */
     static MemberLength queryMember(NodeLocation member, BlockVersion block, int timeoutMillis) {
         ExtendedBlockProto request = ExtendedBlockProto.newBuilder()
@@ -43,6 +51,7 @@ record MemberLength(Kind kind, long length) {
                     member, WireFormat.encodeRequest(WireFormat.MEMBER_LENGTH, request), timeoutMillis);
             return switch (response.getStatus()) {
                 case SUCCESS -> new MemberLength(Kind.ACKNOWLEDGED, Long.parseLong(response.getMessage()));
+                case CHECKSUM_OK -> new MemberLength(Kind.ACKNOWLEDGED, Long.parseLong(response.getMessage()), true);
                 case IN_PROGRESS -> new MemberLength(Kind.STORED, Long.parseLong(response.getMessage()));
                 case ERROR_INVALID -> new MemberLength(Kind.UNSUPPORTED, 0);
                 default -> new MemberLength(Kind.UNAVAILABLE, 0);
@@ -55,7 +64,8 @@ record MemberLength(Kind kind, long length) {
     }
 
     /** The member's side. */
-    static BlockOpResponseProto createResponse(ReplicaAccess replicas, ExtendedBlockProto block) {
+    static BlockOpResponseProto createResponse(TransferContext context, ExtendedBlockProto block) {
+        ReplicaAccess replicas = context.replicas();
         try {
             OptionalLong visibleLength = ReplicaAccess.retryUntilReady(() -> replicas.getVisibleLength(block));
             Replica replica = replicas.store().findReplica(block.getBlockId());
@@ -64,7 +74,10 @@ record MemberLength(Kind kind, long length) {
                     && replica.state() == ReplicaState.FINALIZED
                     && replica.generationStamp() > block.getGenerationStamp();
             if (visibleLength.isPresent() && !recovered) {
-                return encodeLength(Status.SUCCESS, visibleLength.getAsLong());
+                boolean fanOut = context.fanOutBlocks().containsBlock(block.getBlockId())
+                        && replica != null
+                        && replica.state() == ReplicaState.OPEN;
+                return encodeLength(fanOut ? Status.CHECKSUM_OK : Status.SUCCESS, visibleLength.getAsLong());
             }
             try (ReplicaReader reader = replicas.openReaderOnce(block, 0)) {
                 return encodeLength(Status.IN_PROGRESS, reader.getReplica().length());

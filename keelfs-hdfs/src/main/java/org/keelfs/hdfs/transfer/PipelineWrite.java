@@ -69,6 +69,9 @@ final class PipelineWrite implements AutoCloseable {
         boolean replaceable = client.canRecover() && request.getPipelineSize() > authorization.minReplicaCount();
         // A pipeline that may have left out a holder makes that replica stale, although it can be the only intact one.
         verifiesReplica = client.isRecovering() || request.getPipelineSize() <= authorization.minReplicaCount();
+        if (client.isFanOutWriter()) {
+            context.fanOutBlocks().addBlock(block.getBlockId());
+        }
         forwardRequest();
         disk.setStallHandler(replaceable && !client.isRecovering() ? this::refuseForStalledDisk : null);
         try (ReplicaWriter writer = openWriter(format)) {

@@ -5,7 +5,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.keelfs.hdfs.rpc.TrustedNetworks;
 
-/** What the operations of one listener share. */
+/**
+ * What the operations of one listener share.
+ *
+ * @param missingReplicas the blocks with acknowledged bytes whose pipeline recovery found no replica on this node
+ * @param fanOutBlocks the blocks of a {@linkplain PipelineClient#isFanOutWriter fan-out writer}
+ */
 record TransferContext(
         ReplicaAccess replicas,
         TransferSettings settings,
@@ -20,7 +25,8 @@ record TransferContext(
         Set<PacketLoop> openPipelines,
         Set<PacketSender> rustReads,
         Set<DataSocket> transferSockets,
-        MissingReplicas missingReplicas,
+        RecentBlockIds missingReplicas,
+        RecentBlockIds fanOutBlocks,
         TransferCounters counters) {
     TransferContext(
             ReplicaAccess replicas,
@@ -45,7 +51,8 @@ record TransferContext(
                 ConcurrentHashMap.newKeySet(),
                 ConcurrentHashMap.newKeySet(),
                 ConcurrentHashMap.newKeySet(),
-                new MissingReplicas(),
+                new RecentBlockIds(),
+                new RecentBlockIds(),
                 new TransferCounters());
     }
 }

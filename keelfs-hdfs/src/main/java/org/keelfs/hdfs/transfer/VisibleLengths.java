@@ -1,6 +1,5 @@
 package org.keelfs.hdfs.transfer;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +36,11 @@ public final class VisibleLengths {
                                 .thenComparingLong(answer -> answer.kind() == Kind.STORED ? -answer.length() : 0)))
                 .map(block.nodes()::get)
                 .toList();
+        if (recordedLength == 0
+                && answers.stream().anyMatch(MemberLength::fanOut)
+                && !survivesRecovery(answers, acknowledgedLengths[0])) {
+            return removeLocations(block);
+        }
         if (recordedLength == 0 && acknowledgedLengths.length > 1) {
             // HBase's log records no length, and each of its members acknowledges without the others.
             return replaceLocations(block, ~acknowledgedLengths[0], nodes);
@@ -45,10 +49,8 @@ public final class VisibleLengths {
             return replaceLocations(block, recordedLength, nodes);
         }
         OptionalLong length = findSafeLength(answers, storedLengths, recordedLength);
-        // Without locations Hadoop's client asks again and then fails, unless the length is 0.
-        return length.isPresent()
-                ? replaceLocations(block, ~length.getAsLong(), nodes)
-                : replaceLocations(block, Math.max(1, recordedLength), List.of());
+
+        return length.isPresent() ? replaceLocations(block, ~length.getAsLong(), nodes) : removeLocations(block);
     }
 
     /** Like {@link #applyAnswers}, but the block has the length that a reader would learn. Empty if that is unknown. */
@@ -60,27 +62,38 @@ public final class VisibleLengths {
                 .sorted(Comparator.comparing(MemberLength::kind))
                 .mapToLong(answer -> answer.kind() == Kind.UNSUPPORTED ? recordedLength : answer.length());
         return LongStream.concat(decodeDecidedLength(amended.block().length()).stream(), memberLengths)
-                .filter(length -> length >= recordedLength)
+                .filter(length -> length >= recordedLength && !amended.nodes().isEmpty())
                 .mapToObj(length -> replaceLocations(block, length, amended.nodes()))
                 .findFirst();
     }
 
-    /**
-     * The second shortest replica has every acknowledged byte even if one disk is old. A recovery of restarted members keeps the
-     * longest of at least two replicas, so at most one member may be shorter or unknown. A silent one may not have restarted.
-     */
+    /** The second shortest replica has every acknowledged byte even if one disk is old. */
     private static OptionalLong findSafeLength(List<MemberLength> answers, long[] storedLengths, long recordedLength) {
         int requiredCount = Math.min(2, answers.size());
         if (storedLengths.length < requiredCount) {
             return OptionalLong.empty();
         }
         long length = storedLengths[requiredCount - 1];
-        long holderCount =
-                Arrays.stream(storedLengths).filter(stored -> stored >= length).count();
-        boolean survivesRecovery = holderCount >= answers.size() - 1 && !answers.contains(MemberLength.NO_ANSWER);
-        return length == recordedLength || (length > recordedLength && survivesRecovery)
+
+        return length == recordedLength || (length > recordedLength && survivesRecovery(answers, length))
                 ? OptionalLong.of(length)
                 : OptionalLong.empty();
+    }
+
+    /**
+     * A recovery of restarted members keeps the longest of at least two replicas, so at most one of them may be shorter than
+     * {@code length} or unknown. A silent member may not have restarted, and a recovery can then rely on it alone.
+     */
+    private static boolean survivesRecovery(List<MemberLength> answers, long length) {
+        long shorterCount = answers.stream()
+                .filter(answer -> answer.kind() != Kind.UNSUPPORTED && answer.length() < length)
+                .count();
+        return length == 0 || (shorterCount <= 1 && !answers.contains(MemberLength.NO_ANSWER));
+    }
+
+    /** Without locations Hadoop's client asks again and then fails, unless the length is 0. */
+    private static LocatedBlock removeLocations(LocatedBlock block) {
+        return replaceLocations(block, Math.max(1, block.block().length()), List.of());
     }
 
     private static long[] getSortedLengths(List<MemberLength> answers, Kind kind) {

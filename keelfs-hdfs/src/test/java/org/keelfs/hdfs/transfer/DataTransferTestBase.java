@@ -138,6 +138,16 @@ abstract class DataTransferTestBase {
         return client;
     }
 
+    /** Sends the request of HBase's write-ahead log. */
+    WireClient openFanOutPipeline(int node) throws IOException {
+        OpWriteBlockProto.Builder request = createWrite(PIPELINE_SETUP_CREATE, 0, 0, List.of()).toBuilder();
+        request.getCachingStrategyBuilder().setDropBehind(true);
+        WireClient pipeline = connect(node);
+        assertThat(pipeline.sendRequest(WireFormat.WRITE_BLOCK, request.build()))
+                .isEqualTo(WireFormat.SUCCESS);
+        return pipeline;
+    }
+
     OpWriteBlockProto createWrite(
             BlockConstructionStage stage, long newStamp, int acknowledgedLength, List<InetSocketAddress> targets) {
         return OpWriteBlockProto.newBuilder()

@@ -106,12 +106,15 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
     /** HBase's log has a pipeline of one to each member, and records no length. */
     @Test
     void showsOnlyBytesThatEveryMemberOfFanOutWriterHas() throws IOException {
-        token = tokens.issueWriteToken(BLOCK_ID, 1, 1, null);
+
         for (int node = 0; node < 3; node++) {
-            openPipeline(PIPELINE_SETUP_CREATE, 0, 0, node).sendPacket(contents, 0, node == 0 ? 5000 : 1000);
+            openFanOutPipeline(node).sendPacket(contents, 0, node == 0 ? 5000 : 1000);
         }
 
         assertThat(requestLength(locateBlock(0))).isEqualTo(1000);
+
+        silenceNode(2);
+        assertThat(locateBlock(0).nodes()).isEmpty();
     }
 
     @Test

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,11 +56,7 @@ final class StalledDiskTest extends DataTransferTestBase {
     @Test
     void onlyMemberSendsHeartbeatAcksWhileItsDiskStalls() throws IOException {
         CountDownLatch diskRecovery = replaceFirstNodeWithHungDisk(Map.of());
-        OpWriteBlockProto.Builder request = createWrite(PIPELINE_SETUP_CREATE, 0, 0, List.of()).toBuilder();
-        request.getCachingStrategyBuilder().setDropBehind(true);
-        WireClient pipeline = connect(0);
-        assertThat(pipeline.sendRequest(WireFormat.WRITE_BLOCK, request.build()))
-                .isEqualTo(WireFormat.SUCCESS);
+        WireClient pipeline = openFanOutPipeline(0);
 
         assertThat(pipeline.sendPacket(contents, 0, 700).getSeqno()).isEqualTo(Packet.HEARTBEAT_SEQUENCE_NUMBER);
         diskRecovery.countDown();

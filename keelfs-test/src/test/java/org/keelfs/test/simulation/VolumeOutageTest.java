@@ -1,6 +1,7 @@
 package org.keelfs.test.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -8,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.VolumeState;
 import org.keelfs.storage.volume.VolumeFormatter;
 
@@ -86,17 +89,18 @@ class VolumeOutageTest {
     }
 
     @Test
-    void ordersDeletionOfStaleReplicaOnlyWhenItsVolumeReturns() throws IOException {
-        // The node uses its two volumes in turn.
-        cluster.writeFile("/second-volume", 3, 0, 1, 2);
-        ScriptedCluster.OpenFile file = cluster.createFile("/stale", 3, 0, 1, 2);
-        cluster.writeReplica(node, file.block(), 100).sync();
-        cluster.runSeconds(1);
+    void ordersDeletionOfCorruptReplicaOnlyWhenItsVolumeReturns() throws IOException {
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+        cluster.corruptReplica(node, blockId);
+        try (ReplicaReader reader = cluster.getStore(node).openReader(blockId, 0)) {
+            assertThatIOException().isThrownBy(() -> reader.verifyRange(0, Long.MAX_VALUE));
+        }
+        cluster.runSeconds(2);
         hangVolume();
-        cluster.runSeconds(5);
-        cluster.call(new ClientRequest.SetReplication("/stale", 2));
-        blockId = cluster.finishFile(
-                file, List.of(cluster.getStorageNode(1), cluster.getStorageNode(2)), ScriptedCluster.BLOCK_LENGTH);
+        cluster.getStorageNode(3).crash();
+        cluster.runSeconds(15);
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.call(new ClientRequest.SetReplication("/file", 2));
 
         assertDeletionAwaitsVolume(0);
     }

@@ -3,8 +3,8 @@ package org.keelfs.hdfs.transfer;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
-/** The latest blocks with acknowledged bytes whose pipeline recovery found no replica on this node. Thread-safe. */
-final class MissingReplicas {
+/** The block ids that were added last. Thread-safe. */
+final class RecentBlockIds {
     private static final int MAX_BLOCK_COUNT = 1024;
 
     private final SequencedSet<Long> blockIds = new LinkedHashSet<>();
