@@ -95,6 +95,10 @@ final class CallForwarder {
         this.ownServerIndex = ownServerIndex;
     }
 
+    boolean hasSessionWithoutCall() {
+        return sessionsById.values().stream().anyMatch(session -> session.firstCallId < 0);
+    }
+
     int getCallCount() {
         return callCount;
     }
@@ -200,13 +204,11 @@ final class CallForwarder {
     /** Takes a server's refusal of {@code call}, whose {@code kind} is STANDBY or RETRIABLE. */
     void handleRefusal(RoutedCall call, ErrorKind kind, String serverMessage) {
         holdCall(call);
-        if (kind == ErrorKind.STANDBY || serverMessage.equals(RpcCall.DEPOSED_MESSAGE)) {
-            // A deposed server also refuses calls that it has run, and its successor may commit those.
-            call.outcomeUnknown = true;
-        } else {
-            boolean outcomeUnknown = serverMessage.startsWith(RpcCall.UNKNOWN_OUTCOME);
+        // A deposed server also refuses calls that it has run, and its successor may commit those.
+        boolean outcomeUnknown = serverMessage.startsWith(RpcCall.UNKNOWN_OUTCOME);
+        call.outcomeUnknown |= outcomeUnknown;
+        if (kind == ErrorKind.RETRIABLE && !serverMessage.equals(RpcCall.DEPOSED_MESSAGE)) {
             String message = serverMessage.substring(outcomeUnknown ? RpcCall.UNKNOWN_OUTCOME.length() : 0);
-            call.outcomeUnknown |= outcomeUnknown;
             if (call.refusalMessage == null) {
                 call.firstRefusalNanos = nanoClock.getAsLong();
             }

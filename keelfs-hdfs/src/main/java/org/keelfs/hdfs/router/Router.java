@@ -84,6 +84,13 @@ public final class Router implements AutoCloseable {
     /** Sends the clients to another router, and closes their connections when that fails no call. */
     public void drainClients() throws InterruptedException {
         waitForPeerRouter();
+        if (!spec.isOnClientMachine()
+                && !gate.getConnections().isEmpty()
+                && matchesAnyThread(thread -> thread.hadClientWithoutRetryCount()
+                        || thread.getForwarder().hasSessionWithoutCall())) {
+            // The other router may have just started. A Go client that could not connect to it still skips its address.
+            Thread.sleep(CallForwarder.GO_REDIRECT_DELAY);
+        }
         listener.close().awaitUninterruptibly();
         if (gate.getConnections().isEmpty()) {
             return;

@@ -120,6 +120,23 @@ class CallForwarderTest {
         assertThat(refusals.getFirst().message()).startsWith(RpcCall.UNKNOWN_OUTCOME);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void redirectsRustChangeOnlyIfTheResigningServerHasNotRunIt(boolean hasRun) {
+        forwarder.handleRefusal(
+                addCall(1, 0, Kind.CHANGE),
+                hasRun ? ErrorKind.RETRIABLE : ErrorKind.STANDBY,
+                hasRun ? RpcCall.DEPOSED_MESSAGE : "standby");
+        announceRole(0, Role.STANDBY);
+        forwarder.updateServer(1, null);
+
+        advanceTime(CallForwarder.MAX_HOLD);
+
+        assertThat(refusals)
+                .extracting(Refusal::kind)
+                .containsExactly(hasRun ? ErrorKind.RETRIABLE : ErrorKind.STANDBY);
+    }
+
     @Test
     void redirectsWhileActiveServerIsOutOfReach() {
         forwarder.updateServer(0, null);

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
@@ -150,6 +151,31 @@ class RouterTest {
 
     @Test
     void refusesRustCallThatCrossesTheEndOfItsConnection() throws Exception {
+        RawRpcClient client = connectRustClientAndStopRouter();
+
+        RawRpcClient.Response response = client.readResponse();
+
+        assertThat(response.header().getCallId()).isEqualTo(1);
+        assertThat(response.header().getExceptionClassName()).endsWith("StandbyException");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A Rust call that starts between a stopping router's last response and the end of the stream is lost",
+            withExceptions = AssertionError.class)
+    void answersRustCallThatStartsAfterTheLastResponse() throws Exception {
+        RawRpcClient client = connectRustClientAndStopRouter();
+        while (!client.isClosedByServer()) {
+            // Each check consumes a byte of the responses.
+        }
+
+        sendCall(client, 1, "getHost");
+
+        assertThat(client.isClosedByServer()).isFalse();
+    }
+
+    private RawRpcClient connectRustClientAndStopRouter() throws Exception {
         Router router = startRouter(configuration, null);
         RawRpcClient client = connect(router);
         client.sendBytes(RawRpcClient.encodeCall(
@@ -164,11 +190,7 @@ class RouterTest {
 
         router.drainClients();
 
-        RawRpcClient.Response response;
-        do {
-            response = client.readResponse();
-            assertThat(response.header().getExceptionClassName()).endsWith("StandbyException");
-        } while (response.header().getCallId() != 1);
+        return client;
     }
 
     @Test

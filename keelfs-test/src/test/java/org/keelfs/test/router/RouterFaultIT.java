@@ -157,14 +157,7 @@ class RouterFaultIT {
                 .orElseThrow();
         AtomicInteger callId = new AtomicInteger(100);
         try (Socket socket = connect("router-0")) {
-            Callable<Boolean> isServing = () -> {
-                sendDelete(socket, new Path("/absent"), callId.incrementAndGet(), 0);
-                int frameBytes = new DataInputStream(socket.getInputStream()).readInt();
-                return RpcResponseHeaderProto.parseDelimitedFrom(new ByteArrayInputStream(
-                                        socket.getInputStream().readNBytes(frameBytes)))
-                                .getStatus()
-                        == RpcStatusProto.SUCCESS;
-            };
+            Callable<Boolean> isServing = () -> isDeleteServed(socket, callId.incrementAndGet(), 0);
             await().until(isServing);
 
             stoppingRouter.destroy();
@@ -176,6 +169,36 @@ class RouterFaultIT {
             cluster.restart("router-0");
             cluster.waitUntilWritable();
         }
+    }
+
+    /** The Go client skips an address for 5 s after a failed connection, as to a router that has just restarted. */
+    @Test
+    void stoppingRouterServesGoClientUntilItsOtherAddressIsUsable() throws IOException {
+        ProcessHandle stoppingRouter = ProcessHandle.of(
+                        cluster.getNode("router-0").findPid().orElseThrow())
+                .orElseThrow();
+        AtomicInteger callId = new AtomicInteger(1000);
+        try (Socket socket = connect("router-0")) {
+            await().until(() -> isDeleteServed(socket, callId.incrementAndGet(), -1));
+            long startNanos = System.nanoTime();
+
+            stoppingRouter.destroy();
+
+            await().atMost(Duration.ofMinutes(1)).until(() -> !isDeleteServed(socket, callId.incrementAndGet(), -1));
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(5));
+        } finally {
+            cluster.restart("router-0");
+            cluster.waitUntilWritable();
+        }
+    }
+
+    private static boolean isDeleteServed(Socket socket, int callId, int retryCount) throws IOException {
+        sendDelete(socket, new Path("/absent"), callId, retryCount);
+        int frameBytes = new DataInputStream(socket.getInputStream()).readInt();
+        return RpcResponseHeaderProto.parseDelimitedFrom(
+                                new ByteArrayInputStream(socket.getInputStream().readNBytes(frameBytes)))
+                        .getStatus()
+                == RpcStatusProto.SUCCESS;
     }
 
     /** Runs {@code query} at router-0 with the generated configuration, while the servers pause for three RPC timeouts. */
