@@ -27,7 +27,13 @@ final class BlockRead {
         long requestedEnd = request.getOffset() + request.getLen();
         disk.setStallHandler(socket::abort);
         try (ReplicaReader reader = openReader(context.replicas(), socket, disk, request, requestedEnd)) {
-            ChecksumFormat format = reader.getChecksumFormat();
+            String clientName = request.getHeader().getClientName();
+            boolean javaClient = clientName.startsWith(JAVA_CLIENT_NAME_PREFIX);
+            boolean rustClient = !javaClient && BlockTransfer.RUST_CLIENT_NAME.matcher(clientName).matches();
+            // hdfs-native 0.12 and 0.13 verify CRC32 with the parameters of POSIX cksum.
+            ChecksumFormat format = rustClient
+                    ? new ChecksumFormat(ChecksumFormat.Algorithm.CRC32C, reader.getChecksumFormat().chunkBytes())
+                    : reader.getChecksumFormat();
             long startOffset = format.getChunkStart(request.getOffset());
             long endOffset = Math.min(
                     reader.getReplica().length(), format.getChunkStart(requestedEnd + format.chunkBytes() - 1));
@@ -38,11 +44,8 @@ final class BlockRead {
                             .setChunkOffset(startOffset))
                     .build();
             PacketSender sender =
-                    new PacketSender(socket, disk, reader, DataSocket.encodeMessage(response), PACKET_DATA_BYTES);
-            String clientName = request.getHeader().getClientName();
-            boolean javaClient = clientName.startsWith(JAVA_CLIENT_NAME_PREFIX);
-            if (!javaClient
-                    && BlockTransfer.RUST_CLIENT_NAME.matcher(clientName).matches()) {
+                    new PacketSender(socket, disk, reader, format, DataSocket.encodeMessage(response), PACKET_DATA_BYTES);
+            if (rustClient) {
                 sendToRustClient(context, disk, sender, startOffset, endOffset);
             } else {
                 sender.sendRange(startOffset, endOffset, /* verifiesData= */ !javaClient);

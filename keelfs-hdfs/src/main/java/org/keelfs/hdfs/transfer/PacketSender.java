@@ -18,19 +18,20 @@ final class PacketSender {
     private final DataSocket socket;
     private final DiskWatch disk;
     private final ReplicaReader reader;
+    private final ChecksumFormat format;
     private final int packetDataBytes;
     private final ByteBuffer preamble;
     private long sequenceNumber;
     private boolean lastPacketSent;
     private volatile boolean endRequested;
 
-    /** Packets follow {@code preamble}, and end at multiples of the whole chunks that fit in {@code maxDataBytes}. */
-    PacketSender(DataSocket socket, DiskWatch disk, ReplicaReader reader, ByteBuffer preamble, int maxDataBytes) {
+    /** Packets follow {@code preamble}, and end at multiples of the whole chunks that fit in {@code maxDataBytes}. {@code format} has the replica's chunk size. */
+    PacketSender(DataSocket socket, DiskWatch disk, ReplicaReader reader, ChecksumFormat format, ByteBuffer preamble, int maxDataBytes) {
         this.socket = socket;
         this.disk = disk;
         this.reader = reader;
         this.preamble = preamble;
-        ChecksumFormat format = reader.getChecksumFormat();
+        this.format = format;
         this.packetDataBytes = countChunks(format, maxDataBytes) * format.chunkBytes();
     }
 
@@ -39,7 +40,6 @@ final class PacketSender {
      * {@code verifiesData}, no part of a packet with a wrong checksum is sent.
      */
     void sendRange(long startOffset, long endOffset, boolean verifiesData) throws IOException {
-        ChecksumFormat format = reader.getChecksumFormat();
         int maxChecksumBytes = format.getChecksumBytes((int) Math.min(packetDataBytes, endOffset - startOffset));
         ByteBuffer output = ByteBuffer.allocate(
                         preamble.remaining() + Packet.PREFIX_BYTES + Packet.MAX_HEADER_BYTES + maxChecksumBytes)
@@ -48,16 +48,28 @@ final class PacketSender {
             int dataBytes = (int) Math.min(packetDataBytes - offset % packetDataBytes, endOffset - offset);
             Packet.putHeader(output, createHeader(sequenceNumber, offset, dataBytes), format);
             long packetOffset = offset;
-            if (verifiesData) {
-                disk.runStep(() -> reader.verifyRange(packetOffset, dataBytes));
+            if (format.equals(reader.getChecksumFormat())) {
+                if (verifiesData) {
+                    disk.runStep(() -> reader.verifyRange(packetOffset, dataBytes));
+                }
+                disk.runStep(() -> reader.readChecksums(packetOffset, dataBytes, output));
+            } else {
+                output.put(convertChecksums(packetOffset, dataBytes));
             }
-            disk.runStep(() -> reader.readChecksums(packetOffset, dataBytes, output));
             sendPacket(output, offset, dataBytes, endOffset);
             offset += dataBytes;
         }
         if (startOffset >= endOffset) {
             sendLastPacket(output, endOffset);
         }
+    }
+
+    /** Verifies a range against its stored checksums, and returns those of {@link #format}. */
+    private ByteBuffer convertChecksums(long offset, int dataBytes) throws IOException {
+        ByteBuffer data = ByteBuffer.allocate(dataBytes);
+        ByteBuffer storedChecksums = ByteBuffer.allocate(format.getChecksumBytes(dataBytes));
+        disk.runStep(() -> reader.readVerified(offset, dataBytes, data, storedChecksums));
+        return format.computeChecksums(data.flip());
     }
 
     /** Makes the sending thread call {@link #endRange} before its next packet. Never blocks. */

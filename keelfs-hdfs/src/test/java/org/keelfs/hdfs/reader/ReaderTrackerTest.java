@@ -177,6 +177,19 @@ final class ReaderTrackerTest {
         assertThat(canReadLaterRange(JAVA)).isFalse();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "After a read error, rclone opens the path again and continues in the file that has replaced its own",
+            withExceptions = AssertionError.class)
+    void refusesReplacementToRcloneThatResumesARead() {
+        fetchStatus(GO);
+        canRead(GO, 0, fileLength);
+        replaceFile(30_000);
+        fetchStatus(GO);
+
+        assertThat(canRead(GO, 0, fileLength)).isFalse();
+    }
+
     private void replaceFile(long newLength) {
         fileId++;
         fileLength = newLength;

@@ -1,5 +1,7 @@
 package org.keelfs.hdfs.transfer;
 
+import org.keelfs.storage.replica.ReplicaWriter;
+import org.keelfs.storage.replica.ChecksumFormat;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.ERROR;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -53,6 +55,25 @@ final class BlockReadTest extends DataTransferTestBase {
                         .sendRequest(WireFormat.READ_BLOCK, createRead(1, 0, 1))
                         .getStatus())
                 .isEqualTo(ERROR);
+    }
+
+    @Test
+    void sendsCrc32cOfCrc32ReplicaToRustClient() throws IOException {
+        ChecksumFormat storedFormat = new ChecksumFormat(ChecksumFormat.Algorithm.CRC32, 512);
+        ByteBuffer data = ByteBuffer.wrap(contents, 0, 1000);
+        try (ReplicaWriter writer = stores.getFirst().createCopy(BLOCK_ID, 1, storedFormat)) {
+            writer.write(0, data.duplicate(), storedFormat.computeChecksums(data), storedFormat);
+            writer.finalizeReplica();
+        }
+        OpReadBlockProto.Builder request = createRead(1, 0, 1000).toBuilder();
+        request.getHeaderBuilder().setClientName(new UUID(1, 1).toString());
+        WireClient client = connect(0);
+
+        assertThat(client.sendRequest(WireFormat.READ_BLOCK, request.build()).getReadOpChecksumInfo().getChecksum())
+                .isEqualTo(WireFormat.encodeChecksumFormat(ChecksumFormat.DEFAULT));
+        Packet packet = client.readPacket();
+        assertThat(packet.data()).isEqualTo(data);
+        assertThat(packet.checksums()).isEqualTo(ChecksumFormat.DEFAULT.computeChecksums(data));
     }
 
     enum Interruption {

@@ -50,7 +50,11 @@ public final class FileBlocks {
 
     /** Returns the replicas that a block of {@code file} needs before it counts as saved (I5). */
     public int getMinReplicaCount(int file) {
-        return inodes.getReplication(file) >= 3 ? 2 : 1;
+        return computeMinReplicaCount(inodes.getReplication(file));
+    }
+
+    public static int computeMinReplicaCount(int replication) {
+        return replication >= 3 ? 2 : 1;
     }
 
     public long getBlockSize(int file) {

@@ -239,4 +239,15 @@ class WriteCallsTest extends NamespaceFixture {
         assertThat(call(new Append("/long", WRITER, false)).lastBlock()).isNull();
         assertRefused(IO, new AddBlock("/long", 0, WRITER, null, List.of()));
     }
+
+    /** HBase's log has one block, which grows until the log can be rolled. */
+    @Test
+    void closesBlockThatExceedsTheBlockSize() {
+        BlockVersion block = startFile("/f");
+        assertRefused(IO, new Complete("/f", 0, WRITER, withLength(block, (16L << 30) + 1)));
+
+        call(new Complete("/f", 0, WRITER, withLength(block, 3 * BLOCK_SIZE)));
+
+        assertThat(getBlocks("/f")).containsExactly(withLength(block, 3 * BLOCK_SIZE));
+    }
 }

@@ -170,6 +170,12 @@ class SuspicionTest {
         assertThat(block.nodes().getLast().name()).isIn("storage-5", "storage-8");
     }
 
+    @Test
+    void offersExcludedNodesOnlyToReachTheMinimumReplicaCount() {
+        assertThat(cluster.createFile("/short", 3, 0).members()).hasSize(2).doesNotHaveDuplicates().startsWith(cluster.getStorageNode(0));
+        assertThat(cluster.createFile("/sufficient", 2, 0).members()).containsExactly(cluster.getStorageNode(0));
+    }
+
     private void reportStatus(int nodeIndex, DataPathStatus.Builder status) {
         cluster.nodes
                 .findStorageProcess(cluster.getStorageNode(nodeIndex))

@@ -1,5 +1,7 @@
 package org.keelfs.metadata.namespace.location;
 
+import org.keelfs.metadata.namespace.FileBlocks;
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -177,7 +179,13 @@ public final class LiveStorageCluster implements StorageCluster {
             return placement.chooseReplacements(count, blockBytes, existingNodes, excludedNodes);
         }
         health.recordExclusions(excludedNodes);
-        return placement.chooseTargets(count, blockBytes, clientHost, existingNodes, excludedNodes);
+        int[] nodes = placement.chooseTargets(count, blockBytes, clientHost, existingNodes, excludedNodes);
+
+        // A client excludes a node long after it has recovered, HBase for six hours.
+        int missingCount = FileBlocks.computeMinReplicaCount(count) - nodes.length;
+        return missingCount <= 0 || excludedNodes.length == 0
+                ? nodes
+                : Ints.concat(nodes, placement.chooseTargets(missingCount, blockBytes, clientHost, nodes, new int[0]));
     }
 
     @Override

@@ -60,7 +60,7 @@ public interface StorageCluster {
     /** Returns the number of nodes that have reported a finalized replica of exactly this version of an open block. */
     int countFinalizedReplicas(BlockVersion block);
 
-    /** Chooses up to {@code count} nodes for a block, other than the existing and excluded ones. */
+    /** Chooses up to {@code count} nodes for a block, other than the existing ones. Excluded ones are a last resort. */
     int[] chooseTargets(int count, long blockBytes, int[] existingNodes, int[] excludedNodes, String clientHost);
 
     /** Returns every reported replica of the block. */

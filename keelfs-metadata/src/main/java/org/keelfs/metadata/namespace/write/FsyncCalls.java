@@ -48,7 +48,7 @@ public final class FsyncCalls {
         if (blockId == 0 || length <= blocks.getLength(blockId)) {
             return Done.INSTANCE;
         }
-        PipelineCalls.checkBlockLength(blocks, lease, length);
+        PipelineCalls.checkBlockLength(lease, length);
         if (inodes.getBlockCount(file) - 1 > lease.getFirstWrittenBlockIndex()) {
             BlockVersion confirmation = confirmationsByCall.get(call);
             if (confirmation == null) {

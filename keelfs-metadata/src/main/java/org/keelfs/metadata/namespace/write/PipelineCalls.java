@@ -125,7 +125,7 @@ public final class PipelineCalls {
         int file = leaseManager.findWrittenInode(call.getUser(), request.path(), request.fileId());
         Lease lease = leaseManager.requireStreamLease(file, request.clientName(), request.fileId());
         if (blocks.findWrittenFile(request.block().blockId()) == file) {
-            checkBlockLength(blocks, lease, 0);
+            checkBlockLength(lease, 0);
             cluster.recordAbandonedPipeline(blocks.getMembers(request.block().blockId()));
             edits.appendCallEdit(
                     call,
@@ -183,7 +183,7 @@ public final class PipelineCalls {
                     ErrorKind.IO, newBlock + " is not a later version of " + blocks.getVersion(blockId));
         }
         checkIssued(newBlock);
-        checkBlockLength(blocks, lease, newBlock.length());
+        checkBlockLength(lease, newBlock.length());
         int[] members = requireNodes(request.newNodes());
         Limits.checkRange(
                 ErrorKind.IO,
@@ -219,18 +219,18 @@ public final class PipelineCalls {
         if (last == null || openBlockId == 0) {
             return 0;
         }
-        checkBlockLength(blocks, lease, last.length());
+        checkBlockLength(lease, last.length());
         return last.length();
     }
 
-    /** Fails if {@code length} would cut off saved bytes of the open block, or exceeds the block size. */
-    static void checkBlockLength(FileBlocks blocks, Lease lease, long length) throws ClientException {
+    /** Fails if {@code length} would cut off saved bytes of the open block. HBase's log can exceed its file's block size. */
+    static void checkBlockLength(Lease lease, long length) throws ClientException {
         Limits.checkRange(
                 ErrorKind.IO,
                 "The block's length",
                 length,
                 lease.getSavedBlockLength(),
-                blocks.getBlockSize(lease.getInode()));
+                Limits.MAX_BLOCK_SIZE);
     }
 
     /** Recognizes a repeat from its arguments, for a client that sends it under a new call id. */
