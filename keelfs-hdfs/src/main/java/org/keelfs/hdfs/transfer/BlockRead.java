@@ -29,10 +29,13 @@ final class BlockRead {
         try (ReplicaReader reader = openReader(context.replicas(), socket, disk, request, requestedEnd)) {
             String clientName = request.getHeader().getClientName();
             boolean javaClient = clientName.startsWith(JAVA_CLIENT_NAME_PREFIX);
-            boolean rustClient = !javaClient && BlockTransfer.RUST_CLIENT_NAME.matcher(clientName).matches();
+            boolean rustClient = !javaClient
+                    && BlockTransfer.RUST_CLIENT_NAME.matcher(clientName).matches();
             // hdfs-native 0.12 and 0.13 verify CRC32 with the parameters of POSIX cksum.
             ChecksumFormat format = rustClient
-                    ? new ChecksumFormat(ChecksumFormat.Algorithm.CRC32C, reader.getChecksumFormat().chunkBytes())
+                    ? new ChecksumFormat(
+                            ChecksumFormat.Algorithm.CRC32C,
+                            reader.getChecksumFormat().chunkBytes())
                     : reader.getChecksumFormat();
             long startOffset = format.getChunkStart(request.getOffset());
             long endOffset = Math.min(
@@ -43,8 +46,8 @@ final class BlockRead {
                             .setChecksum(WireFormat.encodeChecksumFormat(format))
                             .setChunkOffset(startOffset))
                     .build();
-            PacketSender sender =
-                    new PacketSender(socket, disk, reader, format, DataSocket.encodeMessage(response), PACKET_DATA_BYTES);
+            PacketSender sender = new PacketSender(
+                    socket, disk, reader, format, DataSocket.encodeMessage(response), PACKET_DATA_BYTES);
             if (rustClient) {
                 sendToRustClient(context, disk, sender, startOffset, endOffset);
             } else {

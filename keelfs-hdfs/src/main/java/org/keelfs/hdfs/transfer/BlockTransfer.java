@@ -139,7 +139,13 @@ final class BlockTransfer {
         try (WriteTarget target = new WriteTarget(context, targetId, writeRequest, true);
                 DiskWatch disk = context.disks().openWatch()) {
             requireSuccess(target, targetId);
-            new PacketSender(target.getSocket(), disk, reader, reader.getChecksumFormat(), ByteBuffer.allocate(0), PACKET_DATA_BYTES)
+            new PacketSender(
+                            target.getSocket(),
+                            disk,
+                            reader,
+                            reader.getChecksumFormat(),
+                            ByteBuffer.allocate(0),
+                            PACKET_DATA_BYTES)
                     .sendRange(0, length, /* verifiesData= */ true);
             requireSuccess(target, targetId);
         }

@@ -26,7 +26,13 @@ final class PacketSender {
     private volatile boolean endRequested;
 
     /** Packets follow {@code preamble}, and end at multiples of the whole chunks that fit in {@code maxDataBytes}. {@code format} has the replica's chunk size. */
-    PacketSender(DataSocket socket, DiskWatch disk, ReplicaReader reader, ChecksumFormat format, ByteBuffer preamble, int maxDataBytes) {
+    PacketSender(
+            DataSocket socket,
+            DiskWatch disk,
+            ReplicaReader reader,
+            ChecksumFormat format,
+            ByteBuffer preamble,
+            int maxDataBytes) {
         this.socket = socket;
         this.disk = disk;
         this.reader = reader;

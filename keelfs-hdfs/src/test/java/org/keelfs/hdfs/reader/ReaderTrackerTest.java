@@ -179,7 +179,8 @@ final class ReaderTrackerTest {
 
     @Test
     @ExpectedToFail(
-            value = "After a read error, rclone opens the path again and continues in the file that has replaced its own",
+            value =
+                    "After a read error, rclone opens the path again and continues in the file that has replaced its own",
             withExceptions = AssertionError.class)
     void refusesReplacementToRcloneThatResumesARead() {
         fetchStatus(GO);

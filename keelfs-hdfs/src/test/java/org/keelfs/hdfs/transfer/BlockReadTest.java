@@ -1,7 +1,5 @@
 package org.keelfs.hdfs.transfer;
 
-import org.keelfs.storage.replica.ReplicaWriter;
-import org.keelfs.storage.replica.ChecksumFormat;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.ERROR;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status.SUCCESS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,10 +21,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaStore;
+import org.keelfs.storage.replica.ReplicaWriter;
 
 /** Reads and block checksums. */
 final class BlockReadTest extends DataTransferTestBase {
@@ -69,7 +69,9 @@ final class BlockReadTest extends DataTransferTestBase {
         request.getHeaderBuilder().setClientName(new UUID(1, 1).toString());
         WireClient client = connect(0);
 
-        assertThat(client.sendRequest(WireFormat.READ_BLOCK, request.build()).getReadOpChecksumInfo().getChecksum())
+        assertThat(client.sendRequest(WireFormat.READ_BLOCK, request.build())
+                        .getReadOpChecksumInfo()
+                        .getChecksum())
                 .isEqualTo(WireFormat.encodeChecksumFormat(ChecksumFormat.DEFAULT));
         Packet packet = client.readPacket();
         assertThat(packet.data()).isEqualTo(data);

@@ -69,7 +69,7 @@ final class FileReader {
             listing.orElseThrow()
                     .entries()
                     .forEach(entry -> statusesByPath.put("/" + entry.name().toStringUtf8(), entry));
-            paths.forEach(path -> checkStatus(path, statusesByPath.get(path), startSequence));
+            paths.forEach(path -> checkStatus(path, statusesByPath.get(path), startSequence, /* opensStream= */ false));
             return Done.INSTANCE;
         });
     }
@@ -127,8 +127,9 @@ final class FileReader {
             contentIndexes.put(block.blockId(), facts.contentVersions.size() - 1);
         }
 
-        return client.call(new GetFileInfo(path, true, startSequence % 2 == 0)).thenCompose(status -> {
-            checkStatus(path, status.orElse(null), startSequence);
+        boolean opensStream = startSequence % 2 == 0;
+        return client.call(new GetFileInfo(path, true, opensStream)).thenCompose(status -> {
+            checkStatus(path, status.orElse(null), startSequence, opensStream);
             LocatedBlocks locations = status.map(FileStatus::locations).orElse(null);
             if (locations == null || locations.lastBlock() == null) {
                 return DONE;
@@ -173,17 +174,18 @@ final class FileReader {
                 && Arrays.equals(block.issueToken().toByteArray(), BlockTokens.createPlaceholderToken());
     }
 
-    private void checkStatus(String path, @Nullable FileStatus status, long startSequence) {
+    private void checkStatus(String path, @Nullable FileStatus status, long startSequence, boolean opensStream) {
         List<FileView> views = reference.getViewsSince(path, startSequence);
         check(
-                views.stream().anyMatch(view -> matchesView(status, view)),
+                views.stream().anyMatch(view -> matchesView(status, view, opensStream)),
                 "I1, P4: %s was %s, but the log had %s",
                 path,
                 String.valueOf(status),
                 views);
     }
 
-    private static boolean matchesView(@Nullable FileStatus status, FileView view) {
+    /** A stream must get every block, also a first one without a recorded length. */
+    private static boolean matchesView(@Nullable FileStatus status, FileView view, boolean opensStream) {
         if (status == null) {
             return view.fileId() == 0;
         }
@@ -196,7 +198,7 @@ final class FileReader {
                         == view.blocks().stream()
                                 .mapToLong(BlockVersion::length)
                                 .sum()
-                && getBlocksBefore(view, Long.MAX_VALUE).equals(blocks);
+                && (opensStream ? view.blocks() : getBlocksBefore(view, Long.MAX_VALUE)).equals(blocks);
     }
 
     /** Asks the nodes in turn. A node that lacks a block with no recorded bytes answers 0. */

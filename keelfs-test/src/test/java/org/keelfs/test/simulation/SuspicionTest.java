@@ -172,7 +172,10 @@ class SuspicionTest {
 
     @Test
     void offersExcludedNodesOnlyToReachTheMinimumReplicaCount() {
-        assertThat(cluster.createFile("/short", 3, 0).members()).hasSize(2).doesNotHaveDuplicates().startsWith(cluster.getStorageNode(0));
+        assertThat(cluster.createFile("/short", 3, 0).members())
+                .hasSize(2)
+                .doesNotHaveDuplicates()
+                .startsWith(cluster.getStorageNode(0));
         assertThat(cluster.createFile("/sufficient", 2, 0).members()).containsExactly(cluster.getStorageNode(0));
     }
 

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.namespace.location;
 
-import org.keelfs.metadata.namespace.FileBlocks;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.placement.BlockPlacement;
 import org.keelfs.metadata.placement.NodeHealth;
 import org.keelfs.metadata.proto.ServiceState;

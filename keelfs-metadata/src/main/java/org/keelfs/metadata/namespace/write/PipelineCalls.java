@@ -226,11 +226,7 @@ public final class PipelineCalls {
     /** Fails if {@code length} would cut off saved bytes of the open block. HBase's log can exceed its file's block size. */
     static void checkBlockLength(Lease lease, long length) throws ClientException {
         Limits.checkRange(
-                ErrorKind.IO,
-                "The block's length",
-                length,
-                lease.getSavedBlockLength(),
-                Limits.MAX_BLOCK_SIZE);
+                ErrorKind.IO, "The block's length", length, lease.getSavedBlockLength(), Limits.MAX_BLOCK_SIZE);
     }
 
     /** Recognizes a repeat from its arguments, for a client that sends it under a new call id. */
