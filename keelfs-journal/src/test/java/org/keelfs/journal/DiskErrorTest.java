@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.sim.SimulatedDisk;
@@ -49,6 +51,38 @@ class DiskErrorTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void oldWatermarkDoesNotVerifyNodeWhoseLastRecordIsDamaged(boolean restartsTwice) throws IOException {
+        long lastId = commitOnTwoNodesAndRestoreOldServerDisk();
+        cluster.corruptRecord(0, "record 1");
+        if (restartsTwice) {
+            cluster.startJournalNode(0);
+            machine.losePower();
+        }
+
+        startWithoutSecondNode();
+
+        assertThat(cluster.findActiveServer()).isEmpty();
+        cluster.simulation.getNetwork().heal();
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A change is lost if its record on one journal node turns to zeros while the server has an old disk and the other holder is down",
+            withExceptions = AssertionError.class)
+    void oldWatermarkDoesNotVerifyNodeWhoseLastRecordIsZeroed() throws IOException {
+        Path segment = cluster.findFiles(0, ".log").getLast();
+        byte[] earlierContents = machine.getDisk().readAllBytes(segment);
+        commitOnTwoNodesAndRestoreOldServerDisk();
+        machine.getDisk().replaceFile(segment, Arrays.copyOf(earlierContents, (int)
+                machine.getDisk().getSize(segment)));
+
+        startWithoutSecondNode();
+
+        assertThat(cluster.findActiveServer()).isEmpty();
+    }
+
+    private long commitOnTwoNodesAndRestoreOldServerDisk() {
         cluster.getServer(0).getJournal().setNamespaceId(1);
         cluster.runPastTimeouts();
         SimulatedDisk serverDisk = cluster.serverMachines.getFirst().getDisk();
@@ -56,20 +90,14 @@ class DiskErrorTest {
         cluster.journalMachines.get(2).crash();
         long lastId = cluster.writeRecords(1);
         cluster.simulation.getNodes().forEach(SimulatedNode::crash);
-        cluster.corruptRecord(0, "record 1");
         serverDisk.restore(oldServerDisk);
-        if (restartsTwice) {
-            cluster.startJournalNode(0);
-            machine.losePower();
-        }
+        return lastId;
+    }
 
+    private void startWithoutSecondNode() {
         cluster.simulation.getNetwork().isolate(cluster.journalMachines.get(1));
         cluster.startStoppedNodes();
         cluster.runPastTimeouts();
-
-        assertThat(cluster.findActiveServer()).isEmpty();
-        cluster.simulation.getNetwork().heal();
-        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
     }
 
     @Test

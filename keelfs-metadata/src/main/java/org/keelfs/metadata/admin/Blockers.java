@@ -80,8 +80,8 @@ public final class Blockers {
                         UNVERIFIED_JOURNAL,
                         "No server can be elected: " + String.join(", ", unverified)
                                 + " restarted, and cannot rule out an old disk while " + String.join(", ", unreachable)
-                                + " and a metadata server are both missing.",
-                        "Start the missing journal nodes or every metadata server. If they are gone, and no running journal node is on a copy of an old disk, run 'keelfs admin trust-journal'."));
+                                + " and a metadata server are both missing, or a damaged one after removing a torn write.",
+                        "Start the missing journal nodes or every metadata server. If they are gone, and no running journal node or metadata server is on a copy of an old disk, run 'keelfs admin trust-journal'."));
     }
 
     private static Optional<Blocker> findForeignNamespace(SafeModeStatus safeMode) {
