@@ -15,7 +15,7 @@ import org.keelfs.metadata.table.TableMemory;
  *     16      4  reuse count
  *     20      4  next slot: in the file, or in the free list
  *     24      4  owner: the file's inode slot
- *     28      4  zero, so that a row never spans cache lines
+ *     28      4  the highest replication from which the block was lowered; 0 before feature version 3
  * </pre>
  */
 final class BlockRows {
@@ -31,7 +31,7 @@ final class BlockRows {
     private static final int LENGTH_OFFSET = 8;
     private static final int REUSE_COUNT_OFFSET = 16;
     private static final int NEXT_SLOT_OFFSET = 20;
-    private static final int OWNER_OFFSET = 24;
+    private static final int OWNER_OFFSET = 24; private static final int LOWERED_REPLICATION_OFFSET = 28;
     private static final int STAMP_SHIFT = 8;
     private static final int REPLICATION_SHIFT = 48;
     private static final int STATE_MASK = 3;
@@ -85,7 +85,9 @@ final class BlockRows {
         return (int) (table.getLong(slot, LENGTH_OFFSET) >>> REPLICATION_SHIFT);
     }
 
-    int getNextSlot(int slot) {
+    int getLoweredReplication(int slot) { return table.getInt(slot, LOWERED_REPLICATION_OFFSET); }
+
+int getNextSlot(int slot) {
         return table.getInt(slot, NEXT_SLOT_OFFSET);
     }
 
@@ -123,7 +125,9 @@ final class BlockRows {
         table.putLong(slot, LENGTH_OFFSET, (long) replication << REPLICATION_SHIFT | getLength(slot));
     }
 
-    void setReuseCount(int slot, int reuseCount) {
+    void setLoweredReplication(int slot, int replication) { table.putInt(slot, LOWERED_REPLICATION_OFFSET, replication); }
+
+void setReuseCount(int slot, int reuseCount) {
         table.putInt(slot, REUSE_COUNT_OFFSET, reuseCount);
     }
 

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.block;
 
+import org.keelfs.core.version.FeatureVersion;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -41,7 +42,7 @@ public final class BlockTable implements DurableState {
     /** What only an open block has. */
     record Pipeline(long blockId, long lastIssuedStamp, int[] memberNodeIndexes) {}
 
-    private final BlockRows rows;
+    private final FeatureVersion featureVersion; private final BlockRows rows;
     private final ReplicaMap replicaMap;
     private final StampCounter stamps = new StampCounter();
     private final UndoLog undoLog = new UndoLog();
@@ -57,7 +58,10 @@ public final class BlockTable implements DurableState {
     private long blockCount;
     private long expectedBlockCount;
 
-    public BlockTable(TableMemory memory) {
+    public BlockTable(TableMemory memory) { this(memory, FeatureVersion.createNewest()); }
+
+/** {@code featureVersion} is that of the last applied record. */
+public BlockTable(TableMemory memory, FeatureVersion featureVersion) { this.featureVersion = featureVersion;
         rows = new BlockRows(memory);
         replicaMap = new ReplicaMap(memory, rows);
     }
@@ -169,7 +173,10 @@ public final class BlockTable implements DurableState {
         return rows.getReplication(BlockId.getSlot(blockId));
     }
 
-    /** Returns the inode slot of the block's file. */
+    /** Returns the highest replication from which the block was lowered, or 0. That many replicas may still exist. */
+public int getLoweredReplication(long blockId) { return rows.getLoweredReplication(BlockId.getSlot(blockId)); }
+
+/** Returns the inode slot of the block's file. */
     public int getOwner(long blockId) {
         return rows.getOwner(BlockId.getSlot(blockId));
     }
@@ -214,8 +221,7 @@ public final class BlockTable implements DurableState {
         long stamp = stamps.issueStamp();
         rows.setReuseCount(slot, getNextReuseCount(slot));
         rows.setVersion(slot, BlockRows.OPEN, stamp, 0);
-        rows.setReplication(slot, replication);
-        rows.setOwner(slot, ownerInodeSlot);
+        rows.setReplication(slot, replication); rows.setLoweredReplication(slot, 0); rows.setOwner(slot, ownerInodeSlot);
         rows.setNextSlot(slot, 0);
         long blockId = rows.getBlockId(slot);
         pipelinesBySlot.put(slot, new Pipeline(blockId, stamp, memberNodeIndexes.clone()));
@@ -240,7 +246,7 @@ public final class BlockTable implements DurableState {
     public void setReplication(long blockId, int replication) {
         int slot = requireSlot(blockId);
         int oldReplication = rows.getReplication(slot);
-        if (replication != oldReplication) {
+        if (replication < oldReplication && featureVersion.isAtLeast(FeatureVersion.V3)) { rows.setLoweredReplication(slot, Math.max(rows.getLoweredReplication(slot), oldReplication)); } if (replication != oldReplication) {
             rows.setReplication(slot, replication);
             listeners.forEach(listener -> listener.onReplicationChanged(blockId, oldReplication, replication));
         }

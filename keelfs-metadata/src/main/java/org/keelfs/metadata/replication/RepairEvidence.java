@@ -60,8 +60,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     private final BlockTable blocks;
     private final MemorySegment witnessedCounts;
 
-    /** For each slot, the replicas that unaccounted nodes may have held when the block's target was lowered. */
-    private final MemorySegment unreportedCounts;
+    
 
     private final PendingDeletions pendingDeletions;
     private final UnreportedCopies unreportedCopies;
@@ -80,7 +79,6 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         this.cluster = cluster;
         blocks = cluster.blocks();
         witnessedCounts = memory.reserve(Integer.MAX_VALUE);
-        unreportedCounts = memory.reserve(Integer.MAX_VALUE);
         pendingDeletions = new PendingDeletions(cluster);
         unreportedCopies = new UnreportedCopies(cluster, memory);
         cluster.roster().addListener(unreportedCopies);
@@ -143,10 +141,9 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         int unreportedCount = Math.max(
                 oldReplication - Math.max(getWitnessedCount(blockId), replicaCount),
                 Math.min(
-                        getCount(unreportedCounts, blockId),
+                        blocks.getLoweredReplication(blockId) - replicaCount,
                         cluster.accounting().getUnaccountedNodeCount()));
         if (newReplication < oldReplication) {
-            setCount(unreportedCounts, blockId, cluster.accounting().hasUnaccountedVolume() ? unreportedCount : 0);
             setWitnessedCount(blockId, Math.min(getWitnessedCount(blockId), newReplication));
         } else if (isWitnessing()) {
             setWitnessedCount(blockId, Math.max(0, newReplication - unreportedCount));
@@ -157,7 +154,6 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     public void onBlockDeleted(long blockId) {
         reopenedBlocksById.remove(blockId);
         saveForUndo(blockId);
-        setCount(unreportedCounts, blockId, 0);
         removeNodes(blockId);
         setWitnessedCount(blockId, 0);
     }
@@ -227,7 +223,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     }
 
     int getWitnessedCount(long blockId) {
-        return getCount(witnessedCounts, blockId);
+        return Byte.toUnsignedInt(witnessedCounts.get(ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId)));
     }
 
     boolean wasOpenedBeforeStart(long blockId) {
@@ -397,18 +393,10 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         replayedMembers.removeBlock(blockId);
     }
 
-    private void setWitnessedCount(long blockId, int count) {
-        setCount(witnessedCounts, blockId, count);
-    }
-
-    private static int getCount(MemorySegment counts, long blockId) {
-        return Byte.toUnsignedInt(counts.get(ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId)));
-    }
+    
 
     /** Writes only a change, so that pages of blocks with no history are never touched. */
-    private static void setCount(MemorySegment counts, long blockId, int count) {
-        if (getCount(counts, blockId) != count) {
-            counts.set(ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId), (byte) Math.min(count, MAX_WITNESSED_COUNT));
+    private void setWitnessedCount(long blockId, int count) { if (getWitnessedCount(blockId) != count) { witnessedCounts.set(ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId), (byte) Math.min(count, MAX_WITNESSED_COUNT));
         }
     }
 }

@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import java.util.function.LongSupplier;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.util.ArrayList;
@@ -49,13 +50,13 @@ final class DiskChecker {
     }
 
     private final SimulatedCluster cluster;
-    private final ReferenceState reference;
+    private final ReferenceState reference; private final LongSupplier committedEpoch;
     private final Map<Key, Holding> holdings = new LinkedHashMap<>();
     private final Set<Key> changedKeys = new LinkedHashSet<>();
     private final Set<Key> syncedKeys = new HashSet<>();
     private final int[] powerLossCounts;
 
-    DiskChecker(SimulatedCluster cluster, ReferenceState reference) {
+    DiskChecker(SimulatedCluster cluster, ReferenceState reference, LongSupplier committedEpoch) { this.committedEpoch = committedEpoch;
         this.cluster = cluster;
         this.reference = reference;
         powerLossCounts = new int[cluster.storageMachines.size()];
@@ -157,6 +158,7 @@ final class DiskChecker {
                     "I8: a copy of %s to %s was ordered, but the block never lacked a replica",
                     version,
                     node);
+check(order.getEpoch() <= facts.repairedEpoch || facts.damaged || !order.getCopy().getTargetVolumeId().isEmpty(), "P3: epoch %d ordered a copy of %s to %s, which epoch %d had repaired", order.getEpoch(), version, node, facts.repairedEpoch);
         }
     }
 
@@ -203,8 +205,8 @@ final class DiskChecker {
                                 serverState.locations().getCurrentNodes(facts.blockId))
                         .mapToObj(index -> roster.getNode(index).name())
                         .toList();
-                facts.neededRepair |= findNodes(facts, _ -> true).stream()
-                        .anyMatch(holder -> holder != lostNode && !reportedNames.contains(holder.getName()));
+                if (findNodes(facts, _ -> true).stream()
+                        .anyMatch(holder -> holder != lostNode && !reportedNames.contains(holder.getName()))) { facts.neededRepair = true; facts.repairedEpoch = Long.MAX_VALUE; }
             }
         }
     }
@@ -299,14 +301,11 @@ final class DiskChecker {
 
     /** A replica counts until it is ordered deleted or the log declares its node lost, however long the node has been silent (I8). */
     private void updateRepairNeed(BlockFacts facts) {
-        if (facts.neededRepair || reference.state.blocks().isOpen(facts.blockId)) {
-            return;
-        }
-        facts.neededRepair = isShortOfTarget(
-                facts,
-                findCurrentHolders(facts).stream()
-                        .filter(holder -> isCounted(holder, facts))
-                        .toList());
+        if (reference.state.blocks().isOpen(facts.blockId)) { facts.repairedEpoch = Long.MAX_VALUE; facts.shortOfTarget = false; return; }
+boolean isShort = isShortOfTarget(facts, findCurrentHolders(facts).stream().filter(holder -> isCounted(holder, facts)).toList());
+if (isShort != facts.shortOfTarget) { facts.repairedEpoch = isShort ? Long.MAX_VALUE : committedEpoch.getAsLong(); }
+facts.shortOfTarget = isShort;
+facts.neededRepair |= isShort;
     }
 
     private boolean isCounted(SimulatedNode holder, BlockFacts facts) {

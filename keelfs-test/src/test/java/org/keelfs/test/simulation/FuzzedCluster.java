@@ -49,7 +49,7 @@ public final class FuzzedCluster {
 
     public FuzzedCluster() {
         ReferenceState reference = new ReferenceState(cluster, Workload.PATHS);
-        DiskChecker disks = new DiskChecker(cluster, reference);
+        DiskChecker disks = new DiskChecker(cluster, reference, () -> Long.MAX_VALUE);
         Workload workload = new Workload(cluster, reference, disks, Profile.UNBIASED);
         CommittedLog log = new CommittedLog(cluster, record -> {
             editRecords.add(record);
