@@ -1,5 +1,6 @@
 package org.keelfs.bench.load;
 
+import java.util.concurrent.CompletableFuture;
 import static org.keelfs.bench.load.WrongAnswerException.checkEqual;
 
 import io.netty.channel.EventLoop;
@@ -384,14 +385,8 @@ final class LightClient {
                 ExtendedBlockProto block = located.getB().toBuilder()
                         .setNumBytes(ClientFiles.FILE_LENGTH)
                         .build();
-                for (DatanodeInfoProto location : located.getLocsList()) {
-                    int nodeIndex = FleetSpec.getNodeIndex(
-                            context.spec().fleet().firstPort(), location.getId().getXferPort());
-                    context.replicaInjector()
-                            .addReplica(
-                                    nodeIndex, block.getBlockId(), block.getGenerationStamp(), ClientFiles.FILE_LENGTH);
-                }
-                completeFile(change, fileId, block);
+                CompletableFuture<?>[] acknowledgements = located.getLocsList().stream().map(location -> context.replicaInjector().addReplica(FleetSpec.getNodeIndex(context.spec().fleet().firstPort(), location.getId().getXferPort()), block.getBlockId(), block.getGenerationStamp(), ClientFiles.FILE_LENGTH)).toArray(CompletableFuture[]::new);
+var _ = CompletableFuture.allOf(acknowledgements).thenRun(() -> completeFile(change, fileId, block));
                 return false;
             });
         }
