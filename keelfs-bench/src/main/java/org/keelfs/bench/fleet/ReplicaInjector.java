@@ -1,20 +1,19 @@
 package org.keelfs.bench.fleet;
 
-import io.netty.channel.SimpleChannelInboundHandler;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.keelfs.core.net.Port;
 import org.keelfs.core.netty.NettyTransport;
 
@@ -31,16 +30,25 @@ public final class ReplicaInjector {
         void addReplica(int nodeIndex, long blockId, long generationStamp, int length);
     }
 
-    private final Channel[] channels; private final List<Queue<CompletableFuture<Void>>> acknowledgementsByHost = new ArrayList<>();
+    private final Channel[] channels;
+    private final List<Queue<CompletableFuture<Void>>> acknowledgementsByHost = new ArrayList<>();
 
     /** Connects to every host. All later calls must come from {@code eventLoop}. */
     public ReplicaInjector(EventLoop eventLoop, FleetSpec spec) {
         Bootstrap bootstrap = new Bootstrap().group(eventLoop).channel(NettyTransport.CHANNEL);
         channels = new Channel[StorageFleet.getHostCount(spec.dataset().nodeCount())];
         for (int host = 0; host < channels.length; host++) {
-            Queue<CompletableFuture<Void>> acknowledgements = new ArrayDeque<>(); acknowledgementsByHost.add(acknowledgements);
-channels[host] = bootstrap.handler(new SimpleChannelInboundHandler<ByteBuf>() {
-@Override protected void channelRead0(ChannelHandlerContext context, ByteBuf input) { for (int count = input.readableBytes(); count > 0; count--) { acknowledgements.remove().complete(null); } } })
+            Queue<CompletableFuture<Void>> acknowledgements = new ArrayDeque<>();
+            acknowledgementsByHost.add(acknowledgements);
+            channels[host] = bootstrap
+                    .handler(new SimpleChannelInboundHandler<ByteBuf>() {
+                        @Override
+                        protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+                            for (int count = input.readableBytes(); count > 0; count--) {
+                                acknowledgements.remove().complete(null);
+                            }
+                        }
+                    })
                     .connect(spec.getHostName(host), getPort(spec.firstPort(), host))
                     .syncUninterruptibly()
                     .channel();
@@ -58,10 +66,14 @@ channels[host] = bootstrap.handler(new SimpleChannelInboundHandler<ByteBuf>() {
                         channel.pipeline().addLast(new ByteToMessageDecoder() {
                             @Override
                             protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
-                                int messageCount = input.readableBytes() / MESSAGE_BYTES; for (int index = 0; index < messageCount; index++) {
+                                int messageCount = input.readableBytes() / MESSAGE_BYTES;
+                                for (int index = 0; index < messageCount; index++) {
                                     handler.addReplica(
                                             input.readInt(), input.readLong(), input.readLong(), input.readInt());
-                                } context.writeAndFlush(context.alloc().ioBuffer(messageCount).writeZero(messageCount), context.voidPromise());
+                                }
+                                context.writeAndFlush(
+                                        context.alloc().ioBuffer(messageCount).writeZero(messageCount),
+                                        context.voidPromise());
                             }
                         });
                     }
@@ -71,7 +83,7 @@ channels[host] = bootstrap.handler(new SimpleChannelInboundHandler<ByteBuf>() {
     }
 
     /** Queues a message until {@link #flush}. The result completes on the event loop, once the node holds the replica. */
-public CompletableFuture<Void> addReplica(int nodeIndex, long blockId, long generationStamp, int length) {
+    public CompletableFuture<Void> addReplica(int nodeIndex, long blockId, long generationStamp, int length) {
         Channel channel = channels[nodeIndex % channels.length];
         channel.write(
                 channel.alloc()
@@ -80,7 +92,10 @@ public CompletableFuture<Void> addReplica(int nodeIndex, long blockId, long gene
                         .writeLong(blockId)
                         .writeLong(generationStamp)
                         .writeInt(length),
-                channel.voidPromise()); CompletableFuture<Void> acknowledgement = new CompletableFuture<>(); acknowledgementsByHost.get(nodeIndex % channels.length).add(acknowledgement); return acknowledgement;
+                channel.voidPromise());
+        CompletableFuture<Void> acknowledgement = new CompletableFuture<>();
+        acknowledgementsByHost.get(nodeIndex % channels.length).add(acknowledgement);
+        return acknowledgement;
     }
 
     public void flush() {

@@ -1,12 +1,12 @@
 package org.keelfs.bench.load;
 
-import java.util.concurrent.CompletableFuture;
 import static org.keelfs.bench.load.WrongAnswerException.checkEqual;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
@@ -30,7 +30,6 @@ import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Mkdirs
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.Rename2RequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.SetPermissionRequestProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.CryptoProtocolVersionProto;
-import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.DatanodeInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.HdfsFileStatusProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.LocatedBlockProto;
@@ -385,8 +384,17 @@ final class LightClient {
                 ExtendedBlockProto block = located.getB().toBuilder()
                         .setNumBytes(ClientFiles.FILE_LENGTH)
                         .build();
-                CompletableFuture<?>[] acknowledgements = located.getLocsList().stream().map(location -> context.replicaInjector().addReplica(FleetSpec.getNodeIndex(context.spec().fleet().firstPort(), location.getId().getXferPort()), block.getBlockId(), block.getGenerationStamp(), ClientFiles.FILE_LENGTH)).toArray(CompletableFuture[]::new);
-var _ = CompletableFuture.allOf(acknowledgements).thenRun(() -> completeFile(change, fileId, block));
+                CompletableFuture<?>[] acknowledgements = located.getLocsList().stream()
+                        .map(location -> context.replicaInjector()
+                                .addReplica(
+                                        FleetSpec.getNodeIndex(
+                                                context.spec().fleet().firstPort(),
+                                                location.getId().getXferPort()),
+                                        block.getBlockId(),
+                                        block.getGenerationStamp(),
+                                        ClientFiles.FILE_LENGTH))
+                        .toArray(CompletableFuture[]::new);
+                var _ = CompletableFuture.allOf(acknowledgements).thenRun(() -> completeFile(change, fileId, block));
                 return false;
             });
         }

@@ -31,7 +31,8 @@ final class BlockRows {
     private static final int LENGTH_OFFSET = 8;
     private static final int REUSE_COUNT_OFFSET = 16;
     private static final int NEXT_SLOT_OFFSET = 20;
-    private static final int OWNER_OFFSET = 24; private static final int LOWERED_REPLICATION_OFFSET = 28;
+    private static final int OWNER_OFFSET = 24;
+    private static final int LOWERED_REPLICATION_OFFSET = 28;
     private static final int STAMP_SHIFT = 8;
     private static final int REPLICATION_SHIFT = 48;
     private static final int STATE_MASK = 3;
@@ -85,9 +86,11 @@ final class BlockRows {
         return (int) (table.getLong(slot, LENGTH_OFFSET) >>> REPLICATION_SHIFT);
     }
 
-    int getLoweredReplication(int slot) { return table.getInt(slot, LOWERED_REPLICATION_OFFSET); }
+    int getLoweredReplication(int slot) {
+        return table.getInt(slot, LOWERED_REPLICATION_OFFSET);
+    }
 
-int getNextSlot(int slot) {
+    int getNextSlot(int slot) {
         return table.getInt(slot, NEXT_SLOT_OFFSET);
     }
 
@@ -125,9 +128,11 @@ int getNextSlot(int slot) {
         table.putLong(slot, LENGTH_OFFSET, (long) replication << REPLICATION_SHIFT | getLength(slot));
     }
 
-    void setLoweredReplication(int slot, int replication) { table.putInt(slot, LOWERED_REPLICATION_OFFSET, replication); }
+    void setLoweredReplication(int slot, int replication) {
+        table.putInt(slot, LOWERED_REPLICATION_OFFSET, replication);
+    }
 
-void setReuseCount(int slot, int reuseCount) {
+    void setReuseCount(int slot, int reuseCount) {
         table.putInt(slot, REUSE_COUNT_OFFSET, reuseCount);
     }
 

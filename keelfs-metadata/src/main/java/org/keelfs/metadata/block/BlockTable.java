@@ -1,6 +1,5 @@
 package org.keelfs.metadata.block;
 
-import org.keelfs.core.version.FeatureVersion;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -14,6 +13,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.proto.BlockTableSection;
 import org.keelfs.metadata.table.RowTable;
@@ -42,7 +42,8 @@ public final class BlockTable implements DurableState {
     /** What only an open block has. */
     record Pipeline(long blockId, long lastIssuedStamp, int[] memberNodeIndexes) {}
 
-    private final FeatureVersion featureVersion; private final BlockRows rows;
+    private final FeatureVersion featureVersion;
+    private final BlockRows rows;
     private final ReplicaMap replicaMap;
     private final StampCounter stamps = new StampCounter();
     private final UndoLog undoLog = new UndoLog();
@@ -58,10 +59,13 @@ public final class BlockTable implements DurableState {
     private long blockCount;
     private long expectedBlockCount;
 
-    public BlockTable(TableMemory memory) { this(memory, FeatureVersion.createNewest()); }
+    public BlockTable(TableMemory memory) {
+        this(memory, FeatureVersion.createNewest());
+    }
 
-/** {@code featureVersion} is that of the last applied record. */
-public BlockTable(TableMemory memory, FeatureVersion featureVersion) { this.featureVersion = featureVersion;
+    /** {@code featureVersion} is that of the last applied record. */
+    public BlockTable(TableMemory memory, FeatureVersion featureVersion) {
+        this.featureVersion = featureVersion;
         rows = new BlockRows(memory);
         replicaMap = new ReplicaMap(memory, rows);
     }
@@ -174,9 +178,11 @@ public BlockTable(TableMemory memory, FeatureVersion featureVersion) { this.feat
     }
 
     /** Returns the highest replication from which the block was lowered, or 0. That many replicas may still exist. */
-public int getLoweredReplication(long blockId) { return rows.getLoweredReplication(BlockId.getSlot(blockId)); }
+    public int getLoweredReplication(long blockId) {
+        return rows.getLoweredReplication(BlockId.getSlot(blockId));
+    }
 
-/** Returns the inode slot of the block's file. */
+    /** Returns the inode slot of the block's file. */
     public int getOwner(long blockId) {
         return rows.getOwner(BlockId.getSlot(blockId));
     }
@@ -221,7 +227,9 @@ public int getLoweredReplication(long blockId) { return rows.getLoweredReplicati
         long stamp = stamps.issueStamp();
         rows.setReuseCount(slot, getNextReuseCount(slot));
         rows.setVersion(slot, BlockRows.OPEN, stamp, 0);
-        rows.setReplication(slot, replication); rows.setLoweredReplication(slot, 0); rows.setOwner(slot, ownerInodeSlot);
+        rows.setReplication(slot, replication);
+        rows.setLoweredReplication(slot, 0);
+        rows.setOwner(slot, ownerInodeSlot);
         rows.setNextSlot(slot, 0);
         long blockId = rows.getBlockId(slot);
         pipelinesBySlot.put(slot, new Pipeline(blockId, stamp, memberNodeIndexes.clone()));
@@ -246,7 +254,10 @@ public int getLoweredReplication(long blockId) { return rows.getLoweredReplicati
     public void setReplication(long blockId, int replication) {
         int slot = requireSlot(blockId);
         int oldReplication = rows.getReplication(slot);
-        if (replication < oldReplication && featureVersion.isAtLeast(FeatureVersion.V3)) { rows.setLoweredReplication(slot, Math.max(rows.getLoweredReplication(slot), oldReplication)); } if (replication != oldReplication) {
+        if (replication < oldReplication && featureVersion.isAtLeast(FeatureVersion.V3)) {
+            rows.setLoweredReplication(slot, Math.max(rows.getLoweredReplication(slot), oldReplication));
+        }
+        if (replication != oldReplication) {
             rows.setReplication(slot, replication);
             listeners.forEach(listener -> listener.onReplicationChanged(blockId, oldReplication, replication));
         }

@@ -60,8 +60,6 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     private final BlockTable blocks;
     private final MemorySegment witnessedCounts;
 
-    
-
     private final PendingDeletions pendingDeletions;
     private final UnreportedCopies unreportedCopies;
     private final AtomicBoolean lossWitnessed = new AtomicBoolean();
@@ -393,10 +391,11 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         replayedMembers.removeBlock(blockId);
     }
 
-    
-
     /** Writes only a change, so that pages of blocks with no history are never touched. */
-    private void setWitnessedCount(long blockId, int count) { if (getWitnessedCount(blockId) != count) { witnessedCounts.set(ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId), (byte) Math.min(count, MAX_WITNESSED_COUNT));
+    private void setWitnessedCount(long blockId, int count) {
+        if (getWitnessedCount(blockId) != count) {
+            witnessedCounts.set(
+                    ValueLayout.JAVA_BYTE, BlockId.getSlot(blockId), (byte) Math.min(count, MAX_WITNESSED_COUNT));
         }
     }
 }

@@ -33,7 +33,7 @@ public record MetadataState(
     public static MetadataState createEmpty(
             Configuration configuration, Clock clock, EventLoop applyLoop, TableMemory memory) {
         FeatureState features = new FeatureState();
-        BlockTable blocks = new BlockTable(memory);
+        BlockTable blocks = new BlockTable(memory, features.getVersion());
         Roster roster = new Roster();
         ReplicaLocations locations = new ReplicaLocations(blocks, roster::getNodeIndexOfVolume);
         MetadataState state = new MetadataState(

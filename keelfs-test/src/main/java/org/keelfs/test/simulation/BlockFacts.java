@@ -33,11 +33,11 @@ final class BlockFacts {
     /** Whether the block, while closed, was ever short of replicas or racks. */
     boolean neededRepair;
 
-/** Whether the block lacks a replica or a rack now. */
-boolean shortOfTarget;
+    /** Whether the block lacks a replica or a rack now. */
+    boolean shortOfTarget;
 
-/** The epoch in which the block last regained its target, if it has since it was closed. */
-long repairedEpoch = Long.MAX_VALUE;
+    /** The epoch in which the block last regained its target, if it has since it was closed. */
+    long repairedEpoch = Long.MAX_VALUE;
 
     private final Map<String, Long> finalLengthsByWriter = new HashMap<>();
     private String writer = "";

@@ -1,6 +1,5 @@
 package org.keelfs.test.simulation;
 
-import java.util.function.LongSupplier;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.keelfs.core.order.proto.Order;
@@ -50,13 +50,15 @@ final class DiskChecker {
     }
 
     private final SimulatedCluster cluster;
-    private final ReferenceState reference; private final LongSupplier committedEpoch;
+    private final ReferenceState reference;
+    private final LongSupplier committedEpoch;
     private final Map<Key, Holding> holdings = new LinkedHashMap<>();
     private final Set<Key> changedKeys = new LinkedHashSet<>();
     private final Set<Key> syncedKeys = new HashSet<>();
     private final int[] powerLossCounts;
 
-    DiskChecker(SimulatedCluster cluster, ReferenceState reference, LongSupplier committedEpoch) { this.committedEpoch = committedEpoch;
+    DiskChecker(SimulatedCluster cluster, ReferenceState reference, LongSupplier committedEpoch) {
+        this.committedEpoch = committedEpoch;
         this.cluster = cluster;
         this.reference = reference;
         powerLossCounts = new int[cluster.storageMachines.size()];
@@ -158,7 +160,15 @@ final class DiskChecker {
                     "I8: a copy of %s to %s was ordered, but the block never lacked a replica",
                     version,
                     node);
-check(order.getEpoch() <= facts.repairedEpoch || facts.damaged || !order.getCopy().getTargetVolumeId().isEmpty(), "P3: epoch %d ordered a copy of %s to %s, which epoch %d had repaired", order.getEpoch(), version, node, facts.repairedEpoch);
+            check(
+                    order.getEpoch() <= facts.repairedEpoch
+                            || facts.damaged
+                            || !order.getCopy().getTargetVolumeId().isEmpty(),
+                    "P3: epoch %d ordered a copy of %s to %s, which epoch %d had repaired",
+                    order.getEpoch(),
+                    version,
+                    node,
+                    facts.repairedEpoch);
         }
     }
 
@@ -206,7 +216,10 @@ check(order.getEpoch() <= facts.repairedEpoch || facts.damaged || !order.getCopy
                         .mapToObj(index -> roster.getNode(index).name())
                         .toList();
                 if (findNodes(facts, _ -> true).stream()
-                        .anyMatch(holder -> holder != lostNode && !reportedNames.contains(holder.getName()))) { facts.neededRepair = true; facts.repairedEpoch = Long.MAX_VALUE; }
+                        .anyMatch(holder -> holder != lostNode && !reportedNames.contains(holder.getName()))) {
+                    facts.neededRepair = true;
+                    facts.repairedEpoch = Long.MAX_VALUE;
+                }
             }
         }
     }
@@ -301,11 +314,21 @@ check(order.getEpoch() <= facts.repairedEpoch || facts.damaged || !order.getCopy
 
     /** A replica counts until it is ordered deleted or the log declares its node lost, however long the node has been silent (I8). */
     private void updateRepairNeed(BlockFacts facts) {
-        if (reference.state.blocks().isOpen(facts.blockId)) { facts.repairedEpoch = Long.MAX_VALUE; facts.shortOfTarget = false; return; }
-boolean isShort = isShortOfTarget(facts, findCurrentHolders(facts).stream().filter(holder -> isCounted(holder, facts)).toList());
-if (isShort != facts.shortOfTarget) { facts.repairedEpoch = isShort ? Long.MAX_VALUE : committedEpoch.getAsLong(); }
-facts.shortOfTarget = isShort;
-facts.neededRepair |= isShort;
+        if (reference.state.blocks().isOpen(facts.blockId)) {
+            facts.repairedEpoch = Long.MAX_VALUE;
+            facts.shortOfTarget = false;
+            return;
+        }
+        boolean isShort = isShortOfTarget(
+                facts,
+                findCurrentHolders(facts).stream()
+                        .filter(holder -> isCounted(holder, facts))
+                        .toList());
+        if (isShort != facts.shortOfTarget) {
+            facts.repairedEpoch = isShort ? Long.MAX_VALUE : committedEpoch.getAsLong();
+        }
+        facts.shortOfTarget = isShort;
+        facts.neededRepair |= isShort;
     }
 
     private boolean isCounted(SimulatedNode holder, BlockFacts facts) {

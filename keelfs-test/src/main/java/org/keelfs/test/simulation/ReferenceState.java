@@ -172,7 +172,11 @@ final class ReferenceState {
     /** A server that sees a target rise may copy without waiting for unreported excess replicas. */
     private void noteRaisedTarget(int inode, int replication) {
         if (replication > state.namespace().getInodes().getReplication(inode)) {
-            getBlocks(inode).forEach(block -> { BlockFacts facts = getFacts(block.blockId()); facts.neededRepair = true; facts.repairedEpoch = Long.MAX_VALUE; });
+            getBlocks(inode).forEach(block -> {
+                BlockFacts facts = getFacts(block.blockId());
+                facts.neededRepair = true;
+                facts.repairedEpoch = Long.MAX_VALUE;
+            });
         }
     }
 

@@ -68,7 +68,8 @@ public final class Scenario {
         profile = Profile.values()[random.nextInt(Profile.values().length)];
         cluster = SimulatedCluster.createRandom(simulation);
         reference = new ReferenceState(cluster, Workload.PATHS);
-        log = new CommittedLog(cluster, this::applyRecord); disks = new DiskChecker(cluster, reference, log::getEpoch);
+        log = new CommittedLog(cluster, this::applyRecord);
+        disks = new DiskChecker(cluster, reference, log::getEpoch);
         journalFences = new JournalFenceChecker(log);
         workload = new Workload(cluster, reference, disks, profile);
         operator = new OperatorActions(cluster, reference);

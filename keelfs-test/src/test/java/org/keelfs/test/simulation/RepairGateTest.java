@@ -1,16 +1,16 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.metadata.admin.AdminOperation;
-import com.google.protobuf.Empty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
+import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
@@ -241,21 +241,21 @@ class RepairGateTest {
     }
 
     @Test
-void copiesNothingForATargetThatWasLoweredBeforeACheckpointAndRestored() throws IOException {
- cluster.writeFile("/file", 3, 0, 1, 2);
- cluster.getStorageNode(0).crash();
- cluster.runSeconds(1);
- cluster.call(new ClientRequest.SetReplication("/file", 2));
- cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
- cluster.restartServers();
- cluster.runSeconds(10);
- cluster.call(new ClientRequest.SetReplication("/file", 3));
- cluster.runSeconds(10);
+    void copiesNothingForATargetThatWasLoweredBeforeACheckpointAndRestored() throws IOException {
+        cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.getStorageNode(0).crash();
+        cluster.runSeconds(1);
+        cluster.call(new ClientRequest.SetReplication("/file", 2));
+        cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
+        cluster.restartServers();
+        cluster.runSeconds(10);
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+        cluster.runSeconds(10);
 
- cluster.assertOrderCounts(0, 0);
-}
+        cluster.assertOrderCounts(0, 0);
+    }
 
-@Test
+    @Test
     void doesNotRepeatOldRepairsWhenItReplaysTheLog() throws IOException {
         OpenFile file = cluster.createFile("/short", 3, 1, 2);
         long blockId = cluster.finishFile(file, file.members(), BLOCK_LENGTH);
