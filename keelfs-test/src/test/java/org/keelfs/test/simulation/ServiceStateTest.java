@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
@@ -201,6 +202,23 @@ class ServiceStateTest {
             try (ReplicaWriter writer = cluster.writeReplica(member, file.block(), BLOCK_LENGTH)) {
                 writer.sync();
             }
+        }
+        cluster.getStore(firstNode)
+                .deleteReplica(file.block().blockId(), file.block().generation());
+        cluster.restartServers();
+        cluster.runSeconds(5);
+
+        assertThat(runFsck().getDegradedOpenFilesList()).containsExactly("/file");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "fsck takes an open block with no recorded length and no replica for one that was never written",
+            withExceptions = AssertionError.class)
+    void reportsAnOnlyMemberWhoseReplicaVanishedBeforeAServerRestart() throws IOException {
+        OpenFile file = cluster.createFile("/file", 1, 0);
+        try (ReplicaWriter writer = cluster.writeReplica(firstNode, file.block(), BLOCK_LENGTH)) {
+            writer.sync();
         }
         cluster.getStore(firstNode)
                 .deleteReplica(file.block().blockId(), file.block().generation());
