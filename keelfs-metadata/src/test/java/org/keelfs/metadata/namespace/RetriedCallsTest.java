@@ -245,14 +245,25 @@ class RetriedCallsTest extends NamespaceFixture {
 
     @Test
     void retriedAppendOfDeletedFileSaysThatItTookEffect() {
+        assertThat((Exception) retryAppendOfDeletedFile()).hasMessageStartingWith("The call took effect");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The retry of an append whose file was deleted gets an error instead of its first result",
+            withExceptions = AssertionError.class)
+    void retriedAppendOfDeletedFileReturnsItsFirstResult() {
+        assertThat(retryAppendOfDeletedFile()).isInstanceOf(AppendResult.class);
+    }
+
+    private Object retryAppendOfDeletedFile() {
         Append append = new Append("/f", WRITER, false);
         writeFile("/f", 10);
         CallContext context = createContext();
         call(context, append);
         call(new Delete("/f", false));
 
-        assertThat((Exception) simulation.awaitResult(submit(createRetry(context), append)))
-                .hasMessageStartingWith("The call took effect");
+        return simulation.awaitResult(submit(createRetry(context), append));
     }
 
     /** Release 0.1.0 compares the stored number with the retry count of a direct retry. */
