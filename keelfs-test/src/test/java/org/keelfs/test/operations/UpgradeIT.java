@@ -131,7 +131,7 @@ class UpgradeIT {
             restartNode(name, Release.CURRENT);
         }
         assertThat(runSuccessfully(cluster, "admin", "upgrade", "status").output())
-                .contains("1; not finalized", "upgrade finalize");
+                .contains(previousVersion + "; not finalized", "upgrade finalize");
     }
 
     /** The previous release opens each kind of directory that the current one has written, and becomes active. */
