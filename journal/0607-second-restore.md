@@ -11,6 +11,6 @@ at an older backup may have appended other bytes to a shorter replica, and no st
 **Test:** `RestoreAppendedTest.copiesReplicasOfASkippedIncarnationOnlyWhenTheBlockIsNamed`, which replaces a test that asserted
 the silent success.
 
-**Rerun:** A copy of the script, which passes `--block` and keeps its check, passes. The other order was not run.
+**Rerun:** A copy of the script, which passes `--block` and keeps its check, passes in both orders.
 
 **Cost:** The operator must name the blocks.
