@@ -26,26 +26,15 @@ public record FileStatus(
         int childCount,
         @Nullable LocatedBlocks locations) {
     public FileStatus withFileId(long newFileId) {
-        return new FileStatus(
-                newFileId,
-                name,
-                directory,
-                length,
-                replication,
-                blockSize,
-                modificationTime,
-                accessTime,
-                permission,
-                hasAcl,
-                owner,
-                group,
-                childCount,
-                locations);
-    }
+return createCopy(newFileId, length);
+}
 
-    public FileStatus withLength(long newLength) {
-        return new FileStatus(
-                fileId,
+public FileStatus withLength(long newLength) {
+return createCopy(fileId, newLength);
+}
+
+private FileStatus createCopy(long newFileId, long newLength) {
+return new FileStatus(newFileId,
                 name,
                 directory,
                 newLength,

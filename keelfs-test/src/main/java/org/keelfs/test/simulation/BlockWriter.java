@@ -176,11 +176,11 @@ final class BlockWriter {
         }
     }
 
-    /** hdfs-native commits the stamp even after a failed setup, and with the length that it has buffered. */
+    /** hdfs-native commits the stamp even after a failed setup, with its buffered length: here a full block. */
     private CompletableFuture<Done> resumeReplicas(BlockVersion renewed) {
         BlockVersion old = acknowledged;
         boolean rustClient = session.library() == ClientLibrary.RUST;
-        BlockVersion claimed = rustClient ? new BlockVersion(old.blockId(), renewed.generation(), sentLength) : renewed;
+        BlockVersion claimed = rustClient ? new BlockVersion(old.blockId(), renewed.generation(), BlockFacts.BLOCK_SIZE) : renewed;
         List<String> memberNames = getNames(pipeline);
         return resumeMembers(renewed.generation()).thenCompose(succeeded -> {
             if (!succeeded && !rustClient) {

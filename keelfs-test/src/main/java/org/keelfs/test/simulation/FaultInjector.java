@@ -310,11 +310,8 @@ final class FaultInjector {
     }
 
     private boolean failPipeline() {
-        List<SimulatedNode> members = storageDamage.drawPipeline();
-        if (members.isEmpty()) {
-            return false;
-        }
-        Fault damage = choose(List.of(
+        boolean targetsAppend = random.nextInt(4) == 0 && simulation.tryRunUntil(() -> !storageDamage.findUnusedAppendPipeline().isEmpty(), Duration.ofSeconds(2));
+List<SimulatedNode> members = targetsAppend ? storageDamage.findUnusedAppendPipeline() : storageDamage.drawPipeline(); if (members.isEmpty()) { return false; } Fault damage = targetsAppend ? Fault.OLD_STORAGE_DISK : choose(List.of(
                 Fault.CORRUPT_REPLICA,
                 Fault.EMPTY_STORAGE_DISK,
                 Fault.OLD_STORAGE_DISK,

@@ -1,5 +1,8 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.lease.ClientLibrary;
+import org.keelfs.metadata.namespace.FileBlocks;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -156,6 +159,20 @@ final class StorageDamage {
         }
         Collections.shuffle(members, random);
         return members;
+    }
+
+    /** Returns the members of an append without a new stamp that has saved no byte yet, or none. */
+    List<SimulatedNode> findUnusedAppendPipeline() {
+        FileBlocks blocks = reference.state.namespace().getFileBlocks();
+        for (Lease lease : reference.state.namespace().getLeases().getLeases()) {
+            long blockId = blocks.findOpenBlock(lease.getInode());
+            if (blockId != 0 && lease.getSavedBlockLength() > 0
+                    && ClientLibrary.of(lease.getClientName()).mayAppendWithoutNewStamp()
+                    && reference.getFacts(blockId).savedLength == lease.getSavedBlockLength()) {
+                return reference.getMembers(blockId).stream().map(cluster.simulation::getNode).toList();
+            }
+        }
+        return List.of();
     }
 
     private void powerOffAndDamage(SimulatedNode node) {
