@@ -69,6 +69,23 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
     }
 
     @Test
+    void skipsOldDiskFromBeforeAppendWithoutNewStamp() throws IOException {
+        writeFinalizedReplica(0, 1000);
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 1, 2).sendPacket(contents, 0, 5000);
+
+        assertThat(requestLength(locateBlock(1000))).isEqualTo(5000);
+    }
+
+    @Test
+    void readsUnusedAppendWhileOneMemberIsSilent() throws IOException {
+        writeFinalizedReplica(0, 1000);
+        writeFinalizedReplica(1, 1000);
+        silenceNode(2);
+
+        assertThat(requestLength(locateBlock(1000))).isEqualTo(1000);
+    }
+
+    @Test
     void hidesBytesThatRecoveryOnSilentMemberCouldDrop() throws IOException {
         writeRestartedReplica(0, 5000);
         writeRestartedReplica(1, 5000);
@@ -181,11 +198,22 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
 
     /** A synced copy is in the same state as an open replica after a restart. */
     private void writeRestartedReplica(int node, int length) throws IOException {
-        try (ReplicaWriter writer = stores.get(node).createCopy(BLOCK_ID, 1, FORMAT)) {
-            ByteBuffer data = ByteBuffer.wrap(contents, 0, length);
-            writer.write(0, data, FORMAT.computeChecksums(data), FORMAT);
-            writer.sync();
+        try (ReplicaWriter writer = writeCopy(node, length)) {
+writer.sync();
         }
+    }
+
+    private void writeFinalizedReplica(int node, int length) throws IOException {
+        try (ReplicaWriter writer = writeCopy(node, length)) {
+            writer.finalizeReplica();
+        }
+    }
+
+    private ReplicaWriter writeCopy(int node, int length) throws IOException {
+        ReplicaWriter writer = stores.get(node).createCopy(BLOCK_ID, 1, FORMAT);
+        ByteBuffer data = ByteBuffer.wrap(contents, 0, length);
+        writer.write(0, data, FORMAT.computeChecksums(data), FORMAT);
+        return writer;
     }
 
     private LocatedBlock locateBlock(long recordedLength) {
