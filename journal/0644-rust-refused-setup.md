@@ -11,8 +11,10 @@ hdfs-native ignores a refused setup, and calls `updatePipeline`.
 
 ## Fix
 
-For that client the call is refused retryably until a member has reported the new stamp, or the minimum replica count if the block
-has saved bytes. A block with no reported replica is exempt, so that a failed first setup still recovers.
+For that client the call is refused retryably until the minimum replica count of members has reported the new stamp. A block with no
+saved bytes and no reported replica is exempt, so that a setup that reached no member still recovers.
+
+At first one member was enough for a new block. The simulator then lost a block whose only resumed replica became corrupt.
 
 ## Checks
 
@@ -21,4 +23,4 @@ fails, and recovery keeps every byte.
 
 ## Cost
 
-A Rust pipeline recovery can wait for an incremental report.
+A Rust pipeline recovery can wait for an incremental report. The write fails if its setup reached too few members.

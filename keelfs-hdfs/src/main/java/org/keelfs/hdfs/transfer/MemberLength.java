@@ -44,7 +44,8 @@ record MemberLength(Kind kind, long length, boolean fanOut) {
         ExtendedBlockProto request = ExtendedBlockProto.newBuilder()
                 .setPoolId("")
                 .setBlockId(block.blockId())
-                .setGenerationStamp(block.generation()).setNumBytes(block.length())
+                .setGenerationStamp(block.generation())
+                .setNumBytes(block.length())
                 .build();
         try {
             BlockOpResponseProto response = DataPortClient.sendRequest(
@@ -74,8 +75,10 @@ record MemberLength(Kind kind, long length, boolean fanOut) {
                     && replica.state() == ReplicaState.FINALIZED
                     && replica.generationStamp() > block.getGenerationStamp();
             // Go and Rust append without a new stamp, so an old disk from before the append has this state too.
-boolean mayPredateAppend = replica != null && replica.state() == ReplicaState.FINALIZED && replica.length() == block.getNumBytes();
-if (visibleLength.isPresent() && !recovered && !mayPredateAppend) {
+            boolean mayPredateAppend = replica != null
+                    && replica.state() == ReplicaState.FINALIZED
+                    && replica.length() == block.getNumBytes();
+            if (visibleLength.isPresent() && !recovered && !mayPredateAppend) {
                 boolean fanOut = context.fanOutBlocks().containsBlock(block.getBlockId())
                         && replica != null
                         && replica.state() == ReplicaState.OPEN;

@@ -199,7 +199,7 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
     /** A synced copy is in the same state as an open replica after a restart. */
     private void writeRestartedReplica(int node, int length) throws IOException {
         try (ReplicaWriter writer = writeCopy(node, length)) {
-writer.sync();
+            writer.sync();
         }
     }
 

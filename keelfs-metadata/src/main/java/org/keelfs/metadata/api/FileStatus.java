@@ -26,15 +26,16 @@ public record FileStatus(
         int childCount,
         @Nullable LocatedBlocks locations) {
     public FileStatus withFileId(long newFileId) {
-return createCopy(newFileId, length);
-}
+        return createCopy(newFileId, length);
+    }
 
-public FileStatus withLength(long newLength) {
-return createCopy(fileId, newLength);
-}
+    public FileStatus withLength(long newLength) {
+        return createCopy(fileId, newLength);
+    }
 
-private FileStatus createCopy(long newFileId, long newLength) {
-return new FileStatus(newFileId,
+    private FileStatus createCopy(long newFileId, long newLength) {
+        return new FileStatus(
+                newFileId,
                 name,
                 directory,
                 newLength,

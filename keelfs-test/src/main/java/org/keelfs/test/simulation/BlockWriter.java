@@ -180,7 +180,8 @@ final class BlockWriter {
     private CompletableFuture<Done> resumeReplicas(BlockVersion renewed) {
         BlockVersion old = acknowledged;
         boolean rustClient = session.library() == ClientLibrary.RUST;
-        BlockVersion claimed = rustClient ? new BlockVersion(old.blockId(), renewed.generation(), BlockFacts.BLOCK_SIZE) : renewed;
+        BlockVersion claimed =
+                rustClient ? new BlockVersion(old.blockId(), renewed.generation(), BlockFacts.BLOCK_SIZE) : renewed;
         List<String> memberNames = getNames(pipeline);
         return resumeMembers(renewed.generation()).thenCompose(succeeded -> {
             if (!succeeded && !rustClient) {

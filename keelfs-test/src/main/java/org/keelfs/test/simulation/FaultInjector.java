@@ -310,13 +310,22 @@ final class FaultInjector {
     }
 
     private boolean failPipeline() {
-        boolean targetsAppend = random.nextInt(4) == 0 && simulation.tryRunUntil(() -> !storageDamage.findUnusedAppendPipeline().isEmpty(), Duration.ofSeconds(2));
-List<SimulatedNode> members = targetsAppend ? storageDamage.findUnusedAppendPipeline() : storageDamage.drawPipeline(); if (members.isEmpty()) { return false; } Fault damage = targetsAppend ? Fault.OLD_STORAGE_DISK : choose(List.of(
-                Fault.CORRUPT_REPLICA,
-                Fault.EMPTY_STORAGE_DISK,
-                Fault.OLD_STORAGE_DISK,
-                Fault.FAILED_VOLUME,
-                Fault.POWER_LOSS));
+        boolean targetsAppend = random.nextInt(4) == 0
+                && simulation.tryRunUntil(
+                        () -> !storageDamage.findUnusedAppendPipeline().isEmpty(), Duration.ofSeconds(2));
+        List<SimulatedNode> members =
+                targetsAppend ? storageDamage.findUnusedAppendPipeline() : storageDamage.drawPipeline();
+        if (members.isEmpty()) {
+            return false;
+        }
+        Fault damage = targetsAppend
+                ? Fault.OLD_STORAGE_DISK
+                : choose(List.of(
+                        Fault.CORRUPT_REPLICA,
+                        Fault.EMPTY_STORAGE_DISK,
+                        Fault.OLD_STORAGE_DISK,
+                        Fault.FAILED_VOLUME,
+                        Fault.POWER_LOSS));
         if (damage == Fault.OLD_STORAGE_DISK) {
             storageDamage.copyDisk(members.getFirst());
             long savedBytes = storageDamage.countSavedBytes(members.getFirst());

@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.token.BlockTokens;
@@ -26,6 +28,7 @@ import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaReader;
+import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.test.simulation.ReferenceState.FileView;
 import org.keelfs.test.simulation.SimulatedCluster.StorageProcess;
 
@@ -145,7 +148,7 @@ final class FileReader {
             LocatedBlock last = locations.lastBlock();
             return locations.lastBlockComplete()
                     ? reads
-                    : reads.thenCompose(_ -> fetchVisibleLength(last.block(), last.nodes()))
+                    : reads.thenCompose(_ -> fetchVisibleLength(last.block(), last.nodes(), new HashSet<>()))
                             .thenCompose(length -> {
                                 long blockId = last.block().blockId();
                                 long expectedLength = durableLengths.getOrDefault(blockId, 0L);
@@ -201,21 +204,32 @@ final class FileReader {
                 && (opensStream ? view.blocks() : getBlocksBefore(view, Long.MAX_VALUE)).equals(blocks);
     }
 
-    /** Asks the nodes in turn. A node that lacks a block with no recorded bytes answers 0. */
-    private CompletableFuture<Long> fetchVisibleLength(BlockVersion block, List<NodeLocation> nodes) {
+    /** Asks the nodes in turn. A node that lacks a block with no recorded bytes answers 0.
+     * Replicas that are finalized at the recorded length, whose nodes {@code unchangedNodes} collects, count only if there are two.
+     */
+    private CompletableFuture<Long> fetchVisibleLength(
+            BlockVersion block, List<NodeLocation> nodes, Set<NodeLocation> unchangedNodes) {
         if (nodes.isEmpty()) {
             return Futures.refuse("no node knows the length of " + block);
         }
-        CompletableFuture<Long> length = client.callStorageNode(
-                client.getMachine(nodes.getFirst()),
-                process -> process.store()
-                        .getVisibleLength(block.blockId(), block.generation())
-                        .orElseThrow(() -> new IOException("the node restarted")));
+        CompletableFuture<Long> length = client.callStorageNode(client.getMachine(nodes.getFirst()), process -> {
+            long visibleLength = process.store()
+                    .getVisibleLength(block.blockId(), block.generation())
+                    .orElseThrow(() -> new IOException("the node restarted"));
+            Replica replica = process.store().findReplica(block.blockId());
+            if (replica != null && replica.state() == ReplicaState.FINALIZED && replica.length() == block.length()) {
+                unchangedNodes.add(nodes.getFirst());
+                if (unchangedNodes.size() < 2) {
+                    throw new IOException("the node may have an old disk");
+                }
+            }
+            return visibleLength;
+        });
         return Futures.catchRefusal(
                 length,
                 refusal -> block.length() == 0 && refusal.getKind() == ErrorKind.FILE_NOT_FOUND
                         ? CompletableFuture.completedFuture(0L)
-                        : fetchVisibleLength(block, nodes.subList(1, nodes.size())));
+                        : fetchVisibleLength(block, nodes.subList(1, nodes.size()), unchangedNodes));
     }
 
     /** The bytes must be those of a writer no older than the one whose index {@code contentIndexes} gives. */

@@ -1,8 +1,5 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.metadata.lease.proto.Lease;
-import org.keelfs.metadata.lease.ClientLibrary;
-import org.keelfs.metadata.namespace.FileBlocks;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -15,6 +12,9 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.lease.ClientLibrary;
+import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaReader;
@@ -166,10 +166,13 @@ final class StorageDamage {
         FileBlocks blocks = reference.state.namespace().getFileBlocks();
         for (Lease lease : reference.state.namespace().getLeases().getLeases()) {
             long blockId = blocks.findOpenBlock(lease.getInode());
-            if (blockId != 0 && lease.getSavedBlockLength() > 0
+            if (blockId != 0
+                    && lease.getSavedBlockLength() > 0
                     && ClientLibrary.of(lease.getClientName()).mayAppendWithoutNewStamp()
                     && reference.getFacts(blockId).savedLength == lease.getSavedBlockLength()) {
-                return reference.getMembers(blockId).stream().map(cluster.simulation::getNode).toList();
+                return reference.getMembers(blockId).stream()
+                        .map(cluster.simulation::getNode)
+                        .toList();
             }
         }
         return List.of();

@@ -295,6 +295,22 @@ class RecoveryEvidenceTest {
     }
 
     @Test
+    void refusesTheStampOfARustWriterThatOnlyOneMemberOfANewBlockHas() throws IOException {
+        cluster.call(new ClientRequest.Create("/rust", 0644, RUST_CLIENT, true, false, true, 3, 1 << 20));
+        LocatedBlock located = cluster.call(new ClientRequest.AddBlock("/rust", 0, RUST_CLIENT, null, List.of()));
+        List<String> names = located.nodes().stream().map(NodeLocation::name).toList();
+        BlockVersion renewed = cluster.call(new ClientRequest.UpdateBlockForPipeline(RUST_CLIENT, located.block()))
+                .block();
+        cluster.writeReplica(cluster.simulation.getNode(names.getFirst()), renewed, 700);
+        cluster.writeReplica(cluster.simulation.getNode(names.getLast()), located.block(), 700);
+        cluster.runSeconds(1);
+
+        assertThatThrownBy(() ->
+                        cluster.call(new ClientRequest.UpdatePipeline(RUST_CLIENT, located.block(), renewed, names)))
+                .hasMessageContaining("Only 1 pipeline members");
+    }
+
+    @Test
     void dropsAnUnwrittenBlockWithoutWaitingForADeadMember() {
         cluster.getStorageNode(0).crash();
 

@@ -288,9 +288,7 @@ public final class PipelineCalls {
                         && reported.verdict() != Verdict.CORRUPT
                         && IntList.of(members).contains(reported.nodeIndex()))
                 .count();
-        if (lease.getSavedBlockLength() > 0
-                ? resumedCount < lease.getMinReplicaCount()
-                : !replicas.isEmpty() && resumedCount == 0) {
+        if ((lease.getSavedBlockLength() > 0 || !replicas.isEmpty()) && resumedCount < lease.getMinReplicaCount()) {
             throw new ClientException(
                     ErrorKind.RETRIABLE,
                     "Only " + resumedCount + " pipeline members have reported the stamp of " + newBlock);
