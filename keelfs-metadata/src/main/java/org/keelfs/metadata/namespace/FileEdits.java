@@ -138,13 +138,17 @@ final class FileEdits {
 
     void concat(ConcatEdit edit, long timeMillis) {
         int file = edit.getInode();
+        Usage oldUsage = blocks.getUsage(file);
         for (int source : edit.getSourcesList()) {
             if (source == file) {
                 throw new IllegalArgumentException("inode " + file + " is both the target and a source of a concat");
             }
-            changeFile(file, () -> changeFile(source, () -> blocks.moveBlocks(source, file)));
-            treeEdits.deleteInode(source, timeMillis);
+            oldUsage = oldUsage.plus(blocks.getUsage(source));
+            blocks.moveBlocks(source, file);
+            treeEdits.discardInode(source, timeMillis);
         }
+        // All of the files are in one directory, so one pass over the ancestors covers them.
+        tree.addToAncestorUsage(file, blocks.getUsage(file).plus(oldUsage.negate()));
         inodes.setModificationTime(file, timeMillis);
     }
 

@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.keelfs.core.version.FeatureVersion;
@@ -211,8 +210,7 @@ public final class NamespaceState implements DurableState {
         return retryCache;
     }
 
-    /** Sets what is told of each inode that is linked or whose owner or mode changes. It must not append an edit. */
-    public void setAccessChangeListener(IntConsumer listener) {
+    public void setAccessChangeListener(AccessChangeListener listener) {
         treeEdits.setAccessChangeListener(listener);
     }
 

@@ -1,7 +1,6 @@
 package org.keelfs.metadata.namespace;
 
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.keelfs.metadata.api.Quota;
 import org.keelfs.metadata.lease.LeaseTable;
 import org.keelfs.metadata.namespace.proto.FormatEdit;
@@ -10,7 +9,6 @@ import org.keelfs.metadata.namespace.proto.RenameEdit;
 import org.keelfs.metadata.namespace.proto.SetAttributesEdit;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
-import org.keelfs.metadata.namespace.tree.Usage;
 
 /** Applies the edits that change the shape of the tree or the attributes of an inode. */
 final class TreeEdits {
@@ -26,7 +24,7 @@ final class TreeEdits {
     private final LeaseTable leases;
     private final AclTable acls;
     private final QuotaTable quotas;
-    private IntConsumer accessChangeListener = _ -> {};
+    private AccessChangeListener accessChangeListener = AccessChangeListener.NONE;
 
     TreeEdits(
             DirectoryTree tree,
@@ -44,7 +42,7 @@ final class TreeEdits {
         this.leases = leases;
     }
 
-    void setAccessChangeListener(IntConsumer listener) {
+    void setAccessChangeListener(AccessChangeListener listener) {
         accessChangeListener = listener;
     }
 
@@ -67,6 +65,7 @@ final class TreeEdits {
             int inode = createInode(!last || endsInDirectory, ownershipId, permission, timeMillis);
             acls.inheritAcl(parent, inode);
             attachInode(inode, parent, path.getNames(index).toByteArray(), timeMillis);
+            accessChangeListener.noteAccessChange(inode, 0);
             parent = inode;
         }
         return parent;
@@ -74,6 +73,12 @@ final class TreeEdits {
 
     /** Unlinks {@code inode}, and frees it and its descendants as far as one slice reaches. */
     void deleteInode(int inode, long timeMillis) {
+        subtractUsage(inode);
+        discardInode(inode, timeMillis);
+    }
+
+    /** Like {@link #deleteInode}, but the caller updates the usage of the ancestors. */
+    void discardInode(int inode, long timeMillis) {
         int earlierDiscarded = tree.getNextDiscarded();
         detachInode(inode, timeMillis);
         tree.discardInode(inode);
@@ -84,8 +89,11 @@ final class TreeEdits {
         if (edit.getReplacedInode() != 0) {
             deleteInode(edit.getReplacedInode(), timeMillis);
         }
+        int oldParent = inodes.getParent(edit.getInode());
+        subtractUsage(edit.getInode());
         detachInode(edit.getInode(), timeMillis);
         attachInode(edit.getInode(), edit.getNewParent(), edit.getNewName().toByteArray(), timeMillis);
+        accessChangeListener.noteAccessChange(edit.getInode(), oldParent);
     }
 
     /** Frees discarded inodes and their blocks, until the slice is used up or {@code stopInode} is next. */
@@ -115,11 +123,11 @@ final class TreeEdits {
         }
         if (edit.hasPermission()) {
             inodes.setPermission(inode, edit.getPermission());
-            accessChangeListener.accept(inode);
+            accessChangeListener.noteAccessChange(inode, 0);
         }
         if (edit.hasOwner()) {
             inodes.setOwnershipId(inode, ownerships.internOwnership(new Ownership(edit.getOwner(), edit.getGroup())));
-            accessChangeListener.accept(inode);
+            accessChangeListener.noteAccessChange(inode, 0);
         }
         if (edit.hasModificationTime()) {
             inodes.setModificationTime(inode, edit.getModificationTime());
@@ -142,12 +150,13 @@ final class TreeEdits {
         tree.linkInode(inode, directory, name);
         tree.addToAncestorUsage(inode, fileBlocks.getUsage(inode));
         inodes.advanceModificationTime(directory, timeMillis);
-        accessChangeListener.accept(inode);
+    }
+
+    private void subtractUsage(int inode) {
+        tree.addToAncestorUsage(inode, fileBlocks.getUsage(inode).negate());
     }
 
     private void detachInode(int inode, long timeMillis) {
-        Usage usage = fileBlocks.getUsage(inode);
-        tree.addToAncestorUsage(inode, usage.negate());
         inodes.advanceModificationTime(inodes.getParent(inode), timeMillis);
         tree.unlinkInode(inode);
     }

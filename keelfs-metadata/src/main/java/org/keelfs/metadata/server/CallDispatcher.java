@@ -1,10 +1,14 @@
 package org.keelfs.metadata.server;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,9 @@ final class CallDispatcher implements ClientService {
     /** Scanning every client's held calls at each check would take much of the apply thread away from a replay. */
     private static final int SCANS_PER_TIMEOUT = 20;
 
+    /** Bounds the large results that the apply thread has computed and that count against no user yet. */
+    private static final int MAX_UNENCODED_RESULT_COUNT = 64;
+
     private static final ThreadLocal<ResultBatcher> RESULT_BATCHERS = ThreadLocal.withInitial(ResultBatcher::new);
 
     /** What the server can do with a call now. */
@@ -53,6 +60,7 @@ final class CallDispatcher implements ClientService {
     private final Queue<QueuedCall<?>> arrivals = new MpscUnboundedAtomicArrayQueue<>(1024);
 
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
+    private final AtomicInteger unencodedResultCount = new AtomicInteger();
     private final Queue<HeldCall> heldCalls = new ArrayDeque<>();
     private final FairQueue<String, QueuedCall<?>> callsByUser;
     private boolean checkScheduled;
@@ -205,6 +213,39 @@ final class CallDispatcher implements ClientService {
             return reply.isAbandoned();
         }
 
+        /** Has a large result encoded at once, so that it counts against its user while it awaits a commit (I14). */
+        @Override
+        public Runnable prepare(R value) {
+            Executor callerThread = canHaveLargeResult() ? reply.findCallerThread() : null;
+            if (callerThread == null) {
+                return () -> succeed(value);
+            }
+            AtomicReference<Runnable> sender = new AtomicReference<>();
+            unencodedResultCount.incrementAndGet();
+            callerThread.execute(() -> {
+                unencodedResultCount.decrementAndGet();
+                sender.set(isAbandoned() ? this::refuseAbandoned : reply.prepare(value));
+            });
+            return () -> callerThread.execute(() -> requireNonNull(sender.get()).run());
+        }
+
+        private boolean canHaveLargeResult() {
+            return request instanceof ClientRequest.GetXAttrs
+                    || request instanceof ClientRequest.GetListing
+                    || request instanceof ClientRequest.ListOpenFiles
+                    || request instanceof ClientRequest.GetBlockLocations
+                    || (request instanceof ClientRequest.GetFileInfo stat && stat.needLocations());
+        }
+
+        private boolean lacksResultMemory() {
+            return reply.isBackpressured()
+                    || (canHaveLargeResult() && unencodedResultCount.get() >= MAX_UNENCODED_RESULT_COUNT);
+        }
+
+        private void refuseAbandoned() {
+            refuse("The client closed its connection");
+        }
+
         /** Starts a query again on the thread that submitted it. Returns false for a change. */
         boolean tryResubmit() {
             if (!(request instanceof ClientRequest.Query)) {
@@ -227,11 +268,11 @@ final class CallDispatcher implements ClientService {
         void runWith(CommitGate handler) {
             // The client may have retried elsewhere and moved on, so running this attempt now could undo later calls.
             if (isAbandoned()) {
-                refuse("The client closed its connection");
+                refuseAbandoned();
             } else if (result != null && resultGate == handler) {
                 Runnable sender = result.value();
                 handler.releaseResult(() -> replyThread.execute(sender));
-            } else if (!(reply.isBackpressured() && tryResubmit())) {
+            } else if (!(lacksResultMemory() && tryResubmit())) {
                 handler.submit(context, request, this);
             }
         }

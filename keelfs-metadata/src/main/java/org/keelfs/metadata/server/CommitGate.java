@@ -99,7 +99,7 @@ final class CommitGate {
     private final class GatedReply<R> implements Reply<R>, Runnable {
         private final Reply<R> reply;
         private final boolean change;
-        private @Nullable R result;
+        private @Nullable Runnable sender;
         private @Nullable ClientException error;
         private boolean answered;
         private boolean held;
@@ -111,7 +111,9 @@ final class CommitGate {
 
         @Override
         public void succeed(R value) {
-            result = value;
+            if (!answered) {
+                sender = reply.prepare(value);
+            }
             awaitCommit();
         }
 
@@ -131,8 +133,8 @@ final class CommitGate {
             uncommittedReplyCount--;
             if (error != null) {
                 reply.fail(error);
-            } else if (result != null) {
-                reply.succeed(result);
+            } else if (sender != null) {
+                sender.run();
                 if (change) {
                     onChangeCommitted.run();
                 }

@@ -80,7 +80,7 @@ class ConcurrentQueriesTest extends NamespaceFixture {
         writeFile("/edited/f", 1);
         List<String> answeredPaths = new ArrayList<>();
         // The listener runs in the middle of the rename.
-        image.namespace().setAccessChangeListener(_ -> {
+        image.namespace().setAccessChangeListener((_, _) -> {
             for (String path : List.of("/unrelated/f", "/unrelated/missing", "/edited/f", "/edited/g")) {
                 if (service.tryQuery(createContext(), new GetFileInfo(path, false, false)) != null) {
                     answeredPaths.add(path);

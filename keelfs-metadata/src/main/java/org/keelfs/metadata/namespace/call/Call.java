@@ -43,6 +43,10 @@ public final class Call {
         return answered;
     }
 
+    boolean isAbandoned() {
+        return reply.isAbandoned();
+    }
+
     public void resume() {
         runner.accept(this);
     }

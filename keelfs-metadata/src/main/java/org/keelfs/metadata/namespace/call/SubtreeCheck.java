@@ -5,7 +5,8 @@ import static org.keelfs.metadata.namespace.access.Permissions.READ;
 import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
@@ -32,8 +33,17 @@ public final class SubtreeCheck {
 
     public static final int UNLIMITED_HEIGHT = Integer.MAX_VALUE;
 
-    /** The children of a directory that remain to be checked. */
-    private record Cursor(long directoryId, byte[] startAfter) {}
+    /** The children of a directory that remain to be checked, with their descendants if {@code recursive}. */
+    private record Cursor(long directoryId, byte[] startAfter, boolean recursive) {}
+
+    /** An inode that the next slice checks, with its descendants if {@code recursive}. */
+    private record Change(long fileId, boolean recursive) {}
+
+    /** A check fails once changes have made it visit the subtree's inodes this many times. */
+    private static final int MAX_PASS_COUNT = 8;
+
+    /** With more changes between two slices, the check restarts instead of storing them. */
+    private static final int MAX_CHANGE_COUNT = 1024;
 
     private static final int SLICE_INODE_COUNT = 2048;
     private static final int PAGE_SIZE = 256;
@@ -46,7 +56,13 @@ public final class SubtreeCheck {
     private final long rootId;
     private final int maxHeight;
     private final ArrayDeque<Cursor> cursors = new ArrayDeque<>();
-    private final LongArrayList changedFileIds = new LongArrayList();
+    private final ArrayDeque<Change> changes = new ArrayDeque<>();
+
+    /** Renamed directories whose descendants are all checked or queued, so that another rename needs no further scan. */
+    private final LongSet rescannedIds = new LongOpenHashSet();
+
+    private long totalCheckedCount;
+    private long maxSubtreeSize;
 
     /** {@code maxHeight} is the most levels that may be below {@code root}. */
     SubtreeCheck(DirectoryTree tree, Permissions permissions, User user, Purpose purpose, int root, int maxHeight) {
@@ -57,30 +73,45 @@ public final class SubtreeCheck {
         this.user = user;
         this.purpose = purpose;
         this.rootId = inodes.getFileId(root);
-        changedFileIds.add(rootId);
+        restartScan();
+    }
+
+    long getRootId() {
+        return rootId;
     }
 
     boolean hasParameters(int root, int expectedMaxHeight) {
         return rootId == inodes.getFileId(root) && maxHeight == expectedMaxHeight;
     }
 
-    public void noteAccessChange(int inode) {
-        if (tree.isWithin(inode, inodes.findInode(rootId))) {
-            changedFileIds.add(inodes.getFileId(inode));
+    /** Takes a change of {@code inode}, which is in the subtree. {@code oldParent} is 0 unless it was renamed. */
+    void noteAccessChange(int inode, int oldParent) {
+        boolean hasChildren = inodes.isDirectory(inode) && inodes.getChildCount(inode) > 0;
+        boolean recursive = hasChildren && oldParent != 0 && registerRename(inode, oldParent);
+        if (recursive || (hasChildren && hasStickyCheck(inode)) || !isPassing(inode)) {
+            changes.add(new Change(inodes.getFileId(inode), recursive));
+            if (changes.size() > MAX_CHANGE_COUNT) {
+                restartScan();
+            }
         }
     }
 
     /** Returns whether the whole subtree has passed, and throws if an inode does not. */
     boolean checkSlice() throws ClientException {
         int root = tree.findLinkedInode(rootId);
-        while (!changedFileIds.isEmpty()) {
-            int inode = inodes.findInode(changedFileIds.popLong());
+        maxSubtreeSize = Math.max(maxSubtreeSize, inodes.getUsageBelow(root).getNameCount());
+        // A pass counts a directory twice: as a child and as a cursor.
+        if (totalCheckedCount > MAX_PASS_COUNT * (2 * maxSubtreeSize + SLICE_INODE_COUNT)) {
+            throw new ClientException(
+                    ErrorKind.RETRIABLE,
+                    "The directories below " + tree.getPath(root)
+                            + " change faster than their permissions can be checked");
+        }
+        for (Change change = changes.poll(); change != null; change = changes.poll()) {
+            int inode = inodes.findInode(change.fileId());
             if (tree.isWithin(inode, root)) {
-                if (inode != root) {
-                    checkDirectory(inodes.getParent(inode));
-                    checkRemovable(inode);
-                }
-                visitInode(inode, getLevel(inode));
+                checkChangedInode(inode);
+                queueChildren(inode, getLevel(inode), change.recursive());
             }
         }
         int checkedCount = 0;
@@ -89,24 +120,65 @@ public final class SubtreeCheck {
             int directory = inodes.findInode(cursor.directoryId());
             checkedCount += 1 + (tree.isWithin(directory, root) ? checkPage(directory, cursor) : 0);
         }
+        totalCheckedCount += checkedCount;
         return cursors.isEmpty();
+    }
+
+    private void restartScan() {
+        cursors.clear();
+        changes.clear();
+        rescannedIds.clear();
+        changes.add(new Change(rootId, true));
+    }
+
+    /** Returns whether the descendants of the renamed {@code directory} need a scan. */
+    private boolean registerRename(int directory, int oldParent) {
+        // A directory that enters the subtree, or moves down in it, may contain any of those that were scanned before.
+        if (!tree.isWithin(oldParent, inodes.findInode(rootId))
+                || getLevel(inodes.getParent(directory)) > getLevel(oldParent)
+                || rescannedIds.size() > MAX_CHANGE_COUNT) {
+            rescannedIds.clear();
+        }
+        return rescannedIds.add(inodes.getFileId(directory));
+    }
+
+    private boolean isPassing(int inode) {
+        try {
+            checkChangedInode(inode);
+            return true;
+        } catch (ClientException _) {
+            return false;
+        }
+    }
+
+    private void checkChangedInode(int inode) throws ClientException {
+        if (inodes.getFileId(inode) != rootId) {
+            checkDirectory(inodes.getParent(inode));
+            checkRemovable(inode);
+        }
+        visitInode(inode, getLevel(inode));
     }
 
     private int checkPage(int directory, Cursor cursor) throws ClientException {
         IntList children = tree.listChildren(directory, cursor.startAfter(), PAGE_SIZE);
         if (children.size() == PAGE_SIZE) {
-            cursors.push(new Cursor(cursor.directoryId(), inodes.getName(children.getInt(PAGE_SIZE - 1))));
+            cursors.push(new Cursor(
+                    cursor.directoryId(), inodes.getName(children.getInt(PAGE_SIZE - 1)), cursor.recursive()));
         }
         int childLevel = getLevel(directory) + 1;
         for (int index = 0; index < children.size(); index++) {
             checkRemovable(children.getInt(index));
-            visitInode(children.getInt(index), childLevel);
+            if (cursor.recursive()) {
+                visitInode(children.getInt(index), childLevel);
+                queueChildren(children.getInt(index), childLevel, true);
+            }
         }
         return children.size();
     }
 
+    /** Returns the depth of {@code inode} below the root, or 0 if the height is not checked. */
     private int getLevel(int inode) {
-        return tree.getDepth(inode) - tree.getDepth(inodes.findInode(rootId));
+        return maxHeight == UNLIMITED_HEIGHT ? 0 : tree.getDepth(inode) - tree.getDepth(inodes.findInode(rootId));
     }
 
     private void visitInode(int inode, int level) throws ClientException {
@@ -116,16 +188,25 @@ public final class SubtreeCheck {
                     "Cannot move " + tree.getPath(inodes.findInode(rootId))
                             + ": a path below it would exceed the depth limit of " + Limits.MAX_PATH_DEPTH);
         }
+        if (inodes.isDirectory(inode)) {
+            checkDirectory(inode);
+        }
+    }
+
+    private void queueChildren(int inode, int level, boolean recursive) {
         if (!inodes.isDirectory(inode)) {
             return;
         }
-        checkDirectory(inode);
         int directoryCount = inodes.getUsageBelow(inode).directoryCount();
-        if (directoryCount >= maxHeight - level
-                || (purpose != Purpose.MOVE && directoryCount > 0)
-                || (purpose == Purpose.DELETE && permissions.isSticky(inode))) {
-            cursors.push(new Cursor(inodes.getFileId(inode), new byte[0]));
+        boolean descendantCanFail =
+                directoryCount >= maxHeight - level || (purpose != Purpose.MOVE && directoryCount > 0);
+        if ((recursive && descendantCanFail) || hasStickyCheck(inode)) {
+            cursors.push(new Cursor(inodes.getFileId(inode), new byte[0], recursive));
         }
+    }
+
+    private boolean hasStickyCheck(int directory) {
+        return purpose == Purpose.DELETE && permissions.isSticky(directory);
     }
 
     private void checkDirectory(int directory) throws ClientException {

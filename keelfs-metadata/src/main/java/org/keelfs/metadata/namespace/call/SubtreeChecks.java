@@ -1,8 +1,12 @@
 package org.keelfs.metadata.namespace.call;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import org.keelfs.core.runtime.EventLoop;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -20,15 +24,20 @@ public final class SubtreeChecks {
 
     private record RunningCheck(Call call, SubtreeCheck check) {}
 
+    /** How many checks of callers that have left are kept, without running, for a retry on a new connection. */
+    private static final int MAX_SUSPENDED_COUNT = 64;
+
     private final NamespaceState state;
     private final Permissions permissions;
-    private final EventLoop loop;
+    private final SliceScheduler scheduler;
     private final Map<CallKey, RunningCheck> runningChecks = new LinkedHashMap<>();
+    private final SetMultimap<Long, SubtreeCheck> checksByRootId = LinkedHashMultimap.create();
+    private final SequencedSet<CallKey> suspendedKeys = new LinkedHashSet<>();
 
-    public SubtreeChecks(NamespaceState state, Permissions permissions, EventLoop loop) {
+    public SubtreeChecks(NamespaceState state, Permissions permissions, SliceScheduler scheduler) {
         this.state = state;
         this.permissions = permissions;
-        this.loop = loop;
+        this.scheduler = scheduler;
     }
 
     /** Checks one more slice. Returns true if the subtree has passed, and false if the call will be run again. */
@@ -48,7 +57,11 @@ public final class SubtreeChecks {
         CallContext context = call.getContext();
         CallKey key = new CallKey(
                 context.user(), context.clientIdHigh(), context.clientIdLow(), context.callId(), call.getRequest());
-        RunningCheck running = runningChecks.remove(key);
+        RunningCheck running = removeCheck(key);
+        if (running != null && running.call() != call && !running.call().isAnswered()) {
+            running.call()
+                    .fail(new ClientException(ErrorKind.RETRIABLE, "Another attempt of this call has taken over"));
+        }
         SubtreeCheck check = running != null && running.check().hasParameters(root, maxHeight)
                 ? running.check()
                 : new SubtreeCheck(state.getTree(), permissions, call.getUser(), purpose, root, maxHeight);
@@ -56,25 +69,41 @@ public final class SubtreeChecks {
             return true;
         }
         runningChecks.put(key, new RunningCheck(call, check));
-        loop.execute(() -> resumeCall(key, call));
+        checksByRootId.put(check.getRootId(), check);
+        scheduler.scheduleSlice(call, () -> releaseIfAnswered(key, call));
         return false;
     }
 
-    private void resumeCall(CallKey key, Call call) {
-        RunningCheck running = runningChecks.get(key);
-        if (running == null || running.call() != call) {
-            call.fail(new ClientException(ErrorKind.RETRIABLE, "Another attempt of this call has taken over"));
+    public void noteAccessChange(int inode, int oldParent) {
+        if (checksByRootId.isEmpty()) {
             return;
         }
-        call.resume();
-        if (call.isAnswered()) {
-            runningChecks.remove(key);
+        for (int ancestor = inode; ancestor != 0; ancestor = state.getInodes().getParent(ancestor)) {
+            long fileId = state.getInodes().getFileId(ancestor);
+            if (checksByRootId.containsKey(fileId)) {
+                checksByRootId.get(fileId).forEach(check -> check.noteAccessChange(inode, oldParent));
+            }
         }
     }
 
-    public void noteAccessChange(int inode) {
-        for (RunningCheck running : runningChecks.values()) {
-            running.check().noteAccessChange(inode);
+    private void releaseIfAnswered(CallKey key, Call call) {
+        RunningCheck running = runningChecks.get(key);
+        if (running == null || running.call() != call || !call.isAnswered()) {
+            return;
         }
+        if (!call.isAbandoned()) {
+            removeCheck(key);
+        } else if (suspendedKeys.add(key) && suspendedKeys.size() > MAX_SUSPENDED_COUNT) {
+            removeCheck(suspendedKeys.getFirst());
+        }
+    }
+
+    private @Nullable RunningCheck removeCheck(CallKey key) {
+        RunningCheck running = runningChecks.remove(key);
+        if (running != null) {
+            suspendedKeys.remove(key);
+            checksByRootId.remove(running.check().getRootId(), running.check());
+        }
+        return running;
     }
 }

@@ -48,6 +48,7 @@ public final class ConcatCalls {
                 request.sourcePaths().size(),
                 1,
                 maxBlockCount);
+        checkNotReserved(request.targetPath());
         int file = resolver.resolveFile(call.getUser(), request.targetPath(), WRITE);
         checkArgument(!state.isOpenForWriting(file), request.targetPath(), "is open for writing");
         IntSet sources = new IntLinkedOpenHashSet();
@@ -70,6 +71,7 @@ public final class ConcatCalls {
     }
 
     private int resolveSource(User user, String text, int file) throws ClientException {
+        checkNotReserved(text);
         ResolvedPath path = resolver.resolvePath(user, text);
         permissions.checkAccess(user, path.getInode(), READ);
         permissions.checkRemovable(user, path);
@@ -83,6 +85,14 @@ public final class ConcatCalls {
                 text,
                 "has a larger block size than the target");
         return source;
+    }
+
+    /** A file id expands to a path of any depth, so the size of the request would not bound the work of resolving it. */
+    private static void checkNotReserved(String path) throws ClientException {
+        if (path.startsWith(PathResolver.RESERVED_PATH + "/")) {
+            throw new ClientException(
+                    ErrorKind.IO, "Cannot concatenate: " + path + " is a reserved path; use the file's absolute path");
+        }
     }
 
     private static void checkArgument(boolean condition, String path, String problem) throws ClientException {

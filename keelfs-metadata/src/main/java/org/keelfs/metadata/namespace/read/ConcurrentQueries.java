@@ -109,9 +109,13 @@ public final class ConcurrentQueries {
         }
     }
 
-    private QueryResult<?> runListing(User user, CallContext context, GetListing request) throws ClientException {
+    private @Nullable QueryResult<?> runListing(User user, CallContext context, GetListing request)
+            throws ClientException {
         ResolvedPath path = resolver.walkPath(user, request.path());
-        Optional<DirectoryListing> listing = queries.getListing(user, context, request, path);
+        Optional<DirectoryListing> listing = queries.getListing(user, context, request, path, false);
+        if (listing.filter(QueryCalls::lacksRemainingCount).isPresent()) {
+            return null;
+        }
         long version = versions.findPathVersion(path.deepestInode());
         for (FileStatus entry : listing.map(DirectoryListing::entries).orElse(List.of())) {
             version = Math.max(version, versions.getVersion((int) entry.fileId()));

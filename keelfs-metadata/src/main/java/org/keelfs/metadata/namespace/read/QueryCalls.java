@@ -21,15 +21,12 @@ import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.GetListing;
 import org.keelfs.metadata.api.ClientRequest.GetPreferredBlockSize;
 import org.keelfs.metadata.api.ClientRequest.IsFileClosed;
-import org.keelfs.metadata.api.ClientRequest.ListOpenFiles;
 import org.keelfs.metadata.api.ContentSummary;
 import org.keelfs.metadata.api.DirectoryListing;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlocks;
-import org.keelfs.metadata.api.OpenFileListing;
-import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.namespace.NamespaceState;
@@ -40,6 +37,7 @@ import org.keelfs.metadata.namespace.access.ResolvedPath;
 import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.call.SliceScheduler;
 import org.keelfs.metadata.namespace.call.SubtreeCheck;
 import org.keelfs.metadata.namespace.call.SubtreeChecks;
 import org.keelfs.metadata.namespace.location.BlockLocator;
@@ -61,10 +59,15 @@ public final class QueryCalls {
     private final ReaderLocations readerLocations;
     private final ReportProgress reports;
     private final SubtreeChecks subtreeChecks;
+    private final SliceScheduler scheduler;
     private final int pageSize;
 
     public QueryCalls(
-            CallSupport support, SubtreeChecks subtreeChecks, ReaderLocations readerLocations, ReportProgress reports) {
+            CallSupport support,
+            SubtreeChecks subtreeChecks,
+            SliceScheduler scheduler,
+            ReaderLocations readerLocations,
+            ReportProgress reports) {
         this.readerLocations = readerLocations;
         this.reports = reports;
         this.state = support.state();
@@ -74,6 +77,7 @@ public final class QueryCalls {
         this.permissions = support.permissions();
         this.locator = support.locator();
         this.subtreeChecks = subtreeChecks;
+        this.scheduler = scheduler;
         this.pageSize = support.configuration().get(NamespaceSettings.LISTING_PAGE_SIZE);
     }
 
@@ -116,12 +120,25 @@ public final class QueryCalls {
                 createEntry(context, inode, ByteString.EMPTY, request.needLocations(), request.needOpenBlock()));
     }
 
-    public Optional<DirectoryListing> getListing(User user, CallContext context, GetListing request)
-            throws ClientException {
-        return getListing(user, context, request, resolver.walkPath(user, request.path()));
+    /** Returns null while the call is held. */
+    @SuppressWarnings("NullableOptional") // An empty result means that the path does not exist.
+    public @Nullable Optional<DirectoryListing> getListing(Call call, GetListing request) throws ClientException {
+        ResolvedPath path = resolver.walkPath(call.getUser(), request.path());
+        Optional<DirectoryListing> listing = getListing(call.getUser(), call.getContext(), request, path, true);
+        boolean held = listing.filter(QueryCalls::lacksRemainingCount).isPresent();
+        if (held) {
+            scheduler.scheduleSlice(call, () -> {});
+        }
+        return held ? null : listing;
     }
 
-    public Optional<DirectoryListing> getListing(User user, CallContext context, GetListing request, ResolvedPath path)
+    static boolean lacksRemainingCount(DirectoryListing listing) {
+        return listing.remainingCount() < 0;
+    }
+
+    /** The result must not be sent if it {@link #lacksRemainingCount}. */
+    Optional<DirectoryListing> getListing(
+            User user, CallContext context, GetListing request, ResolvedPath path, boolean onApplyThread)
             throws ClientException {
         resolver.checkTraversable(user, path);
         int inode = path.getInode();
@@ -135,6 +152,12 @@ public final class QueryCalls {
         }
         permissions.checkAccess(user, inode, READ | EXECUTE);
         IntList children = tree.listChildren(inode, request.startAfter().toByteArray(), pageSize + 1);
+        int followingCount = children.size() <= pageSize
+                ? children.size()
+                : tree.countChildrenAfter(inode, request.startAfter().toByteArray(), onApplyThread);
+        if (followingCount == DirectoryTree.UNKNOWN_COUNT) {
+            return Optional.of(new DirectoryListing(List.of(), followingCount));
+        }
         List<FileStatus> entries = new ArrayList<>(children.size());
         int blockBudget = pageSize;
         while (entries.size() < Math.min(children.size(), pageSize) && blockBudget > 0) {
@@ -149,8 +172,7 @@ public final class QueryCalls {
                 blockBudget -= inodes.getBlockCount(child);
             }
         }
-        int remainingCount = entries.size() < children.size() ? inodes.getChildCount(inode) - entries.size() : 0;
-        return Optional.of(new DirectoryListing(entries, remainingCount));
+        return Optional.of(new DirectoryListing(entries, followingCount - entries.size()));
     }
 
     /** Returns null while the call is held. */
@@ -190,24 +212,6 @@ public final class QueryCalls {
     public Done checkAccess(User user, CheckAccess request) throws ClientException {
         resolver.resolveInode(user, request.path(), request.access());
         return Done.INSTANCE;
-    }
-
-    public OpenFileListing listOpenFiles(User user, ListOpenFiles request) throws ClientException {
-        if (!user.superuser()) {
-            throw new ClientException(ErrorKind.ACCESS_DENIED, "User " + user.name() + " is not a superuser");
-        }
-        int ancestor = resolver.walkPath(user, request.pathPrefix()).getInode();
-        List<OpenFileListing.Entry> entries = new ArrayList<>();
-        for (Lease lease = state.getLeases().findNextLease((int) request.previousFileId());
-                lease != null && entries.size() < pageSize;
-                lease = state.getLeases().findNextLease(lease.getInode())) {
-            int file = lease.getInode();
-            if (tree.isWithin(file, ancestor)) {
-                entries.add(new OpenFileListing.Entry(
-                        inodes.getFileId(file), tree.getPath(file), lease.getClientName(), lease.getClientHost()));
-            }
-        }
-        return new OpenFileListing(entries, entries.size() == pageSize);
     }
 
     public static FileStatus createStatus(

@@ -57,6 +57,7 @@ import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.namespace.AccessChangeListener;
 import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.access.PathResolver;
@@ -68,6 +69,7 @@ import org.keelfs.metadata.namespace.call.CallAttempts;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.call.FencedAttemptException;
+import org.keelfs.metadata.namespace.call.SliceScheduler;
 import org.keelfs.metadata.namespace.call.SubtreeChecks;
 import org.keelfs.metadata.namespace.change.AttributeCalls;
 import org.keelfs.metadata.namespace.change.ConcatCalls;
@@ -83,6 +85,7 @@ import org.keelfs.metadata.namespace.proto.FormatEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.ReclaimEdit;
 import org.keelfs.metadata.namespace.read.ConcurrentQueries;
+import org.keelfs.metadata.namespace.read.OpenFileLister;
 import org.keelfs.metadata.namespace.read.QueryCalls;
 import org.keelfs.metadata.namespace.read.QueryResult;
 import org.keelfs.metadata.namespace.write.BlockReplacer;
@@ -116,6 +119,7 @@ public final class NamespaceService implements AutoCloseable {
     private final BlockLocator locator;
     private final LeaseManager leaseManager;
     private final QueryCalls queries;
+    private final OpenFileLister openFileLister;
     private final ConcurrentQueries concurrentQueries;
     private final DirectoryCalls directories;
     private final RenameCalls renames;
@@ -154,7 +158,10 @@ public final class NamespaceService implements AutoCloseable {
         Permissions permissions = new Permissions(state);
         PathResolver resolver = new PathResolver(state.getTree(), permissions);
         CallSupport support = new CallSupport(configuration, state, cluster, permissions, resolver, locator, edits);
-        SubtreeChecks subtreeChecks = new SubtreeChecks(state, permissions, loop);
+        SliceScheduler scheduler = new SliceScheduler(loop, clock);
+        SubtreeChecks subtreeChecks = new SubtreeChecks(state, permissions, scheduler);
+        openFileLister = new OpenFileLister(support, scheduler);
+        state.getTree().clearCachedCounts();
         leaseManager = new LeaseManager(support, clock);
         FeatureVersion featureVersion = editLog.getFeatureVersion();
         BlockTokenSource readTokens = block -> UnsafeByteOperations.unsafeWrap(
@@ -164,6 +171,7 @@ public final class NamespaceService implements AutoCloseable {
         queries = new QueryCalls(
                 support,
                 subtreeChecks,
+                scheduler,
                 new ReaderLocations(state, edits.getVersions(), locator, reports, readTokens, clock),
                 reports);
         concurrentQueries = new ConcurrentQueries(support, queries);
@@ -228,7 +236,7 @@ public final class NamespaceService implements AutoCloseable {
     public void close() {
         closed = true;
         maintenanceTask.cancel();
-        state.setAccessChangeListener(_ -> {});
+        state.setAccessChangeListener(AccessChangeListener.NONE);
     }
 
     private void runCall(Call call) {
@@ -254,7 +262,7 @@ public final class NamespaceService implements AutoCloseable {
                 sendResult(call, request, queries.getBlockLocations(user, call.getContext(), request));
             case GetFileInfo request ->
                 sendResult(call, request, queries.getFileInfo(user, call.getContext(), request));
-            case GetListing request -> sendResult(call, request, queries.getListing(user, call.getContext(), request));
+            case GetListing request -> sendResult(call, request, queries.getListing(call, request));
             case RenewLease request -> sendResult(call, request, leaseManager.renewLeases(request.clientName()));
             case GetContentSummary request -> sendResult(call, request, queries.getContentSummary(call, request));
             case GetPreferredBlockSize request ->
@@ -263,7 +271,7 @@ public final class NamespaceService implements AutoCloseable {
             case CheckAccess request -> sendResult(call, request, queries.checkAccess(user, request));
             case GetXAttrs request -> sendResult(call, request, xattrs.getXAttrs(user, request));
             case GetAclStatus request -> sendResult(call, request, queries.getAclStatus(user, request));
-            case ListOpenFiles request -> sendResult(call, request, queries.listOpenFiles(user, request));
+            case ListOpenFiles request -> sendResult(call, request, openFileLister.listOpenFiles(call, request));
             case ReportBadBlocks request -> sendResult(call, request, locator.verifyReplicas(request));
         }
     }

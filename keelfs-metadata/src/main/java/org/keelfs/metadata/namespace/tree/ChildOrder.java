@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.keelfs.metadata.table.RowPrefetcher;
 
 /**
@@ -17,6 +19,9 @@ final class ChildOrder {
     private static final int LARGER = 1;
 
     private final InodeTable inodes;
+
+    /** The cache of {@link ChildCounter}. It is not durable, and only the apply thread changes it. */
+    private final Map<Integer, Integer> sizesByNode = new ConcurrentHashMap<>();
 
     ChildOrder(InodeTable inodes) {
         this.inodes = inodes;
@@ -34,24 +39,33 @@ final class ChildOrder {
 
     /** Returns up to {@code maxCount} children whose names sort after {@code startAfter}, in order. */
     IntList listChildren(int directory, byte[] startAfter, int maxCount) {
-        IntArrayList pendingNodes = new IntArrayList();
-        int node = inodes.getChildRoot(directory);
-        while (node != 0) {
-            int side = getSide(node, startAfter);
-            if (side == SMALLER) {
-                pendingNodes.push(node);
-            }
-            node = inodes.getSibling(node, side);
-        }
+        IntArrayList pendingNodes = findLargerAncestors(directory, startAfter);
         IntArrayList children = new IntArrayList(Math.min(maxCount, inodes.getChildCount(directory)));
         while (!pendingNodes.isEmpty() && children.size() < maxCount) {
             int child = pendingNodes.popInt();
             children.add(child);
-            for (node = inodes.getSibling(child, LARGER); node != 0; node = inodes.getSibling(node, SMALLER)) {
+            for (int node = inodes.getSibling(child, LARGER); node != 0; node = inodes.getSibling(node, SMALLER)) {
                 pendingNodes.push(node);
             }
         }
         return children;
+    }
+
+    int countChildrenAfter(int directory, byte[] startAfter, boolean updatesCache) {
+        ChildCounter counter = new ChildCounter(inodes, sizesByNode, updatesCache);
+        int count = 0;
+        for (int node : findLargerAncestors(directory, startAfter)) {
+            int size = counter.countNodes(inodes.getSibling(node, LARGER), 0);
+            if (size == DirectoryTree.UNKNOWN_COUNT) {
+                return size;
+            }
+            count += 1 + size;
+        }
+        return count;
+    }
+
+    void clearCachedSizes() {
+        sizesByNode.clear();
     }
 
     /** Brings the search path of each of {@code entries} into the processor's cache, one level of all at a time. */
@@ -76,11 +90,32 @@ final class ChildOrder {
         }
     }
 
+    /** Returns the nodes on the search path of {@code startAfter} that sort after it, from the largest. */
+    private IntArrayList findLargerAncestors(int directory, byte[] startAfter) {
+        IntArrayList ancestors = new IntArrayList();
+        int node = inodes.getChildRoot(directory);
+        while (node != 0) {
+            int side = getSide(node, startAfter);
+            if (side == SMALLER) {
+                ancestors.push(node);
+            }
+            node = inodes.getSibling(node, side);
+        }
+        return ancestors;
+    }
+
+    private void invalidateSize(int node) {
+        if (ChildCounter.isCacheable(node)) {
+            sizesByNode.remove(node);
+        }
+    }
+
     /** Inserts {@code child} below {@code root}, and returns the subtree's new root. */
     private int insertNode(int root, int child, byte[] name) {
         if (root == 0) {
             return child;
         }
+        invalidateSize(root);
         int side = getSide(root, name);
         int subtree = insertNode(inodes.getSibling(root, side), child, name);
         if (getPriority(subtree) < getPriority(root)) {
@@ -96,6 +131,7 @@ final class ChildOrder {
         if (root == 0) {
             throw new IllegalStateException("inode " + child + " is not among its parent's children");
         }
+        invalidateSize(root);
         if (root == child) {
             return mergeSubtrees(inodes.getSibling(child, SMALLER), inodes.getSibling(child, LARGER));
         }
@@ -109,9 +145,11 @@ final class ChildOrder {
             return smaller | larger;
         }
         if (getPriority(smaller) > getPriority(larger)) {
+            invalidateSize(smaller);
             updateSibling(smaller, LARGER, mergeSubtrees(inodes.getSibling(smaller, LARGER), larger));
             return smaller;
         }
+        invalidateSize(larger);
         updateSibling(larger, SMALLER, mergeSubtrees(smaller, inodes.getSibling(larger, SMALLER)));
         return larger;
     }
@@ -128,7 +166,7 @@ final class ChildOrder {
         return inodes.compareName(node, name, 0, name.length) > 0 ? SMALLER : LARGER;
     }
 
-    private static int getPriority(int node) {
+    static int getPriority(int node) {
         return HashCommon.murmurHash3(node);
     }
 }

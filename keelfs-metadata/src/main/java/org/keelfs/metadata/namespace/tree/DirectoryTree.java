@@ -23,6 +23,7 @@ import org.keelfs.metadata.table.TableMemory;
  */
 public final class DirectoryTree {
     public static final int ROOT = 1;
+    public static final int UNKNOWN_COUNT = -1;
 
     /** The top of the stack of discarded inodes, in row 0 after the allocator's fields. */
     private static final int DISCARDED_TOP = 16;
@@ -72,6 +73,21 @@ public final class DirectoryTree {
     /** Returns up to {@code maxCount} children whose names sort after {@code startAfter}, in order. */
     public IntList listChildren(int directory, byte[] startAfter, int maxCount) {
         return childOrder.listChildren(directory, startAfter, maxCount);
+    }
+
+    /**
+     * Returns the number of children whose names sort after {@code startAfter}, or {@link #UNKNOWN_COUNT} if that takes
+     * more than one slice. Repeated calls with {@code updatesCache}, which is for the apply thread only, reach a result.
+     */
+    public int countChildrenAfter(int directory, byte[] startAfter, boolean updatesCache) {
+        return startAfter.length == 0
+                ? inodes.getChildCount(directory)
+                : childOrder.countChildrenAfter(directory, startAfter, updatesCache);
+    }
+
+    /** Discards the cache of {@link #countChildrenAfter}, which an undo of records does not update. */
+    public void clearCachedCounts() {
+        childOrder.clearCachedSizes();
     }
 
     /** Makes an unlinked inode the child {@code name} of {@code directory}, which has no such child. */

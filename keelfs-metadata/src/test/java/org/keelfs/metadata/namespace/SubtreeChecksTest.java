@@ -1,0 +1,117 @@
+package org.keelfs.metadata.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
+import org.keelfs.metadata.api.ClientRequest.Rename;
+import org.keelfs.metadata.api.ClientRequest.SetPermission;
+import org.keelfs.metadata.api.ContentSummary;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.Reply;
+
+class SubtreeChecksTest extends NamespaceFixture {
+    /** More slices than one task of the apply thread runs. */
+    private static final int CALL_COUNT = 300;
+
+    private static final GetContentSummary SUMMARY = new GetContentSummary("/runs");
+
+    @BeforeEach
+    void createTree() {
+        call(new SetPermission("/", 0777));
+        user = "alice";
+        for (int index = 0; index < 10_000; index++) {
+            makeDirectory("/runs/large-0/" + index, 0755);
+        }
+        makeDirectory("/outside", 0755);
+        user = "bob";
+    }
+
+    @Test
+    void finishesDuringRepeatedModeChanges() {
+        assertThat(summarizeDuring(_ -> submit(new SetPermission("/runs", 0755))))
+                .isInstanceOf(ContentSummary.class);
+    }
+
+    @Test
+    void finishesDuringRepeatedRenames() {
+        assertThat(summarizeDuring(index -> submit(new Rename("/runs/large-" + index, "/runs/large-" + (index + 1)))))
+                .isInstanceOf(ContentSummary.class);
+    }
+
+    @Test
+    void failsRetryablyIfALargeDirectoryEntersRepeatedly() {
+        assertThat(summarizeDuring(_ -> {
+                    var _ = submit(new Rename("/runs/large-0", "/outside/large"));
+                    return submit(new Rename("/outside/large", "/runs/large-0"));
+                }))
+                .isInstanceOfSatisfying(
+                        ClientException.class,
+                        error -> assertThat(error.getKind()).isEqualTo(ErrorKind.RETRIABLE));
+    }
+
+    @Test
+    void seesAModeThatChangedWhileARenamedDirectoryWasOutside() {
+        CompletableFuture<Object> summary = submit(SUMMARY);
+        user = "alice";
+        var _ = submit(new Rename("/runs/large-0", "/runs/large-1"));
+        var _ = submit(new Rename("/runs/large-1", "/outside/large"));
+        var _ = submit(new SetPermission("/outside/large/0", 0700));
+        var _ = submit(new Rename("/outside/large", "/runs/large-1"));
+        assertFails(ErrorKind.ACCESS_DENIED, summary);
+    }
+
+    @Test
+    void sharesSlicesBetweenUsers() {
+        List<CompletableFuture<Object>> earlierSummaries =
+                IntStream.range(0, CALL_COUNT).mapToObj(_ -> submit(SUMMARY)).toList();
+        user = "alice";
+        CompletableFuture<Long> finishedCount = submit(SUMMARY)
+                .thenApply(_ -> earlierSummaries.stream()
+                        .filter(CompletableFuture::isDone)
+                        .count());
+        assertThat(simulation.awaitResult(finishedCount)).isZero();
+    }
+
+    @Test
+    void stopsWhenTheCallerHasLeft() {
+        CompletableFuture<Object> answer = new CompletableFuture<>();
+        service.handle(createContext(), SUMMARY, new Reply<>() {
+            @Override
+            public void succeed(ContentSummary result) {
+                answer.complete(result);
+            }
+
+            @Override
+            public void fail(ClientException error) {
+                answer.complete(error);
+            }
+
+            @Override
+            public boolean isAbandoned() {
+                return true;
+            }
+        });
+        assertFails(ErrorKind.STANDBY, answer);
+    }
+
+    /** Runs {@code change} between all slices, each of which is started by a retry, and returns the summary's answer. */
+    private Object summarizeDuring(IntFunction<CompletableFuture<Object>> change) {
+        CallContext context = createContext();
+        CompletableFuture<Object> summary = submit(context, SUMMARY);
+        user = "alice";
+        for (int index = 0; index < 500 && !summary.isDone(); index++) {
+            assertThat(change.apply(index).resultNow()).isNotEqualTo(false).isNotInstanceOf(ClientException.class);
+            context = createRetry(context);
+            summary = submit(context, SUMMARY);
+        }
+        return summary.getNow("no answer");
+    }
+}
