@@ -125,6 +125,10 @@ public final class ClientConfiguration {
                 "1",
                 "ipc.client.connect.timeout",
                 timeoutMillis,
+                // HBase would exclude a node for six hours after one timeout, which leaves a small cluster's logs short
+                // of replicas.
+                "hbase.regionserver.async.wal.max.exclude.datanode.count",
+                "0",
                 "fs.trash.interval",
                 configuration.get(NamespaceSettings.TRASH_RETENTION).isZero() ? "0" : EXPUNGE_AGE_MINUTES);
     }

@@ -31,6 +31,12 @@ class ClientConfigurationTest {
                 .isLessThanOrEqualTo(2 * client.getLong("dfs.client.socket-timeout", 0));
     }
 
+    @Test
+    void hbaseKeepsNoNodeExcludedBetweenLogs() {
+        assertThat(createClientConfiguration().getInt("hbase.regionserver.async.wal.max.exclude.datanode.count", 3))
+                .isZero();
+    }
+
     private static org.apache.hadoop.conf.Configuration createClientConfiguration() {
         return ClientConfiguration.createHadoopConfiguration(
                 Configuration.of(Map.of("cluster.id", "genomics", "cluster.metadata-servers", "127.0.0.1:8020")));
