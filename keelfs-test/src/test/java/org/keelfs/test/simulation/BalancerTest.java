@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.BalancerOperations;
@@ -109,6 +110,21 @@ class BalancerTest {
         cluster.failOver();
 
         assertThat(getStatus().getMovedBytes()).isPositive().isEqualTo(movedBytes);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the moved bytes leave out the moves that were active at a failover",
+            withExceptions = AssertionError.class)
+    void countsTheMovesThatWereActiveAtAFailover() {
+        startBalancer(256 << 10);
+        cluster.runSeconds(10);
+        cluster.failOver();
+        cluster.runSeconds(90);
+
+        assertThat(getStatus().getMovedBytes())
+                .isEqualTo(
+                        (long) LENGTH * cluster.getOrders(Order.KindCase.COPY).size());
     }
 
     @Test
