@@ -30,17 +30,15 @@ record NodeActions(ClusterView cluster, EditLog editLog, RepairManager repair)
 
     @Override
     public void handle(Operator operator, NodeActionRequest request, Reply<ActionResult> reply) throws ClientException {
-        List<RosterNode> nodes = NodeSelections.resolveNodes(cluster.roster(), request.getNodes());
+        List<RosterNode> nodes = selectNodes(request);
         if (nodes.isEmpty()) {
             throw new ClientException(ErrorKind.INVALID_ARGUMENT, "name at least one storage node or rack");
         }
         Change change = switch (request.getAction()) {
             case START_MAINTENANCE -> startMaintenance(nodes, Duration.ofMillis(request.getMaintenanceWindowMillis()));
-            case END_MAINTENANCE -> returnToService("maintenance end", nodes, Set.of(ServiceState.MAINTENANCE));
+            case END_MAINTENANCE -> endMaintenance(nodes);
             case START_DECOMMISSION -> startDecommission(nodes);
-            case CANCEL_DECOMMISSION ->
-                returnToService(
-                        "decommission cancel", nodes, Set.of(ServiceState.DRAINING, ServiceState.DECOMMISSIONED));
+            case CANCEL_DECOMMISSION -> cancelDecommission(nodes);
             case DECLARE_LOST -> declareLost(nodes);
             case ACTION_UNSPECIFIED, UNRECOGNIZED ->
                 throw new ClientException(
@@ -57,6 +55,30 @@ record NodeActions(ClusterView cluster, EditLog editLog, RepairManager repair)
                         cluster, operator, change.description() + " " + NodeSelections.formatNames(nodes))
                 .setRoster(change.edit()));
         reply.succeed(RepairOperations.createResult(change.summary() + ": " + NodeSelections.formatNames(nodes)));
+    }
+
+    /** Returns the named nodes, and those of the named racks to which the action applies. If there are none, returns all. */
+    private List<RosterNode> selectNodes(NodeActionRequest request) throws ClientException {
+        List<RosterNode> nodes = NodeSelections.resolveNodes(cluster.roster(), request.getNodes());
+        List<RosterNode> namedNodes = NodeSelections.resolveNodes(
+                cluster.roster(), request.getNodes().toBuilder().clearRacks().build());
+        List<RosterNode> selectedNodes = nodes.stream()
+                .filter(node -> !isSkippedInRack(node, request.getAction()) || namedNodes.contains(node))
+                .toList();
+        return selectedNodes.isEmpty() ? nodes : selectedNodes;
+    }
+
+    /** A draining node that is not lost prevents its rack's maintenance, because it may hold a block's only replica. */
+    private boolean isSkippedInRack(RosterNode node, NodeActionRequest.Action action) {
+        boolean draining = node.serviceState() == ServiceState.DRAINING;
+        boolean decommissioned = node.serviceState() == ServiceState.DECOMMISSIONED;
+        return switch (action) {
+            case START_MAINTENANCE ->
+                decommissioned || (draining && cluster.roster().isLost(node.index()));
+            case END_MAINTENANCE -> decommissioned || draining;
+            case CANCEL_DECOMMISSION -> node.serviceState() == ServiceState.MAINTENANCE;
+            default -> false;
+        };
     }
 
     private Change startMaintenance(List<RosterNode> nodes, Duration window) throws ClientException {
@@ -84,11 +106,20 @@ record NodeActions(ClusterView cluster, EditLog editLog, RepairManager repair)
                 "Draining; keep running until 'keelfs admin nodes' shows DECOMMISSIONED");
     }
 
-    private Change returnToService(String description, List<RosterNode> nodes, Set<ServiceState> endedStates)
-            throws ClientException {
-        requireState(nodes, endedStates);
+    private Change endMaintenance(List<RosterNode> nodes) throws ClientException {
+        requireState(nodes, Set.of(ServiceState.MAINTENANCE));
         return new Change(
-                description, cluster.roster().createServiceStateEdit(nodes, ServiceState.IN_SERVICE, 0), "In service");
+                "maintenance end",
+                cluster.roster().createMaintenanceEndEdit(nodes, editLog.getFeatureVersion()),
+                "In service");
+    }
+
+    private Change cancelDecommission(List<RosterNode> nodes) throws ClientException {
+        requireState(nodes, Set.of(ServiceState.DRAINING, ServiceState.DECOMMISSIONED));
+        return new Change(
+                "decommission cancel",
+                cluster.roster().createServiceStateEdit(nodes, ServiceState.IN_SERVICE, 0),
+                "In service");
     }
 
     /** Of a node that heartbeats, only the missing and failed volumes can be lost: the others would return at once. */

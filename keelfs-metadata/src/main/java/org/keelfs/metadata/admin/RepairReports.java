@@ -127,7 +127,10 @@ public final class RepairReports {
                     "no storage node is in maintenance; see 'keelfs admin maintenance start'");
         }
         BitSet absentVolumes = findAwaitedVolumes();
-        Stream.concat(nodes.stream(), streamUnansweredNodes())
+        // A rack's maintenance skips its decommissioned nodes, which may be stopped with it.
+        Stream<RosterNode> stoppedNodes =
+                cluster.roster().getNodes().stream().filter(AbsencePolicy::isExpectedToBeAbsent);
+        Stream.concat(stoppedNodes, streamUnansweredNodes())
                 .forEach(node -> node.volumeIndexes().forEach(absentVolumes::set));
         scanBlocks(request, absentVolumes, reply);
     }

@@ -18,17 +18,14 @@ public final class AbsencePolicy {
     private final Liveness liveness;
     private final Duration absenceTimeout;
     private final Duration correlatedTimeout;
-    private final long clockMillis;
-    private final long wallTimeMillis;
+    private final AbsenceTimers timers;
     private final List<RosterNode> correlatedNodes;
     private final boolean massAbsence;
 
-    AbsencePolicy(
-            Configuration configuration, Roster roster, Liveness liveness, long clockMillis, long wallTimeMillis) {
+    AbsencePolicy(Configuration configuration, Roster roster, Liveness liveness, AbsenceTimers timers) {
         this.roster = roster;
         this.liveness = liveness;
-        this.clockMillis = clockMillis;
-        this.wallTimeMillis = wallTimeMillis;
+        this.timers = timers;
         absenceTimeout = configuration.get(MembershipSettings.ABSENCE_TIMEOUT);
         correlatedTimeout = configuration.get(MembershipSettings.CORRELATED_ABSENCE_TIMEOUT);
 
@@ -71,15 +68,15 @@ public final class AbsencePolicy {
         if (massAbsence) {
             return Optional.empty();
         }
-        // An absence is journaled when it has lasted for the silence timeout.
-        long absentMillis = volume.isAbsent()
-                ? clockMillis
-                        - volume.absenceStartMillis()
-                        + liveness.getSilenceTimeout().toMillis()
-                : 0;
-        long remainingMillis = getTimeout(volume).toMillis() - absentMillis;
+        long remainingMillis = getRemainingTimeoutMillis(volume);
+        if (liveness.findHeartbeat(node.index()) == null) {
+            // Until the node is silent, its first heartbeat can still select a longer timeout.
+            Duration timeUntilSilent = liveness.getSilenceTimeout().minusNanos(liveness.getListeningNanos());
+            remainingMillis = Math.max(remainingMillis, timeUntilSilent.toMillis());
+        }
         if (node.serviceState() == ServiceState.MAINTENANCE) {
-            remainingMillis = Math.max(remainingMillis, node.maintenanceEndMillis() - wallTimeMillis);
+            remainingMillis =
+                    Math.max(remainingMillis, timers.getMaintenanceEndClockMillis(node) - timers.getClockMillis());
         }
         return Optional.of(Duration.ofMillis(Math.max(0, remainingMillis)));
     }
@@ -89,14 +86,30 @@ public final class AbsencePolicy {
         return correlatedNodes;
     }
 
-    private Duration getTimeout(RosterVolume volume) {
-        NodeHeartbeat heartbeat = liveness.findHeartbeat(volume.nodeIndex());
-        boolean stillReporting =
-                heartbeat != null && !liveness.isSilent(volume.nodeIndex()) && heartbeat.hasWorkingVolume(volume.id());
-        return stillReporting || volume.presence() == Presence.ABSENT_CORRELATED ? correlatedTimeout : absenceTimeout;
+    private long getRemainingTimeoutMillis(RosterVolume volume) {
+        // An absence is journaled when it has lasted for the silence timeout.
+        long absentMillis = volume.isAbsent()
+                ? timers.getClockMillis()
+                        - volume.absenceStartMillis()
+                        + liveness.getSilenceTimeout().toMillis()
+                : 0;
+        long correlatedMillis = correlatedTimeout.toMillis();
+        boolean reporting = liveness.hasWorkingVolume(volume);
+        long sinceReturnMillis = Math.min(absentMillis, timers.getMillisSinceReturn(volume));
+        if (reporting) {
+            // Each active server grants one extension, so twice the timeout bounds a crash loop across failovers.
+            return Math.min(correlatedMillis - sinceReturnMillis, 2 * correlatedMillis - absentMillis);
+        }
+        if (volume.presence() != Presence.ABSENT_CORRELATED) {
+            return absenceTimeout.toMillis() - absentMillis;
+        }
+        return roster.isAbsent(volume.nodeIndex())
+                ? correlatedMillis - absentMillis
+                : Math.min(correlatedMillis - absentMillis, absenceTimeout.toMillis() - sinceReturnMillis);
     }
 
-    private static boolean isExpectedToBeAbsent(RosterNode node) {
+    /** Returns whether the node's service state allows an operator to stop it. */
+    public static boolean isExpectedToBeAbsent(RosterNode node) {
         return node.serviceState() == ServiceState.MAINTENANCE || node.serviceState() == ServiceState.DECOMMISSIONED;
     }
 }

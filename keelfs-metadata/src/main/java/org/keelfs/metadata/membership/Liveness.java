@@ -71,6 +71,12 @@ public final class Liveness {
         return heartbeat != null && heartbeat.connected() && !isOverdue(heartbeat);
     }
 
+    /** Returns whether the volume's node is not silent, and has the volume scanning or ready. */
+    boolean hasWorkingVolume(RosterVolume volume) {
+        NodeHeartbeat heartbeat = findHeartbeat(volume.nodeIndex());
+        return heartbeat != null && !isOverdue(heartbeat) && heartbeat.hasWorkingVolume(volume.id());
+    }
+
     /** Returns the listening time at which the node's process started, or Long.MAX_VALUE if that is unknown. */
     public long getProcessStartNanos(int nodeIndex) {
         NodeHeartbeat heartbeat = findHeartbeat(nodeIndex);

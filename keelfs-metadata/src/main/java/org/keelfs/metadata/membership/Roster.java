@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.report.proto.Heartbeat;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.membership.RosterVolume.Presence;
 import org.keelfs.metadata.proto.NodeRegistration;
@@ -170,6 +171,13 @@ public final class Roster implements DurableState {
                 .build();
     }
 
+    /** Returns the edit that ends these nodes' maintenance. From version 3 on, their absences so far no longer count. */
+    public RosterEdit createMaintenanceEndEdit(List<RosterNode> changedNodes, FeatureVersion version) {
+        RosterEdit.Builder edit = createServiceStateEdit(changedNodes, ServiceState.IN_SERVICE, 0).toBuilder();
+        edit.getServiceStateBuilder().setRestartsAbsences(version.isAtLeast(FeatureVersion.V3));
+        return edit.build();
+    }
+
     /** Lets {@code undoLog} revert an edit that changes only the clock and which volumes are absent. */
     public void saveAbsencesForUndo(UndoLog undoLog) {
         RosterVolume[] oldVolumes = volumes;
@@ -228,7 +236,8 @@ public final class Roster implements DurableState {
                     .setHost(node.address().host())
                     .setPort(node.address().port())
                     .setState(node.serviceState())
-                    .setMaintenanceEndMillis(node.maintenanceEndMillis()));
+                    .setMaintenanceEndMillis(node.maintenanceEndMillis())
+                    .setMaintenanceEndClockMillis(node.maintenanceEndClockMillis()));
         }
         for (RosterVolume volume : volumes) {
             section.addVolumes(RosterSection.Volume.newBuilder()
@@ -269,6 +278,7 @@ public final class Roster implements DurableState {
                     new NodeAddress(node.getHost(), node.getPort()),
                     node.getState(),
                     node.getMaintenanceEndMillis(),
+                    node.getMaintenanceEndClockMillis(),
                     new IntImmutableList(volumeIndexesByNode.get(index)));
         }
         namespaceId = section.getNamespaceId();
@@ -303,6 +313,7 @@ public final class Roster implements DurableState {
                 new NodeAddress(registration.getHost(), registration.getPort()),
                 previous == null ? ServiceState.IN_SERVICE : previous.serviceState(),
                 previous == null ? 0 : previous.maintenanceEndMillis(),
+                previous == null ? 0 : previous.maintenanceEndClockMillis(),
                 new IntImmutableList(volumeIndexes));
         RosterNode[] newNodes = Arrays.copyOf(nodes, Math.max(nodes.length, nodeIndex + 1));
         newNodes[nodeIndex] = node;
@@ -346,6 +357,7 @@ public final class Roster implements DurableState {
             throw new IllegalArgumentException("service state " + change.getStateValue() + " is unknown");
         }
         RosterNode[] newNodes = nodes.clone();
+        VolumeSet.Builder restartedVolumes = VolumeSet.newBuilder();
         for (int nodeIndex : change.getNodeIndexesList()) {
             RosterNode node = newNodes[nodeIndex];
             newNodes[nodeIndex] = new RosterNode(
@@ -356,9 +368,14 @@ public final class Roster implements DurableState {
                     node.address(),
                     change.getState(),
                     change.getMaintenanceEndMillis(),
+                    change.getMaintenanceEndClockMillis(),
                     node.volumeIndexes());
+            if (change.getRestartsAbsences() && node.serviceState() == ServiceState.MAINTENANCE) {
+                restartedVolumes.addAllVolumeIndexes(node.volumeIndexes());
+            }
         }
         nodes = newNodes;
+        setPresence(restartedVolumes.build(), Presence.ABSENT, RosterVolume::isAbsent);
     }
 
     private int assignRackIndex(String rack) {

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.HeartbeatReply;
@@ -19,6 +20,7 @@ import org.keelfs.core.report.proto.VolumeStatus;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.ReplicaUpdater;
 import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.editlog.EditLog;
@@ -54,6 +56,14 @@ public final class RosterMonitor implements AutoCloseable {
     private final VolumeAccounting accounting;
     private final HeartbeatServer heartbeatServer;
     private final StampCounter stamps;
+    private final AbsenceTimers timers;
+    private final RosterListener windowListener = new RosterListener() {
+        // Converts a new window's wall time before the wall clock can jump.
+        @Override
+        public void onRosterChanged() {
+            findNodesInMaintenance(_ -> true).forEach(timers::getMaintenanceEndClockMillis);
+        }
+    };
     private final AtomicBoolean registrationScheduled = new AtomicBoolean();
 
     /** For each volume, the listening time of the last check at which it was streaming, or of the first check. */
@@ -61,8 +71,6 @@ public final class RosterMonitor implements AutoCloseable {
 
     private final BitSet silentNodes = new BitSet();
     private Cancellable checkTimer = () -> {};
-    private long clockNanos;
-    private long lastCheckNanos;
     private boolean massAbsence;
     private boolean closed;
 
@@ -85,12 +93,13 @@ public final class RosterMonitor implements AutoCloseable {
         this.accounting = accounting;
         this.heartbeatServer = heartbeatServer;
         this.stamps = stamps;
+        timers = new AbsenceTimers(runtime.getClock(), liveness);
     }
 
     /** Journals the namespace id if there is none, and starts the periodic checks. */
     public void start() {
-        clockNanos = Duration.ofMillis(roster.getClockMillis()).toNanos();
-        lastCheckNanos = liveness.getListeningNanos();
+        timers.startClock(roster.getClockMillis());
+        roster.addListener(windowListener);
         if (roster.getNamespaceId() == 0) {
             appendEdit(RosterEdit.newBuilder()
                     .setNamespaceId(runtime.createRandom().nextLong(1, Long.MAX_VALUE)));
@@ -104,18 +113,14 @@ public final class RosterMonitor implements AutoCloseable {
 
     /** Evaluates the absence timeouts for this moment. */
     public AbsencePolicy evaluateAbsences() {
-        return new AbsencePolicy(
-                configuration,
-                roster,
-                liveness,
-                getClockMillis(),
-                runtime.getClock().wallTimeMillis());
+        return new AbsencePolicy(configuration, roster, liveness, timers);
     }
 
     @Override
     public void close() {
         closed = true;
         checkTimer.cancel();
+        roster.removeListener(windowListener);
         heartbeatServer.setRegistrationListener(() -> {});
         heartbeatServer.setReplyTemplate(HeartbeatReply.getDefaultInstance());
     }
@@ -186,11 +191,10 @@ public final class RosterMonitor implements AutoCloseable {
     }
 
     private void checkNodes() {
-        long nowNanos = liveness.getListeningNanos();
         // The clock stands still during a mass absence. Otherwise its end would make the last nodes lost at once.
-        clockNanos += massAbsence ? 0 : nowNanos - lastCheckNanos;
-        lastCheckNanos = nowNanos;
+        timers.advanceClock(massAbsence);
         endMaintenanceWindows();
+        journalMaintenanceWindows();
         checkNodesFrom(0, new IntArrayList());
     }
 
@@ -214,14 +218,45 @@ public final class RosterMonitor implements AutoCloseable {
     }
 
     private void endMaintenanceWindows() {
-        long wallTimeMillis = runtime.getClock().wallTimeMillis();
-        List<RosterNode> nodes = roster.getNodes().stream()
-                .filter(node -> node.serviceState() == ServiceState.MAINTENANCE
-                        && node.maintenanceEndMillis() <= wallTimeMillis)
-                .toList();
-        if (!nodes.isEmpty()) {
-            appendEdit(roster.createServiceStateEdit(nodes, ServiceState.IN_SERVICE, 0).toBuilder());
+        Predicate<RosterNode> isExpired = node -> timers.getMaintenanceEndClockMillis(node) <= timers.getClockMillis();
+        List<RosterNode> reportingNodes = findNodesInMaintenance(isExpired.and(
+                node -> roster.hasVolume(node, volume -> volume.isAbsent() && liveness.hasWorkingVolume(volume))));
+        if (!reportingNodes.isEmpty()) {
+            appendEdit(roster.createMaintenanceEndEdit(reportingNodes, editLog.getFeatureVersion()).toBuilder());
         }
+        // A node that has sent this server no heartbeat may be reporting too, until it is silent.
+        List<RosterNode> otherNodes = findNodesInMaintenance(
+                isExpired.and(node -> liveness.findHeartbeat(node.index()) != null || liveness.isSilent(node.index())));
+        if (!otherNodes.isEmpty()) {
+            appendEdit(roster.createServiceStateEdit(otherNodes, ServiceState.IN_SERVICE, 0).toBuilder());
+        }
+    }
+
+    /** Journals each window's end on the roster clock, and that clock, so that no successor needs its wall clock. */
+    private void journalMaintenanceWindows() {
+        List<RosterNode> nodes = findNodesInMaintenance(_ -> true);
+        if (nodes.isEmpty()) {
+            timers.clearMaintenanceWindows();
+        } else if (editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
+            nodes.stream()
+                    .filter(node -> node.maintenanceEndClockMillis() == 0)
+                    .collect(Collectors.groupingBy(RosterNode::maintenanceEndMillis))
+                    .forEach(this::journalMaintenanceWindow);
+            journalClock();
+        }
+    }
+
+    private void journalMaintenanceWindow(long endMillis, List<RosterNode> nodes) {
+        RosterEdit.Builder edit = roster.createServiceStateEdit(nodes, ServiceState.MAINTENANCE, endMillis).toBuilder();
+        edit.getServiceStateBuilder()
+                .setMaintenanceEndClockMillis(timers.getMaintenanceEndClockMillis(nodes.getFirst()));
+        appendEdit(edit);
+    }
+
+    private List<RosterNode> findNodesInMaintenance(Predicate<RosterNode> filter) {
+        return roster.getNodes().stream()
+                .filter(node -> node.serviceState() == ServiceState.MAINTENANCE && filter.test(node))
+                .toList();
     }
 
     /** Journals the absences that begin and end in a range of nodes. */
@@ -243,6 +278,7 @@ public final class RosterMonitor implements AutoCloseable {
             silentNodes.set(node.index(), silent);
             for (int position = 0; position < node.volumeIndexes().size(); position++) {
                 RosterVolume volume = roster.getVolume(node.volumeIndexes().getInt(position));
+                timers.updateReturn(volume);
                 boolean present = volume.presence() == Presence.PRESENT;
                 if (!silent && accounting.getReportState(volume.index()) == ReportState.STREAMING) {
                     lastStreamingNanos.set(volume.index(), nowNanos);
@@ -282,7 +318,11 @@ public final class RosterMonitor implements AutoCloseable {
                         volume -> volume.isAbsent()
                                 && policy.getTimeUntilLoss(volume).equals(Optional.of(Duration.ZERO))),
                 RosterEdit.Builder::setLost);
-        if (getClockMillis() > roster.getClockMillis()) {
+        journalClock();
+    }
+
+    private void journalClock() {
+        if (timers.getClockMillis() > roster.getClockMillis()) {
             appendEdit(RosterEdit.newBuilder());
         }
     }
@@ -315,11 +355,7 @@ public final class RosterMonitor implements AutoCloseable {
     }
 
     private void appendEdit(RosterEdit.Builder edit) {
-        editLog.append(EditRecord.newBuilder().setRoster(edit.setClockMillis(getClockMillis())));
-    }
-
-    private long getClockMillis() {
-        return Duration.ofNanos(clockNanos).toMillis();
+        editLog.append(EditRecord.newBuilder().setRoster(edit.setClockMillis(timers.getClockMillis())));
     }
 
     /** Tells the nodes, through heartbeat replies, how far the log has committed. */

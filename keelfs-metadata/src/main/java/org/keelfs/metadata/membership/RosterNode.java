@@ -10,6 +10,7 @@ import org.keelfs.metadata.proto.ServiceState;
  * @param index dense, permanent, and equal on every server
  * @param rackIndex dense, and valid in this process only
  * @param maintenanceEndMillis the wall time at which a maintenance window ends
+ * @param maintenanceEndClockMillis the roster clock at which it ends, which overrides the wall time unless it is 0
  * @param volumeIndexes every volume that the node has ever had, including lost ones; immutable
  */
 public record RosterNode(
@@ -20,4 +21,5 @@ public record RosterNode(
         NodeAddress address,
         ServiceState serviceState,
         long maintenanceEndMillis,
+        long maintenanceEndClockMillis,
         IntList volumeIndexes) {}

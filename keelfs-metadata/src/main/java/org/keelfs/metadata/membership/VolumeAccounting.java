@@ -26,7 +26,9 @@ public final class VolumeAccounting {
     private final Roster roster;
     private final BitSet reportedVolumes = new BitSet();
     private final BitSet streamingVolumes = new BitSet();
+    private final BitSet failedVolumes = new BitSet();
     private final BitSet unaccountedNodes = new BitSet();
+    private final BitSet possibleHolders = new BitSet();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
     private final Map<String, NodeReportMessage> barrierAnswersByNodeName = new HashMap<>();
@@ -74,6 +76,13 @@ public final class VolumeAccounting {
         }
     }
 
+    /** Records whether the current report stream of the volume's node has announced it as {@code failed}. */
+    public void setFailed(int volumeIndex, boolean failed) {
+        failedVolumes.set(volumeIndex, failed);
+        updateNode(roster.getNode(roster.getNodeIndexOfVolume(volumeIndex)));
+        listeners.forEach(Runnable::run);
+    }
+
     /** Records that the node's changes are applied up to {@code answer}, its answer to a barrier. */
     public void recordBarrier(String nodeName, NodeReportMessage answer) {
         barrierAnswersByNodeName.put(nodeName, answer);
@@ -111,6 +120,23 @@ public final class VolumeAccounting {
         return refreshUnaccountedNodes().cardinality();
     }
 
+    /** Returns whether the node has an unaccounted volume that is not known to have failed. Repair waits only for those. */
+    public boolean isPossibleHolder(int nodeIndex) {
+        return !isNodeAccounted(nodeIndex) && possibleHolders.get(nodeIndex);
+    }
+
+    /** Returns whether each of the node's volumes outside {@code volumeIds} is declared lost or known to have failed. */
+    public boolean areOtherVolumesLostOrFailed(int nodeIndex, List<String> volumeIds) {
+        return !roster.hasVolume(
+                roster.getNode(nodeIndex),
+                volume -> !volume.isLost() && !failedVolumes.get(volume.index()) && !volumeIds.contains(volume.id()));
+    }
+
+    /** Returns the number of nodes for which {@link #isPossibleHolder} holds. */
+    public int getPossibleHolderCount() {
+        return hasUnaccountedVolume() ? possibleHolders.cardinality() : 0;
+    }
+
     /** Returns the nodes with an unaccounted volume, in index order. */
     public List<RosterNode> getUnaccountedNodes() {
         return refreshUnaccountedNodes().stream().mapToObj(roster::getNode).toList();
@@ -126,5 +152,11 @@ public final class VolumeAccounting {
 
     private void updateNode(RosterNode node) {
         unaccountedNodes.set(node.index(), roster.hasVolume(node, volume -> !isVolumeAccounted(volume.index())));
+        possibleHolders.set(
+                node.index(),
+                unaccountedNodes.get(node.index())
+                        && roster.hasVolume(
+                                node,
+                                volume -> !isVolumeAccounted(volume.index()) && !failedVolumes.get(volume.index())));
     }
 }

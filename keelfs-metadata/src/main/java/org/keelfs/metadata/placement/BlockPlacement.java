@@ -130,9 +130,9 @@ public final class BlockPlacement implements AutoCloseable {
      * equally well placed node is: a better rack is worth waiting for.
      */
     public int chooseRepairTarget(
-            long blockBytes, IntList holders, IntList excludedNodes, IntUnaryOperator loadByNode, int maxLoad) {
+            long blockBytes, IntList holders, IntPredicate isExcluded, IntUnaryOperator loadByNode, int maxLoad) {
         IntPredicate isEligible = nodeIndex -> !holders.contains(nodeIndex)
-                && !excludedNodes.contains(nodeIndex)
+                && !isExcluded.test(nodeIndex)
                 && isWritable(nodeIndex, blockBytes)
                 && !failsWrites(nodeIndex);
         int nodeIndex = probeNodes(

@@ -132,9 +132,9 @@ final class BlockAssessment {
         return target - countedNodes.size();
     }
 
-    /** Returns the replicas that are missing even if every unaccounted node holds one. */
+    /** Returns the replicas that are missing even if every possible holder has one. */
     int getProvenDeficit(NodeCounts counts) {
-        return Math.max(0, getShortfall() - counts.unaccountedNodeCount());
+        return Math.max(0, getShortfall() - counts.possibleHolderCount());
     }
 
     int getWitnessedDeficit() {
@@ -154,7 +154,7 @@ final class BlockAssessment {
     boolean needsAnotherRack(NodeCounts counts) {
         return getShortfall() == 0
                 && rackIndexes.size() < Math.min(target, counts.writableRackCount())
-                && counts.unaccountedNodeCount() == 0
+                && counts.possibleHolderCount() == 0
                 && !evidence.getUnreportedCopies().hasPossibleTarget()
                 && !counts.rackReturning();
     }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.keelfs.core.config.Configuration;
@@ -75,6 +76,7 @@ final class CopyScheduler {
     private final BlockAssessment assessment;
     private final Long2ObjectLinkedOpenHashMap<List<Copy>> copiesByBlockId = new Long2ObjectLinkedOpenHashMap<>();
     private final Int2LongMap failureNanosBySource = new Int2LongOpenHashMap();
+    private final CopyFailures failures;
     private final CopyWindows outgoing;
     private final CopyWindows incoming;
     private int copyCount;
@@ -92,6 +94,7 @@ final class CopyScheduler {
         this.evidence = evidence;
         this.placement = placement;
         this.orders = orders;
+        failures = new CopyFailures(cluster.runtime().getClock());
         outgoing = new CopyWindows(configuration, cluster.runtime().getClock());
         incoming = new CopyWindows(configuration, cluster.runtime().getClock());
         this.completionListener = completionListener;
@@ -102,6 +105,10 @@ final class CopyScheduler {
     /** Returns the copies in flight, without the balancer's. */
     int getCopyCount() {
         return copyCount;
+    }
+
+    void removeExpiredFailures() {
+        failures.removeExpiredFailures();
     }
 
     /** Takes one step of the slow start, which keeps a repair from opening a connection to every node at once. */
@@ -124,7 +131,10 @@ final class CopyScheduler {
      * @param needsNewRack whether only a rack with no replica will do
      */
     Attempt startCopy(BlockAssessment block, IntList expectedNodes, boolean needsNewRack) {
-        int sourceNode = chooseSource(block);
+        IntList sourceNodes = new IntArrayList(block.getCountedNodes());
+        sourceNodes.addAll(block.getLeavingNodes());
+        sourceNodes.removeIf(nodeIndex -> !cluster.liveness().isResponsive(nodeIndex));
+        int sourceNode = chooseSource(sourceNodes);
         if (sourceNode == BlockPlacement.NO_NODE) {
             return Attempt.IMPOSSIBLE;
         }
@@ -134,13 +144,25 @@ final class CopyScheduler {
         ReplicaVersion version = cluster.getVersion(block.getBlockId());
         IntList holders = new IntArrayList(block.getCountedNodes());
         holders.addAll(expectedNodes);
-        int targetNode = chooseTarget(sourceNode, version.getLength(), holders, findIrreplaceableNodes(version));
+        IntPredicate isIrreplaceable = findIrreplaceableNodes(version)::contains;
+        IntPredicate isFailing = nodeIndex -> failures.isFailingTarget(sourceNodes, nodeIndex);
+        int workingNode = chooseTarget(sourceNode, version.getLength(), holders, isIrreplaceable.or(isFailing));
+        // A missing replica goes to a worse rack rather than to a failing target, which is the last choice.
+        int targetNode = workingNode != BlockPlacement.NO_NODE || needsNewRack
+                ? workingNode
+                : chooseFailingTarget(version.getLength(), holders, isIrreplaceable);
         if (targetNode == BlockPlacement.NO_NODE
                 || (needsNewRack && placement.countInSameRack(holders, targetNode) > 0)) {
             return Attempt.IMPOSSIBLE;
         }
+        if (failures.hasFailed(sourceNode, targetNode)) {
+            sourceNodes.removeIf(nodeIndex -> failures.hasFailed(nodeIndex, targetNode));
+            sourceNode = sourceNodes.isEmpty() ? sourceNode : chooseSource(sourceNodes);
+        }
         // A successor expects no copy on a node whose return is not journaled; see UnreportedCopies.
-        if (incoming.isFull(targetNode) || cluster.roster().isAbsent(targetNode)) {
+        if (outgoing.isFull(sourceNode)
+                || incoming.isFull(targetNode)
+                || cluster.roster().isAbsent(targetNode)) {
             return Attempt.BUSY;
         }
         orderCopy(new Copy(version, sourceNode, targetNode, ""));
@@ -208,13 +230,13 @@ final class CopyScheduler {
     }
 
     /** Every source is paired by the same shifts of its index, which spreads the copies evenly over the targets. */
-    private int chooseTarget(int sourceNode, long length, IntList holders, IntList excludedNodes) {
+    private int chooseTarget(int sourceNode, long length, IntList holders, IntPredicate isExcluded) {
         long period = cluster.nowNanos() / PAIRING_PERIOD_NANOS;
         for (int index = 0; incoming.isSmall(length) && index < PAIRED_TARGET_COUNT; index++) {
             long shift = HashCommon.murmurHash3(period * PAIRED_TARGET_COUNT + index);
             int nodeIndex = Math.floorMod(sourceNode + shift, cluster.roster().getNodeCount());
             if (!incoming.isFull(nodeIndex)
-                    && !excludedNodes.contains(nodeIndex)
+                    && !isExcluded.test(nodeIndex)
                     && !placement.isSuspected(nodeIndex)
                     && placement.countInSameRack(holders, nodeIndex) == 0
                     && !placement.isSuspected(nodeIndex)
@@ -223,22 +245,22 @@ final class CopyScheduler {
             }
         }
         return placement.chooseRepairTarget(
-                length, holders, excludedNodes, incoming::getUsedSlots, CopyWindows.SLOT_COUNT);
+                length, holders, isExcluded, incoming::getUsedSlots, CopyWindows.SLOT_COUNT);
     }
 
-    /** Returns the responsive holder with the lowest rank. Ties are broken at random. */
-    private int chooseSource(BlockAssessment block) {
-        int countedCount = block.getCountedNodes().size();
-        int replicaCount = block.getReplicaCount();
-        int startPosition = random.nextInt(replicaCount);
+    /** Ignores racks, so that every failing target is retried. */
+    private int chooseFailingTarget(long length, IntList holders, IntPredicate isExcluded) {
+        return placement.chooseRepairTarget(
+                length, IntList.of(), isExcluded.or(holders::contains), incoming::getUsedSlots, CopyWindows.SLOT_COUNT);
+    }
+
+    /** Returns the node with the lowest rank, or NO_NODE if {@code sourceNodes} is empty. Ties are broken at random. */
+    private int chooseSource(IntList sourceNodes) {
+        int startPosition = random.nextInt(Math.max(1, sourceNodes.size()));
         int bestNode = BlockPlacement.NO_NODE;
-        for (int offset = 0; offset < replicaCount; offset++) {
-            int position = (startPosition + offset) % replicaCount;
-            int nodeIndex = position < countedCount
-                    ? block.getCountedNodes().getInt(position)
-                    : block.getLeavingNodes().getInt(position - countedCount);
-            if ((bestNode == BlockPlacement.NO_NODE || rankSource(nodeIndex) < rankSource(bestNode))
-                    && cluster.liveness().isResponsive(nodeIndex)) {
+        for (int offset = 0; offset < sourceNodes.size(); offset++) {
+            int nodeIndex = sourceNodes.getInt((startPosition + offset) % sourceNodes.size());
+            if (bestNode == BlockPlacement.NO_NODE || rankSource(nodeIndex) < rankSource(bestNode)) {
                 bestNode = nodeIndex;
             }
         }
@@ -277,10 +299,16 @@ final class CopyScheduler {
         if (outcome == Outcome.OUTCOME_DONE) {
             outgoing.recordSuccess(copy.sourceNode);
             incoming.recordSuccess(copy.targetNode);
+            failures.recordSuccess(copy.sourceNode, copy.targetNode);
         }
         if (outcome == Outcome.OUTCOME_DONE || outcome == Outcome.OUTCOME_CANCELLED) {
             finishCopy(copy);
             return;
+        }
+        if (outcome != Outcome.OUTCOME_UNKNOWN
+                && outcome != Outcome.OUTCOME_REFUSED
+                && cluster.isCurrent(copy.version)) {
+            failures.recordFailure(copy.sourceNode, copy.targetNode);
         }
         if (outcome == Outcome.OUTCOME_SOURCE_FAILED) {
             failureNanosBySource.put(copy.sourceNode, cluster.nowNanos());

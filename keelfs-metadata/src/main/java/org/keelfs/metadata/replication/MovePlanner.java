@@ -107,7 +107,7 @@ final class MovePlanner {
         // A replica that is not current can make the copy fail, or decide its volume.
         if (length == 0
                 || cluster.locations().findIrregularSlot(slot, slot + 1) >= 0
-                || countStayingReplicas() != cluster.blocks().getReplication(blockId)) {
+                || countStayingReplicas(_ -> true) != cluster.blocks().getReplication(blockId)) {
             return null;
         }
         VolumeUsage bestSource = null;
@@ -133,11 +133,12 @@ final class MovePlanner {
 
     private @Nullable VolumeUsage findTarget(VolumeUsage source, long length) {
         VolumeUsage best = null;
+        int sourceRackReplicaCount = countStayingReplicas(node -> node.rackIndex() == source.node.rackIndex());
         double shareLimit = source.getShare() - limits.threshold();
         for (List<VolumeUsage> targets : targetsByRack.values()) {
             int rackIndex = targets.getFirst().node.rackIndex();
             if (rackIndex != source.node.rackIndex()
-                    && hasHolder(node -> node.rackIndex() == rackIndex && !BlockAssessment.isLeaving(node))) {
+                    && countStayingReplicas(node -> node.rackIndex() == rackIndex) >= sourceRackReplicaCount) {
                 continue;
             }
             for (int index = 0; index < targets.size() && targets.get(index).getShare() < shareLimit; index++) {
@@ -186,10 +187,11 @@ final class MovePlanner {
                 && limits.sendableBytes().get(usage.node.index()) > 0;
     }
 
-    private int countStayingReplicas() {
+    private int countStayingReplicas(Predicate<RosterNode> condition) {
         int count = 0;
         for (int position = 0; position < volumeIndexes.size(); position++) {
-            count += BlockAssessment.isLeaving(getHolder(position)) ? 0 : 1;
+            RosterNode holder = getHolder(position);
+            count += condition.test(holder) && !BlockAssessment.isLeaving(holder) ? 1 : 0;
         }
         return count;
     }

@@ -50,6 +50,7 @@ final class NodeCounter {
         }
         return new NodeCounts(
                 cluster.accounting().getUnaccountedNodeCount(),
+                cluster.accounting().getPossibleHolderCount(),
                 placement.getWritableNodeCount(),
                 placement.getWritableRackCount(),
                 !returnDeadlinesByRack.isEmpty(),

@@ -6,11 +6,13 @@ import java.util.BitSet;
  * The facts about the whole cluster that a block's assessment depends on, in a form that any thread may read.
  *
  * @param unaccountedNodeCount the nodes with a volume that is neither reported nor declared lost
+ * @param possibleHolderCount the same, without volumes that are known to have failed
  * @param rackReturning whether some nodes of a lost rack are back, and the others may follow with their replicas
  * @param answeredNodes see {@link ReportBarrier#getAnsweredNodes}
  */
 record NodeCounts(
         int unaccountedNodeCount,
+        int possibleHolderCount,
         int writableNodeCount,
         int writableRackCount,
         boolean rackReturning,

@@ -47,7 +47,7 @@ final class PendingReplicaAuditor {
             boolean lacksReplica = switch (result.getOutcome()) {
                 case OUTCOME_NOT_FOUND, OUTCOME_MISMATCH -> true;
                 case OUTCOME_VOLUME_UNAVAILABLE ->
-                    cluster.roster().areOtherVolumesLost(nodeIndex, result.getSearchedVolumeIdsList());
+                    cluster.accounting().areOtherVolumesLostOrFailed(nodeIndex, result.getSearchedVolumeIdsList());
                 default -> false;
             };
             if (lacksReplica && cluster.isCurrent(version)) {

@@ -181,10 +181,18 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         }
     }
 
-    /** A trim proves that the block had its target, possibly on a node that this server has not heard from. */
+    /**
+     * Another server's trim proves that the block had its target, possibly on a node that this one has not heard from. Any
+     * other removal is a loss.
+     */
     @Override
     public void onCurrentReplicaRemoved(long blockId, int volumeIndex) {
-        if (blocks.exists(blockId) && blocks.isOpen(blockId)) {
+        int nodeIndex = cluster.roster().getNodeIndexOfVolume(volumeIndex);
+        if (blocks.exists(blockId)
+                && (blocks.isOpen(blockId)
+                        || (!unreportedCopies.mayBeTrimmedByAnotherServer(blockId, nodeIndex)
+                                && !IntList.of(cluster.locations().getCurrentNodes(blockId))
+                                        .contains(nodeIndex)))) {
             onCurrentReplicaLost(blockId, volumeIndex);
             return;
         }

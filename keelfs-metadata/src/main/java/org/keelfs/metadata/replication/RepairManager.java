@@ -213,6 +213,7 @@ public final class RepairManager implements AutoCloseable {
         scanNeeded |= evidence.pollLossWitnessed();
         refreshNeeded |= getActiveCopyCount() > 0;
         queue.getCopies().growTotalWindow();
+        queue.getCopies().removeExpiredFailures();
         pendingReplicaAuditor.auditOverdueReplicas();
         queue.getCopies().cancelNeedlessCopies(nodeCounter.countNodes());
         queue.resumeWork();

@@ -119,7 +119,7 @@ final class RepairQueue implements AutoCloseable {
             return;
         }
         NodeCounts counts = nodeCounter.countNodes();
-        boolean mayDrain = counts.unaccountedNodeCount() == 0 && barrier.haveAllNodesAnswered();
+        boolean mayDrain = counts.possibleHolderCount() == 0 && barrier.haveAllNodesAnswered();
         SliceBudget budget = new SliceBudget(cluster);
         int handledCount = 0;
         int totalBusyCount = 0;

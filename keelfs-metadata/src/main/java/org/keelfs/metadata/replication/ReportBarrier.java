@@ -45,7 +45,7 @@ final class ReportBarrier implements AutoCloseable {
             RosterNode node = cluster.roster().getNode(nodeIndex);
             RunningOrders answer = cluster.accounting().findBarrierAnswer(node, epoch);
             if (answer != null) {
-                unreportedCopies.recordAnswer(nodeIndex);
+                unreportedCopies.recordAnswer(nodeIndex, answer.getDeletedBlockIdsList());
             }
             if (cluster.accounting().isBehindBarrier(node, epoch)) {
                 hasLaggingNode = true;
@@ -83,7 +83,7 @@ final class ReportBarrier implements AutoCloseable {
 
     private boolean isResolved(int nodeIndex) {
         return answeredNodes.get(nodeIndex)
-                ? cluster.accounting().isNodeAccounted(nodeIndex)
+                ? !cluster.accounting().isPossibleHolder(nodeIndex)
                 : cluster.roster().isLost(nodeIndex)
                         && !cluster.accounting()
                                 .isBehindBarrier(cluster.roster().getNode(nodeIndex), epoch);

@@ -41,7 +41,10 @@ final class UnreportedCopies implements RosterListener {
 
     private final Int2IntMap absencePeriodsByNode = new Int2IntOpenHashMap();
     private final Map<Integer, Integer> lossPeriodsByVolume = new ConcurrentHashMap<>();
-    private final Set<Integer> answeredNodes = ConcurrentHashMap.newKeySet();
+
+    /** For each node that has answered, the blocks that it was deleting for an earlier epoch. */
+    private final Map<Integer, Set<Long>> deletedBlockIdsByNode = new ConcurrentHashMap<>();
+
     private volatile List<PossibleTarget> possibleTargets = List.of();
     private volatile int period;
     private volatile boolean hasAbsentNode;
@@ -86,14 +89,22 @@ final class UnreportedCopies implements RosterListener {
 
     void endEpoch() {
         int nextPeriod = period + 1;
-        answeredNodes.clear();
+        deletedBlockIdsByNode.clear();
         period = nextPeriod;
         active = false;
     }
 
     /** Records that the node's further reports describe changes after the promotion. */
-    void recordAnswer(int nodeIndex) {
-        answeredNodes.add(nodeIndex);
+    void recordAnswer(int nodeIndex, List<Long> deletedBlockIds) {
+        deletedBlockIdsByNode.computeIfAbsent(nodeIndex, _ -> Set.copyOf(deletedBlockIds));
+    }
+
+    /** Returns whether another server's delete order can explain that the node now reports the block's removal. */
+    boolean mayBeTrimmedByAnotherServer(long blockId, int nodeIndex) {
+        Set<Long> deletedBlockIds = deletedBlockIdsByNode.get(nodeIndex);
+        return deletedBlockIds == null
+                || deletedBlockIds.contains(blockId)
+                || getPossibleTargets().contains(nodeIndex);
     }
 
     /** Removes the possible targets that meet {@code nodeFilter}, and returns whether there were any. */
@@ -121,7 +132,7 @@ final class UnreportedCopies implements RosterListener {
     /** Records that the block has lost its replica on {@code volumeIndex}. */
     void recordLoss(long blockId, int volumeIndex, int earlierShortfall) {
         RosterVolume volume = cluster.roster().getVolume(volumeIndex);
-        int reportPeriod = answeredNodes.contains(volume.nodeIndex()) ? period : 0;
+        int reportPeriod = deletedBlockIdsByNode.containsKey(volume.nodeIndex()) ? period : 0;
         recordEvent(
                 blockId,
                 volume.isLost() ? lossPeriodsByVolume.getOrDefault(volumeIndex, 0) : reportPeriod,

@@ -43,6 +43,7 @@ final class VolumeReport {
     private ReportState reportState = ReportState.UNREPORTED;
     private boolean expectsSweep;
     private boolean failed;
+    private boolean failureAnnounced;
     private @Nullable FullBlockReport fullReport;
     private @Nullable Connection<ServerReportMessage> verdictConnection;
 
@@ -86,6 +87,7 @@ final class VolumeReport {
 
     /** Starts a full report, whose verdict goes to {@code newVerdictConnection} unless that is null. */
     void beginFullReport(@Nullable Connection<ServerReportMessage> newVerdictConnection) {
+        setFailureAnnounced(false);
         enterPhase(Phase.RECEIVING, new FullBlockReport(expectsSweep));
         verdictConnection = newVerdictConnection;
     }
@@ -129,6 +131,7 @@ final class VolumeReport {
     /** Removes every replica of the volume from the map, because it has {@code failed} or else is declared lost. */
     void purge(boolean failed) {
         this.failed |= failed;
+        setFailureAnnounced(failureAnnounced || failed);
         setReportState(ReportState.UNREPORTED);
         if (mappedDigest.getReplicaCount() == 0) {
             invalidate();
@@ -139,6 +142,7 @@ final class VolumeReport {
 
     /** The connection is gone. A complete full report stays valid in case the stream resumes. */
     void interrupt() {
+        setFailureAnnounced(false);
         if (phase == Phase.COMPLETE) {
             setReportState(ReportState.INTERRUPTED);
         } else {
@@ -211,6 +215,13 @@ final class VolumeReport {
         fullReport = newFullReport;
         if (reportState == ReportState.STREAMING) {
             setReportState(ReportState.INTERRUPTED);
+        }
+    }
+
+    private void setFailureAnnounced(boolean announced) {
+        if (announced != failureAnnounced) {
+            failureAnnounced = announced;
+            context.applyLoop().execute(() -> context.accounting().setFailed(volumeIndex, announced));
         }
     }
 

@@ -160,6 +160,53 @@ class RosterMonitorTest {
     }
 
     @Test
+    void restartedServerAwaitsTheFirstHeartbeatOfAScanningNode() {
+        node.restart();
+        node.startHeartbeats(cluster.active);
+        runFor(ABSENCE_TIMEOUT.plus(MARGIN));
+        BlockServer server = cluster.restartActive();
+        cluster.nodes.stream().skip(1).forEach(other -> other.reportTo(server));
+
+        runFor(MARGIN);
+        node.startHeartbeats(server);
+        runFor(ABSENCE_TIMEOUT);
+
+        assertThat(getLostNodes()).isEmpty();
+    }
+
+    @Test
+    void nodeThatReturnsLateGetsOneTimeoutForItsReport() {
+        crashNodes(0, 5, 10);
+        runFor(CORRELATED_TIMEOUT.minus(MARGIN));
+        for (int restartCount = 0; restartCount < 5; restartCount++) {
+            node.restart();
+            node.startHeartbeats(cluster.active);
+            runFor(ofMinutes(1));
+        }
+        assertThat(getLostNodes()).containsExactly(5, 10);
+
+        runFor(ofMinutes(1).plusSeconds(3));
+        assertThat(getLostNodes()).containsExactly(0, 5, 10);
+    }
+
+    @Test
+    void volumeThatIsMissingWhenItsRackReturnsGetsTheShorterTimeout() {
+        Roster roster = cluster.active.roster;
+        int volumeIndex = roster.findNode("storage-0").volumeIndexes().getInt(0);
+        crashNodes(0, 5, 10);
+        runFor(ABSENCE_TIMEOUT.plus(MARGIN));
+        node.restartWithWipedVolumes();
+        node.reportTo(cluster.active);
+
+        runFor(ABSENCE_TIMEOUT.minus(MARGIN));
+        assertThat(roster.getVolume(volumeIndex).isLost()).isFalse();
+
+        runFor(MARGIN.multipliedBy(2));
+        assertThat(roster.getVolume(volumeIndex).isLost()).isTrue();
+        assertThat(getLostNodes()).isEmpty();
+    }
+
+    @Test
     void absenceOutlastsRestartAndExcludesServerDowntime() {
         crashNodes(0);
         runFor(ofSeconds(60));

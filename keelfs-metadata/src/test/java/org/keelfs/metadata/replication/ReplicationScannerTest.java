@@ -66,7 +66,7 @@ class ReplicationScannerTest {
         ClusterView view = RepairEvidenceTest.createView(server);
         CompletableFuture<ReplicationScan> scan = new CompletableFuture<>();
         new ReplicationScanner(view, new RepairEvidence(view, new HeapTableMemory(1 << 16)))
-                .scanBlocks(new NodeCounts(0, 4, 4, false, new BitSet()), new BitSet(), 0, queue, scan::complete);
+                .scanBlocks(new NodeCounts(0, 0, 4, 4, false, new BitSet()), new BitSet(), 0, queue, scan::complete);
         return cluster.simulation.awaitResult(scan);
     }
 }

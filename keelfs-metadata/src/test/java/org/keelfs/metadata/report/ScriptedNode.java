@@ -40,6 +40,7 @@ public final class ScriptedNode {
     private int firstVolumeNumber;
     private long sessionId;
     private long lastSequence;
+    private long startNanos;
 
     public ScriptedNode(SimulatedNode machine, String rack) {
         this.machine = machine;
@@ -59,6 +60,7 @@ public final class ScriptedNode {
         sessionId++;
         lastSequence = 0;
         machine.start().getEventLoop("node").scheduleRepeating(Duration.ofSeconds(1), this::sendHeartbeats);
+        startNanos = machine.getRuntime().getClock().nowNanos();
     }
 
     /** Starts a new process whose volumes are empty and have new ids. */
@@ -154,6 +156,9 @@ public final class ScriptedNode {
                 .setHost(machine.getAddress().host())
                 .setPort(machine.getAddress().port())
                 .setNamespaceId(namespaceId)
+                .setUptimeMillis(
+                        Duration.ofNanos(machine.getRuntime().getClock().nowNanos() - startNanos)
+                                .toMillis())
                 .setHighestPosition(highestPosition);
         for (int volume = 0; volume < VOLUME_COUNT; volume++) {
             heartbeat.addVolumes(

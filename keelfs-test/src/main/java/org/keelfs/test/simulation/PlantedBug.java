@@ -160,7 +160,7 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "Repair ignores the roster",
                     "metadata.replication.BlockAssessment",
-                    "getShortfall() - counts.unaccountedNodeCount()",
+                    "getShortfall() - counts.possibleHolderCount()",
                     "getShortfall()"),
             new PlantedBug(
                     "Recovery takes an unreachable member for empty",

@@ -27,6 +27,8 @@ final class RecordFormatChecker {
                 || record.getSafeMode().getRollbackOverride().getFileIdOffset() != 0
                 || record.getNamespace().getAppend().getStreamId() != 0
                 || record.getBalancer().getMovedBytes() != 0
+                || record.getRoster().getServiceState().getMaintenanceEndClockMillis() != 0
+                || record.getRoster().getServiceState().getRestartsAbsences()
                 || record.getSafeMode().hasDeclaredLossWithdrawn()
                 || record.getNamespace().getSetAttributes().getAccessTime() < 0
                 || record.getNamespace().getAppend().hasFileLength()

@@ -16,6 +16,7 @@ import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.BalancerOperations;
 import org.keelfs.metadata.admin.proto.StartBalancerRequest;
+import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.proto.BalancerStatus;
 import org.keelfs.storage.volume.VolumeSettings;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
@@ -65,6 +66,25 @@ class BalancerTest {
         cluster.runSeconds(90);
 
         assertBalancedWithinEachRack();
+    }
+
+    @Test
+    void movesTheSecondReplicaOfARackToARackWithOne() throws IOException {
+        for (int index = 0; index < BLOCK_COUNT; index++) {
+            cluster.call(new ClientRequest.Delete("/file-" + index, false));
+            OpenFile file = cluster.createFile("/wide-" + index, 4, 0, 3, 1, 2);
+            blockIds.set(index, cluster.finishFile(file, file.members(), LENGTH));
+        }
+
+        startBalancer(20_000_000);
+        cluster.runSeconds(90);
+
+        assertThat(getStatus().getRunning()).isFalse();
+        assertBalanced(IntStream.range(0, 6));
+        for (long blockId : blockIds) {
+            cluster.assertReplicas(blockId, 4, LENGTH);
+            assertThat(cluster.countRacks(blockId)).isEqualTo(3);
+        }
     }
 
     @Test
@@ -144,17 +164,21 @@ class BalancerTest {
     private void assertBalancedWithinEachRack() throws IOException {
         assertThat(getStatus().getRunning()).isFalse();
         for (int rackIndex = 0; rackIndex < 3; rackIndex++) {
-            DoubleSummaryStatistics percentages = IntStream.of(rackIndex, rackIndex + 3)
-                    .mapToObj(cluster::getStorageNode)
-                    .flatMap(node -> cluster.getStore(node).getVolumes().stream())
-                    .mapToDouble(volume -> 100.0 * volume.usedBytes() / volume.capacityBytes())
-                    .summaryStatistics();
-            assertThat(percentages.getMax() - percentages.getMin()).isLessThan(1.001 * THRESHOLD_PERCENT);
+            assertBalanced(IntStream.of(rackIndex, rackIndex + 3));
         }
         for (long blockId : blockIds) {
             cluster.assertReplicas(blockId, 3, LENGTH);
             assertThat(cluster.countRacks(blockId)).isEqualTo(3);
         }
+    }
+
+    private void assertBalanced(IntStream nodeIndexes) {
+        DoubleSummaryStatistics percentages = nodeIndexes
+                .mapToObj(cluster::getStorageNode)
+                .flatMap(node -> cluster.getStore(node).getVolumes().stream())
+                .mapToDouble(volume -> 100.0 * volume.usedBytes() / volume.capacityBytes())
+                .summaryStatistics();
+        assertThat(percentages.getMax() - percentages.getMin()).isLessThan(1.001 * THRESHOLD_PERCENT);
     }
 
     private void setCapacities(int nodeIndex, int... factors) {

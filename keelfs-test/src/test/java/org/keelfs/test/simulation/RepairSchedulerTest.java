@@ -120,6 +120,10 @@ class RepairSchedulerTest {
     void fsckDoesNotCallABlockHealthyWhileALostVolumeIsBeingRemoved(long seed) throws IOException {
         ScriptedCluster seeded = new ScriptedCluster(seed, 4, SETTINGS);
         seeded.writeFile("/file", 3, 0, 1, 2);
+        // The only target cannot copy, so the block cannot be repaired before the delayed scan runs.
+        seeded.simulation
+                .getNetwork()
+                .partition(List.of(seeded.getStorageNode(3)), seeded.nodes.storageMachines.subList(1, 3));
         seeded.awaitActiveServer().setWorkerDelay(Duration.ofMillis(1), Duration.ofMillis(200));
 
         seeded.killAndDeclareLost(seeded.getStorageNode(0));

@@ -1,0 +1,106 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.sim.SimulatedNode;
+
+/** A known loss is repaired although other nodes are absent or cannot copy (P5). Times are virtual. */
+class RepairProgressTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 9, Map.of());
+
+    @Test
+    void copiesToAnotherRackWhileTheBestOneIsPartitioned() throws IOException {
+        List<Long> blockIds = writeFiles(40);
+        partitionFromStorageNodes(3);
+        partitionFromStorageNodes(6);
+
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(10);
+        assertThat(blockIds).allMatch(blockId -> cluster.findHolders(blockId).size() == 3);
+
+        cluster.simulation.getNetwork().heal();
+        cluster.runSeconds(60);
+        assertThreeRacks(blockIds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void keepsTheRackRuleWhileOneSourceIsPartitioned(int blockCount) throws IOException {
+        List<Long> blockIds = writeFiles(blockCount);
+        partitionFromStorageNodes(1);
+
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(10);
+
+        assertThreeRacks(blockIds);
+    }
+
+    @Test
+    void repairsAVanishedReplicaWhileAnUnreportedNodeIsInMaintenance() throws IOException {
+        cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(8));
+        cluster.getStorageNode(8).crash();
+        cluster.restartServers();
+        cluster.runSeconds(15);
+        List<Long> blockIds = writeFiles(1);
+        cluster.runSeconds(1);
+
+        SimulatedNode node = cluster.getStorageNode(0);
+        node.crash();
+        node.getDisk().delete(cluster.getReplicaFile(node, blockIds.getFirst()));
+        cluster.nodes.startNode(node);
+        cluster.runSeconds(10);
+
+        assertThreeRacks(blockIds);
+        cluster.assertOrderCounts(1, 0);
+    }
+
+    @Test
+    void repairsAVolumeThatFailedBeforeTheServerStarted() throws IOException {
+        List<Long> blockIds = writeFiles(1);
+        SimulatedNode node = cluster.getStorageNode(0);
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+        node.getDisk().failOperations(SimulatedCluster.VOLUMES.getFirst());
+        cluster.simulation.runUntil(
+                () -> !cluster.findHolders(blockIds.getFirst()).contains(node));
+        cluster.restartServers();
+        cluster.runSeconds(5);
+        cluster.simulation.getNetwork().resetConnections(node);
+
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.runSeconds(10);
+
+        assertThreeRacks(blockIds);
+        cluster.assertOrderCounts(1, 0);
+    }
+
+    private List<Long> writeFiles(int fileCount) throws IOException {
+        List<Long> blockIds = new ArrayList<>();
+        for (int index = 0; index < fileCount; index++) {
+            blockIds.add(cluster.writeFile("/file-" + index, 3, 0, 1, 2));
+        }
+        return blockIds;
+    }
+
+    private void partitionFromStorageNodes(int nodeIndex) {
+        List<SimulatedNode> otherNodes = new ArrayList<>(cluster.nodes.storageMachines);
+        SimulatedNode node = otherNodes.remove(nodeIndex);
+        cluster.simulation.getNetwork().partition(List.of(node), otherNodes);
+    }
+
+    private void assertThreeRacks(List<Long> blockIds) throws IOException {
+        for (long blockId : blockIds) {
+            cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+            assertThat(cluster.countRacks(blockId)).isEqualTo(3);
+        }
+    }
+}
