@@ -82,7 +82,7 @@ public final class RepairReports {
                     timesUntilLoss.stream().flatMap(Optional::stream).max(Comparator.naturalOrder());
             heldFor.ifPresent(time -> progress.setHeldForMillis(time.toMillis()));
             if (scan.getUnderReplicatedBlockCount() + scan.getHeldBlockCount() > 0) {
-                progress.setDeadlineMillis(repair.computeRepairTime(scan.getChargedBytes())
+                progress.setDeadlineMillis(repair.computeRepairTime(scan)
                         .plus(heldFor.orElse(Duration.ZERO))
                         .toMillis());
             }

@@ -24,10 +24,10 @@ final class BlockAssessment {
     private final IntArrayList rackIndexes = new IntArrayList();
     private final IntArrayList countedNodes = new IntArrayList();
     private final IntArrayList leavingNodes = new IntArrayList();
+    private final IntArrayList presentNodes = new IntArrayList();
     private long blockId;
     private int target;
     private int absentCount;
-    private boolean hasPresentReplica;
     private boolean hasReplicaOnLostVolume;
 
     BlockAssessment(ClusterView cluster, RepairEvidence evidence) {
@@ -49,7 +49,7 @@ final class BlockAssessment {
         blockId = assessedBlockId;
         target = cluster.blocks().getReplication(blockId);
         absentCount = 0;
-        hasPresentReplica = false;
+        presentNodes.clear();
         hasReplicaOnLostVolume = false;
         rackIndexes.clear();
         countedNodes.clear();
@@ -60,7 +60,9 @@ final class BlockAssessment {
             RosterVolume volume = cluster.roster().getVolume(volumeIndexes.getInt(position));
             RosterNode node = cluster.roster().getNode(volume.nodeIndex());
             boolean present = isPresent(volume, presumedAbsentVolumes) && !deletingNodes.contains(node.index());
-            hasPresentReplica |= present;
+            if (present) {
+                addDistinct(presentNodes, node.index());
+            }
             hasReplicaOnLostVolume |= volume.isLost();
             if (isLeaving(node)) {
                 addDistinct(leavingNodes, node.index());
@@ -105,7 +107,12 @@ final class BlockAssessment {
 
     /** Returns whether a present volume has a current replica, counted or not. */
     boolean hasPresentReplica() {
-        return hasPresentReplica;
+        return !presentNodes.isEmpty();
+    }
+
+    /** Returns the nodes with a current replica on a present volume, counted or not. */
+    IntList getPresentNodes() {
+        return presentNodes;
     }
 
     /** Returns whether a replica is on a volume whose loss is journaled, and whose return is not. */

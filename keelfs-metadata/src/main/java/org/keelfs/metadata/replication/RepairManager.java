@@ -1,5 +1,6 @@
 package org.keelfs.metadata.replication;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -51,6 +52,7 @@ public final class RepairManager implements AutoCloseable {
     private static final long MIN_CHARGED_BYTES = 256 << 10;
 
     private static final double DEADLINE_TRANSFER_FACTOR = 1.25;
+    private static final double BUSIEST_NODE_FACTOR = 1.1;
     private static final Duration DEADLINE_SLACK = Duration.ofSeconds(10);
 
     private final ClusterView cluster;
@@ -149,9 +151,13 @@ public final class RepairManager implements AutoCloseable {
         return Math.max(blockLength, MIN_CHARGED_BYTES);
     }
 
-    /** Returns the stated time for copies whose {@link #getChargedBytes} add up to {@code chargedBytes}. */
-    public Duration computeRepairTime(long chargedBytes) {
-        return computeRepairTime(chargedBytes, bytesPerSecondPerNode * Math.max(1, placement.getRepairNodeCount()));
+    /** Returns the stated time for the missing and the held replicas of {@code scan}. */
+    public Duration computeRepairTime(ReplicationScan scan) {
+        Duration clusterTime = computeRepairTime(
+                scan.getChargedBytes(), bytesPerSecondPerNode * Math.max(1, placement.getRepairNodeCount()));
+        double busiestNodeSeconds = (double) scan.getBusiestNodeBytes() / (double) bytesPerSecondPerNode;
+        return Comparators.max(
+                clusterTime, DEADLINE_SLACK.plusMillis((long) (BUSIEST_NODE_FACTOR * 1000 * busiestNodeSeconds)));
     }
 
     /** Returns the stated time for {@code chargedBytes} at the repair bandwidth of a whole cluster. */

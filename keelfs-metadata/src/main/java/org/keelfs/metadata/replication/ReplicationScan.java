@@ -2,6 +2,7 @@ package org.keelfs.metadata.replication;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -26,6 +27,8 @@ public final class ReplicationScan {
     private final List<Long> returnedBlockIds = new ArrayList<>();
     private final Int2LongMap openBlockIdsByNode = new Int2LongOpenHashMap();
     private final Int2LongMap closedBlockIdsByLeavingNode = new Int2LongOpenHashMap();
+    private final Int2LongOpenHashMap chargedBytesBySource = new Int2LongOpenHashMap();
+    private long maxMissingReplicaBytes;
     private long unreportedSingleReplicaCount;
     private long closedBlockCount;
     private long underReplicatedBlockCount;
@@ -117,6 +120,11 @@ public final class ReplicationScan {
         return chargedBytes;
     }
 
+    /** Returns the most charged bytes that one node sends if each block's holders share its copies, and at least one block. */
+    long getBusiestNodeBytes() {
+        return chargedBytesBySource.values().longStream().reduce(maxMissingReplicaBytes, Math::max);
+    }
+
     /** Returns some of the under-replicated and held blocks, as many as the pass was asked for. */
     public List<Long> getUnderReplicatedBlockIds() {
         return underReplicatedBlockIds;
@@ -200,7 +208,8 @@ public final class ReplicationScan {
             addSample(underReplicatedBlockIds, block.getBlockId());
             heldBlockCount += shortfallIfAbsentAreLost > deficit ? 1 : 0;
             heldBytes += (shortfallIfAbsentAreLost - deficit) * length;
-            chargedBytes += shortfallIfAbsentAreLost * RepairManager.getChargedBytes(length);
+            addChargedBytes(shortfallIfAbsentAreLost * RepairManager.getChargedBytes(length), block.getPresentNodes());
+            maxMissingReplicaBytes = Math.max(maxMissingReplicaBytes, length);
         }
         if (block.getCountedNodes().size() == block.getAbsentCount()) {
             block.getLeavingNodes().forEach(indispensableNodes::set);
@@ -231,6 +240,8 @@ public final class ReplicationScan {
         heldBlockCount += part.heldBlockCount;
         heldBytes += part.heldBytes;
         chargedBytes += part.chargedBytes;
+        part.chargedBytesBySource.forEach(chargedBytesBySource::addTo);
+        maxMissingReplicaBytes = Math.max(maxMissingReplicaBytes, part.maxMissingReplicaBytes);
         waitingSingleReplicaCount += part.waitingSingleReplicaCount;
         cleanupBlockCount += part.cleanupBlockCount;
         unreadableBlockCount += part.unreadableBlockCount;
@@ -238,6 +249,13 @@ public final class ReplicationScan {
         expectedUnreadableBlockCount += part.expectedUnreadableBlockCount;
         openBlockCount += part.openBlockCount;
         degradedOpenBlockCount += part.degradedOpenBlockCount;
+    }
+
+    private void addChargedBytes(long byteCount, IntList sourceNodes) {
+        chargedBytes += byteCount;
+        for (int position = 0; position < sourceNodes.size(); position++) {
+            chargedBytesBySource.addTo(sourceNodes.getInt(position), byteCount / sourceNodes.size());
+        }
     }
 
     private void addUnreadableBlock(long blockId, int target, boolean open, boolean lost) {

@@ -4,15 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelfs.core.order.OrderSettings;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
+import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
 /** A known loss is repaired although other nodes are absent or cannot copy (P5). Times are virtual. */
 class RepairProgressTest {
@@ -81,6 +88,58 @@ class RepairProgressTest {
 
         assertThreeRacks(blockIds);
         cluster.assertOrderCounts(1, 0);
+    }
+
+    @Test
+    void meetsTheDeadlineOfTheStatusWithOneSource() throws IOException {
+        ScriptedCluster slow = new ScriptedCluster(1, 9, Map.of(OrderSettings.REPAIR_BANDWIDTH.name(), "100000"));
+        List<Long> blockIds = new ArrayList<>();
+        for (int index = 0; index < 12; index++) {
+            OpenFile file = slow.createFile("/file-" + index, 1, 0);
+            blockIds.add(slow.finishFile(file, file.members(), 300_000));
+            slow.call(new ClientRequest.SetReplication(file.path(), 2));
+        }
+
+        assertDeadlineIsMet(slow, blockIds, 2);
+    }
+
+    @Test
+    void movesOnlyTheBlocksThatWereWrittenDuringARacksAbsence() throws IOException {
+        List<Long> blockIds = writeFiles(10);
+        IntStream.of(0, 3, 6).mapToObj(cluster::getStorageNode).forEach(SimulatedNode::crash);
+        cluster.runSeconds(12);
+        blockIds.add(cluster.writeFile("/two-racks", 3));
+        cluster.runSeconds(13);
+        cluster.assertOrderCounts(0, 0);
+
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(30);
+
+        cluster.assertOrderCounts(1, 1);
+        assertThreeRacks(blockIds);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After a restart, a decommission waits until an unrelated absent node returns or is declared lost",
+            withExceptions = AssertionError.class)
+    void decommissionsANodeWhileAnotherIsUnreported() throws IOException {
+        writeFiles(1);
+        cluster.getStorageNode(8).crash();
+        cluster.runSeconds(15);
+        cluster.restartServers();
+        cluster.runSeconds(15);
+
+        cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, cluster.getStorageNode(0));
+        cluster.runSeconds(60);
+
+        assertThat(cluster.getNodeState(cluster.getStorageNode(0))).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
+    }
+
+    private static void assertDeadlineIsMet(ScriptedCluster slow, List<Long> blockIds, int replicaCount) {
+        slow.runSeconds(1);
+        slow.simulation.runFor(Duration.ofMillis(slow.getStatus().getRepair().getDeadlineMillis()));
+        assertThat(blockIds).allMatch(blockId -> slow.findHolders(blockId).size() == replicaCount);
     }
 
     private List<Long> writeFiles(int fileCount) throws IOException {

@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
@@ -55,6 +56,23 @@ class RestoreAppendedTest {
         expectedIds.addAll(getBlockIds("/fourth"));
         cluster.call(new ClientRequest.Concat("/file", List.of("/fourth")));
         assertThat(getBlockIds("/file")).isEqualTo(expectedIds);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Replicas that were written after a restored backup keep their space for ever",
+            withExceptions = AssertionError.class)
+    void deletesTheNewerReplicasOfADeletedFile() throws IOException {
+        long blockId = cluster.writeFile("/file", 3);
+        appendToReplicas(blockId, LATER_STAMP, 0, 1, 2);
+        overrideRollback();
+        restoreAppended();
+        cluster.runSeconds(5);
+
+        cluster.call(new ClientRequest.Delete("/file", false));
+        cluster.runSeconds(120);
+
+        assertThat(cluster.findHolders(blockId)).isEmpty();
     }
 
     @Test
