@@ -229,6 +229,9 @@ final class ReplicaCatalog {
                 replica.volumeIndex());
         LOG.error("{} is corrupt: {}", replica, cause);
         Volume volume = getVolume(replica);
+        if (replica.state() == ReplicaState.OPEN) {
+            trySyncFile(volume, getName(replica));
+        }
         volume.runChecked(() -> {
             volume.renameFile(getName(replica), ReplicaName.of(corrupt));
             stopWriter(replica.blockId());
@@ -236,6 +239,15 @@ final class ReplicaCatalog {
             return corrupt;
         });
         return new ReplicaException(Reason.CORRUPT, replica + " is corrupt: " + cause);
+    }
+
+    /** Reinstatement needs the length in the corrupt name, so a power loss must not drop the unsynced bytes. */
+    private static void trySyncFile(Volume volume, ReplicaName name) {
+        try (DiskFile file = volume.openFile(name, Disk.OpenMode.WRITE)) {
+            file.sync();
+        } catch (IOException e) {
+            LOG.warn("Cannot sync replica {} before it is marked corrupt: {}", name, e.toString());
+        }
     }
 
     /** Moves a listed replica and its duplicates to the trash. */

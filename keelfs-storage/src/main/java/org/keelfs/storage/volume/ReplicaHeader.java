@@ -63,6 +63,24 @@ record ReplicaHeader(
     }
 
     static List<ReplicaHeader> readSlots(DiskFile file) throws IOException {
+        ByteBuffer slots = readSlotBytes(file);
+        List<ReplicaHeader> headers = new ArrayList<>(2);
+        for (int offset = 0; offset <= SLOT_BYTES; offset += SLOT_BYTES) {
+            ByteBuffer slot = slots.slice(offset, ENCODED_BYTES);
+            if (slot.get(0) == FORMAT_VERSION && slot.getInt(BODY_BYTES) == computeSlotChecksum(slot)) {
+                headers.add(decodeSlot(slot));
+            }
+        }
+        headers.sort(Comparator.comparingLong(ReplicaHeader::sequence));
+        return headers;
+    }
+
+    /** Returns whether the slot of the first sync has never been written, as opposed to damaged. */
+    static boolean isFirstSyncSlotBlank(DiskFile file) throws IOException {
+        return readSlotBytes(file).slice(SLOT_BYTES, ENCODED_BYTES).equals(ByteBuffer.allocate(ENCODED_BYTES));
+    }
+
+    private static ByteBuffer readSlotBytes(DiskFile file) throws IOException {
         ByteBuffer slots = ByteBuffer.allocate(SLOT_BYTES + ENCODED_BYTES);
         try {
             file.readFully(slots, 0);
@@ -70,15 +88,7 @@ record ReplicaHeader(
             // A file that was never synced can end anywhere; the missing bytes stay zero.
             file.readFully(slots.clear().limit((int) Math.min(slots.capacity(), file.getSize())), 0);
         }
-        List<ReplicaHeader> headers = new ArrayList<>(2);
-        for (int offset = 0; offset <= SLOT_BYTES; offset += SLOT_BYTES) {
-            ByteBuffer slot = slots.clear().slice(offset, ENCODED_BYTES);
-            if (slot.get(0) == FORMAT_VERSION && slot.getInt(BODY_BYTES) == computeSlotChecksum(slot)) {
-                headers.add(decodeSlot(slot));
-            }
-        }
-        headers.sort(Comparator.comparingLong(ReplicaHeader::sequence));
-        return headers;
+        return slots.clear();
     }
 
     void writeSlot(DiskFile file) throws IOException {

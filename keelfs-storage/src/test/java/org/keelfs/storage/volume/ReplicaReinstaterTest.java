@@ -1,5 +1,6 @@
 package org.keelfs.storage.volume;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.keelfs.storage.volume.StoreFixture.assertRefused;
@@ -67,6 +68,28 @@ final class ReplicaReinstaterTest {
 
         assertThat(fixture.store.fenceReplica(1, 2))
                 .isEqualTo(new FencedReplica(new Replica(1, 1, CONTENTS.length, ReplicaState.OPEN, 0), true));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "1024, true"})
+    void reinstatesOpenReplicaWithUnsyncedBytesAfterReadError(int syncedLength, boolean losesPower) throws IOException {
+        ReplicaWriter writer = fixture.writeOpen(1, 1, Arrays.copyOf(CONTENTS, syncedLength));
+        if (syncedLength > 0) {
+            writer.sync();
+        }
+        StoreFixture.writeAll(writer, CONTENTS);
+        fixture.disk.setFirstUnreadablePosition(StoreFixture.DATA_POSITION);
+        assertRefused(Reason.CORRUPT, () -> fixture.readBlock(1));
+        fixture.disk.setFirstUnreadablePosition(Long.MAX_VALUE);
+        if (losesPower) {
+            fixture.disk.syncDirectory(fixture.findFiles(1).getFirst().getParent());
+            fixture.node.losePower();
+            fixture.restartStore();
+        }
+
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(fixture.readBlock(1)).isEqualTo(CONTENTS);
     }
 
     @ParameterizedTest

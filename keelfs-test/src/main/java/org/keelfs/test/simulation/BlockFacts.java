@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import org.jspecify.annotations.Nullable;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.util.ArrayList;
@@ -24,6 +25,10 @@ final class BlockFacts {
 
     /** Whether an injected fault has destroyed a replica. */
     boolean damaged;
+
+    /** The node in whose replica an injected fault has changed a byte. */
+    @Nullable
+    SimulatedNode corruptedNode;
 
     /** The finalized version that each node held when an injected read error made it fail verification. */
     final Map<SimulatedNode, BlockVersion> versionsWithReadError = new HashMap<>();

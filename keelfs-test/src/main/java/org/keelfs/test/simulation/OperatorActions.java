@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import java.util.List;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.time.Duration;
@@ -93,10 +94,21 @@ final class OperatorActions {
                 services == null ? Map.of() : services.getBlockRecovery().getLossRisks();
         if (!risks.isEmpty()
                 && risks.entrySet().stream()
-                        .allMatch(risk -> reference.getFacts(risk.getKey()).damaged
+                        .allMatch(risk -> isOnlyDamagedReplicaCorrupt(risk.getKey())
                                 && risk.getValue().startsWith("a corrupt replica"))) {
             submit(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
         }
+    }
+
+    /** A replica that is marked corrupt after a transient read error must be reinstated without an operator. */
+    private boolean isOnlyDamagedReplicaCorrupt(long blockId) {
+        SimulatedNode corruptedNode = reference.getFacts(blockId).corruptedNode;
+        return corruptedNode != null
+                && cluster.storageMachines.stream()
+                        .filter(node -> DiskReplica.readReplicas(node.getDisk(), blockId).stream()
+                                .anyMatch(replica -> replica.file().toString().endsWith(".corrupt")))
+                        .toList()
+                        .equals(List.of(corruptedNode));
     }
 
     void declareNodeLost(SimulatedNode node) {

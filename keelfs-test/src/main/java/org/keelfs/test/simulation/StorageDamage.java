@@ -136,6 +136,7 @@ final class StorageDamage {
             for (DiskReplica replica : disks.getReplicas(node, facts.blockId)) {
                 if (replica.data().length > 0 && mayDamageReplica(node, facts)) {
                     disks.noteDamage(node, facts);
+                    facts.corruptedNode = node;
                     node.getDisk()
                             .corrupt(
                                     replica.file(), DiskReplica.DATA_POSITION + random.nextLong(replica.data().length));
