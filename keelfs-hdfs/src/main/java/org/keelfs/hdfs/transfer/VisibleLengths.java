@@ -75,6 +75,10 @@ public final class VisibleLengths {
         }
         long length = storedLengths[requiredCount - 1];
 
+        if (length == 0 && (storedLengths.length < answers.size() || storedLengths[storedLengths.length - 1] > 0)) {
+            // A member that has lost its replica answers 0 too, and some writers flush without recording a length.
+            return OptionalLong.empty();
+        }
         return length == recordedLength || (length > recordedLength && survivesRecovery(answers, length))
                 ? OptionalLong.of(length)
                 : OptionalLong.empty();

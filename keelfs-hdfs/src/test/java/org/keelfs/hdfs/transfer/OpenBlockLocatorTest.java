@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.transfer;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage.PIPELINE_SETUP_CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -66,6 +67,31 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
 
         writeRestartedReplica(1, 5000);
         assertThat(requestLength(locateBlock(1000))).isEqualTo(5000);
+    }
+
+    @Test
+    void showsEmptyBlockOnlyIfEveryMemberLacksBytes() throws IOException {
+        assertThat(requestLength(locateBlock(0))).isZero();
+
+        writeRestartedReplica(2, 5000);
+        assertThat(locateBlock(0).nodes()).isEmpty();
+
+        addresses.set(2, (InetSocketAddress) reserveRefusingPort().getLocalSocketAddress());
+        assertThat(locateBlock(0).nodes()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Two equally old disks shorten the read of an open file after every member has restarted",
+            withExceptions = AssertionError.class)
+    void givesNoShortLengthFromTwoEquallyOldDisks() throws IOException {
+        writeRestartedReplica(0, 2000);
+        writeRestartedReplica(1, 2000);
+        writeRestartedReplica(2, 5000);
+
+        LocatedBlock block = locateBlock(1000);
+
+        assertThat(block.nodes().isEmpty() || requestLength(block) == 5000).isTrue();
     }
 
     @Test
