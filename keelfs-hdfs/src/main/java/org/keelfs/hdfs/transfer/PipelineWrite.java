@@ -37,7 +37,6 @@ final class PipelineWrite implements AutoCloseable {
     private final OpWriteBlockProto request;
     private final ExtendedBlockProto block;
     private @Nullable WriteTarget downstream;
-    private boolean verifiesReplica;
 
     private PipelineWrite(TransferContext context, DataSocket upstream, DiskWatch disk, PipelineClient client) {
         this.context = context;
@@ -67,8 +66,6 @@ final class PipelineWrite implements AutoCloseable {
         Authorization authorization = validateRequest();
         ChecksumFormat format = authorization.format();
         boolean replaceable = client.canRecover() && request.getPipelineSize() > authorization.minReplicaCount();
-        // A pipeline that may have left out a holder makes that replica stale, although it can be the only intact one.
-        verifiesReplica = client.isRecovering() || request.getPipelineSize() <= authorization.minReplicaCount();
         if (client.isFanOutWriter()) {
             context.fanOutBlocks().addBlock(block.getBlockId());
         }
@@ -186,11 +183,10 @@ final class PipelineWrite implements AutoCloseable {
     }
 
     private ReplicaWriter resumeReplica(long maxLength) throws IOException {
-        if (verifiesReplica) {
+        // A holder outside the pipeline becomes stale, although its replica can be the only intact one.
             try (ReplicaReader reader =
                     context.replicas().store().openReader(block.getBlockId(), block.getGenerationStamp())) {
                 ReplicaAccess.verifyPrefix(reader, reader.getReplica().length(), this::reportProgress);
-            }
         }
         return context.replicas()
                 .store()

@@ -162,6 +162,7 @@ final class PipelineRecoveryTest extends DataTransferTestBase {
     @CsvSource({
         "PIPELINE_SETUP_APPEND, 2",
         "PIPELINE_SETUP_APPEND_RECOVERY, 3",
+        "PIPELINE_SETUP_APPEND, 3",
         "PIPELINE_SETUP_STREAMING_RECOVERY, 3",
         "PIPELINE_CLOSE_RECOVERY, 3"
     })
