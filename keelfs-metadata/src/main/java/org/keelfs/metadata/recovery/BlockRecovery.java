@@ -56,9 +56,9 @@ public final class BlockRecovery implements AutoCloseable {
         attempt.start();
     }
 
-    /** Passes the part of {@code claim}'s length that {@code members} have acknowledged to {@code callback}, within a second. */
+    /** Passes the part of {@code claim}'s length that {@code members} have acknowledged to {@code callback}, or -1 if none answers. */
     public void confirmLength(ReplicaVersion claim, int[] members, LongConsumer callback) {
-        new LengthConfirmation(claim, callback).start(cluster.applyLoop(), orderSender, members);
+        new LengthConfirmation(cluster.applyLoop(), claim, callback).start(orderSender, members);
     }
 
     /** Returns the blocks that stay open because closing them could lose saved bytes, each with the reason. */

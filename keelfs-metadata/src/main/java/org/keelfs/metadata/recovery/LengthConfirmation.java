@@ -13,22 +13,28 @@ import org.keelfs.metadata.order.OrderSender;
 
 /** Asks the members of an open block how much of the length that its writer claims they have acknowledged. */
 final class LengthConfirmation {
-    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    /** How long the other members are awaited after the first answer. */
+    private static final Duration SLOW_MEMBER_TIMEOUT = Duration.ofSeconds(1);
 
+    private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofSeconds(5);
+
+    private final EventLoop applyLoop;
     private final ReplicaVersion claim;
     private final LongConsumer callback;
     private Cancellable timer = () -> {};
     private long longestLength = -1;
     private int outstandingCount;
+    private boolean answered;
     private boolean finished;
 
-    LengthConfirmation(ReplicaVersion claim, LongConsumer callback) {
+    LengthConfirmation(EventLoop applyLoop, ReplicaVersion claim, LongConsumer callback) {
+ this.applyLoop = applyLoop;
         this.claim = claim;
         this.callback = callback;
     }
 
-    void start(EventLoop applyLoop, OrderSender orderSender, int[] members) {
-        timer = applyLoop.schedule(TIMEOUT, this::finish);
+    void start(OrderSender orderSender, int[] members) {
+        timer = applyLoop.schedule(FIRST_ANSWER_TIMEOUT, this::finish);
         outstandingCount = members.length;
         QueryLengthOrder query = QueryLengthOrder.newBuilder()
                 .setBlockId(claim.getBlockId())
@@ -43,17 +49,23 @@ final class LengthConfirmation {
         if (result.getOutcome() == Outcome.OUTCOME_DONE || result.getOutcome() == Outcome.OUTCOME_NOT_FOUND) {
             longestLength = Math.max(longestLength, result.getReplica().getLength());
         }
+        boolean unreachable = result.getOutcome() == Outcome.OUTCOME_UNKNOWN || result.getOutcome() == Outcome.OUTCOME_REFUSED;
+        if (!answered && !finished && !unreachable) {
+            answered = true;
+            timer.cancel();
+            timer = applyLoop.schedule(SLOW_MEMBER_TIMEOUT, this::finish);
+        }
         if (--outstandingCount == 0 || longestLength >= claim.getLength()) {
             finish();
         }
     }
 
-    /** Without an answer the claim stands: a length that is too high causes errors, but protects the saved bytes. */
+    /** If the members that answer do not know, the claim stands: a length that is too high causes errors, but protects the saved bytes. */
     private void finish() {
         if (!finished) {
             finished = true;
             timer.cancel();
-            callback.accept(longestLength < 0 ? claim.getLength() : Math.min(longestLength, claim.getLength()));
+            callback.accept(answered && longestLength < 0 ? claim.getLength() : Math.min(longestLength, claim.getLength()));
         }
     }
 }

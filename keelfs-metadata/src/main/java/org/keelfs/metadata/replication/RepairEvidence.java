@@ -109,7 +109,11 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         removeNodes(blockId);
         unreportedCopies.recordEdit(blockId, 0);
         boolean witnessing = isWitnessing();
-        setWitnessedCount(blockId, witnessing ? blocks.getReplication(blockId) : 0);
+        // A pipeline from a checkpoint may belong to an empty append, which leaves the replicas outside it current.
+        int maxCount = wasOpenedBeforeStart(blockId) && !reopenedBlocksById.containsKey(blockId)
+                ? memberNodeIndexes.length
+                : Integer.MAX_VALUE;
+        setWitnessedCount(blockId, witnessing ? Math.min(blocks.getReplication(blockId), maxCount) : 0);
         IntPredicate isResolved = witnessing ? createResolvedFilter(blockId) : _ -> false;
         for (int nodeIndex : memberNodeIndexes) {
             if (!isResolved.test(nodeIndex)) {

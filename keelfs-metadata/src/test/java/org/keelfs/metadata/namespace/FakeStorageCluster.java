@@ -50,6 +50,11 @@ final class FakeStorageCluster implements StorageCluster {
     }
 
     @Override
+    public boolean hasOnlyOneIdleReplica(long blockId, int[] members) {
+        return false;
+    }
+
+    @Override
     public boolean hasUnaccountedVolume() {
         return unaccountedVolume;
     }

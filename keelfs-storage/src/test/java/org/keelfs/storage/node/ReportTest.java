@@ -1,5 +1,6 @@
 package org.keelfs.storage.node;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -213,6 +214,22 @@ class ReportTest {
         simulation.runFor(delay);
         assertThat(storage.node.getTokenClock().wallTimeMillis())
                 .isCloseTo(startMillis + delay.toMillis(), within(10_000L));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A node that restarts after a server's clock was corrected takes earlier tokens for expired",
+            withExceptions = AssertionError.class)
+    void keepsTheTimeOfACorrectedServerClockAcrossARestart() throws IOException {
+        long startMillis = storage.node.getTokenClock().wallTimeMillis();
+        long wrongMillis = startMillis - Duration.ofDays(1).toMillis();
+        getTokenTimeAfterReply(wrongMillis);
+        getTokenTimeAfterReply(startMillis);
+        simulation.runFor(Duration.ofMinutes(1));
+
+        storage.restartAfterPowerLoss();
+
+        assertThat(getTokenTimeAfterReply(startMillis)).isCloseTo(wrongMillis, within(120_000L));
     }
 
     @Test

@@ -1,5 +1,9 @@
 package org.keelfs.test.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelfs.core.order.proto.Order;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -183,11 +187,7 @@ class RecoveryEvidenceTest {
 
     @Test
     void doesNotRecordALengthOfThePreviousBlockForTheNextOne() throws IOException {
-        for (SimulatedNode member : file.members()) {
-            cluster.writeReplica(member, file.block(), 1400).finalizeReplica();
-        }
-        LocatedBlock next = cluster.call(new ClientRequest.AddBlock(
-                "/file", 0, ScriptedCluster.WRITER, new BlockVersion(blockId, stamp, 1400), List.of()));
+        LocatedBlock next = addSecondBlock();
         assertThat(recordFlush(1300)).isEqualTo(1400);
 
         for (NodeLocation member : next.nodes()) {
@@ -197,6 +197,23 @@ class RecoveryEvidenceTest {
         cluster.simulation.getNode(next.nodes().getFirst().name()).pause();
 
         assertThat(recordFlush(200)).isEqualTo(1400 + 200);
+        assertThat(recordFlush(1300)).isEqualTo(1400 + 300);
+    }
+
+    @Test
+    void recordsNoLengthForALaterBlockUntilAMemberAnswers() throws IOException {
+        LocatedBlock next = addSecondBlock();
+        List<SimulatedNode> members = next.nodes().stream()
+                .map(member -> cluster.simulation.getNode(member.name()))
+                .toList();
+        for (SimulatedNode member : members) {
+            cluster.writeReplica(member, next.block(), 300).markAcknowledged(300);
+            member.pause();
+        }
+
+        assertThatThrownBy(() -> recordFlush(1300)).hasMessageContaining("No member of block");
+        members.forEach(SimulatedNode::resume);
+
         assertThat(recordFlush(1300)).isEqualTo(1400 + 300);
     }
 
@@ -234,6 +251,31 @@ class RecoveryEvidenceTest {
         closeEmptyAppend();
 
         cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void copiesNoUnreportedReplicaAfterAnEmptyAppendThatIsOpenInACheckpoint() throws IOException {
+        ScriptedCluster checkpointed = new ScriptedCluster(1, 5, Map.of("checkpoint.interval-records", "10"));
+        OpenFile appended = checkpointed.createFile("/file", 3, 0, 1, 2);
+        checkpointed.finishFile(appended, appended.members(), 700);
+        checkpointed.runSeconds(1);
+        checkpointed.getStorageNode(2).crash();
+        checkpointed.runSeconds(1);
+        BlockVersion lastBlock = checkpointed
+                .call(new ClientRequest.Append("/file", GO_CLIENT, false))
+                .lastBlock()
+                .block();
+        for (int index = 0; index < 20; index++) {
+            checkpointed.writeFile("/other-" + index, 1, 3);
+        }
+        checkpointed.runSeconds(30);
+        checkpointed.restartServers();
+        checkpointed.runSeconds(10);
+
+        checkpointed.call(new ClientRequest.Complete("/file", 0, GO_CLIENT, lastBlock));
+        checkpointed.runSeconds(20);
+
+        checkpointed.assertOrderCounts(0, 0);
     }
 
     @Test
@@ -338,6 +380,65 @@ class RecoveryEvidenceTest {
         cluster.runSeconds(70);
 
         assertRecoveryWaitsForFirstMember();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairsTheBlockOfAStreamWithoutAPipelineBeforeItsLastReplicaIsLost(boolean appends) throws IOException {
+        if (appends) {
+            startAppend(ScriptedCluster.WRITER);
+        } else {
+            finalizeReplicas(700);
+        }
+
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(20);
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/file"))).isFalse();
+        for (int index : List.of(1, 2)) {
+            cluster.killAndDeclareLost(cluster.getStorageNode(index));
+            cluster.runSeconds(20);
+        }
+
+        cluster.assertReplicas(blockId, 2, 700);
+        cluster.assertClosedWithLength("/file", 700);
+    }
+
+    @Test
+    void keepsTheLeaseOfAStreamWithoutAPipelineWhileItsMembersAreOnlyAbsent() throws IOException {
+        startAppend(ScriptedCluster.WRITER);
+        cluster.getStorageNode(0).crash();
+        cluster.getStorageNode(1).crash();
+        cluster.runSeconds(30);
+        cluster.restartServers();
+        cluster.runSeconds(30);
+
+        assertThat(cluster.getOrders(Order.KindCase.FENCE)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After a failover, the recovery of an unwritten block waits for a dead member",
+            withExceptions = AssertionError.class)
+    void dropsAnUnwrittenBlockWithoutWaitingForADeadMemberAfterAFailover() {
+        cluster.getStorageNode(0).crash();
+        cluster.failOver();
+        cluster.runSeconds(5);
+
+        runRecovery();
+
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/file"))).isTrue();
+    }
+
+    private LocatedBlock addSecondBlock() throws IOException {
+        finalizeReplicas(1400);
+        return cluster.call(new ClientRequest.AddBlock(
+                "/file", 0, ScriptedCluster.WRITER, new BlockVersion(blockId, stamp, 1400), List.of()));
+    }
+
+    private void finalizeReplicas(int length) throws IOException {
+        for (SimulatedNode member : file.members()) {
+            cluster.writeReplica(member, file.block(), length).finalizeReplica();
+        }
     }
 
     private void writeRestartedAndCorruptReplicas(int restartedLength, int corruptLength) throws IOException {

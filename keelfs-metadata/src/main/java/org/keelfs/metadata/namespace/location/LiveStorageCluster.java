@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace.location;
 
+import org.keelfs.metadata.block.Verdict;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
@@ -191,6 +192,21 @@ public final class LiveStorageCluster implements StorageCluster {
     @Override
     public List<ClassifiedReplica> getReportedReplicas(long blockId) {
         return locations.getReplicas(blockId);
+    }
+
+    @Override
+    public boolean hasOnlyOneIdleReplica(long blockId, int[] members) {
+        if (members.length < 2 || accounting.hasUnaccountedVolume()) {
+            return false;
+        }
+        List<ClassifiedReplica> current = locations.getReplicas(blockId).stream()
+                .filter(reported -> reported.verdict() == Verdict.CURRENT)
+                .toList();
+        if (current.size() != 1 || !current.getFirst().replica().isFinalized()) {
+            return false;
+        }
+        return Arrays.stream(members).allMatch(node -> roster.isLost(node) || liveness.isResponsive(node))
+                && placement.getWritableNodeCount() >= 2;
     }
 
     @Override

@@ -66,10 +66,16 @@ public interface StorageCluster {
     /** Returns every reported replica of the block. */
     List<ClassifiedReplica> getReportedReplicas(long blockId);
 
+    /**
+     * Returns whether all but one of an open block's {@code members} are known to have lost their replicas, the last replica is
+     * finalized, and another node can take a copy.
+     */
+    boolean hasOnlyOneIdleReplica(long blockId, int[] members);
+
     /** Returns the number of nodes that can take new replicas. */
     int getWritableNodeCount();
 
-    /** Returns the part of an open {@code block}'s length that {@code members} have acknowledged; all of it if none knows. */
+    /** Returns the part of an open {@code block}'s length that {@code members} have acknowledged; all of it if none knows, and -1 if none answers. */
     void confirmLength(BlockVersion block, int[] members, LongConsumer callback);
 
     /** Starts an attempt to recover an open block. */

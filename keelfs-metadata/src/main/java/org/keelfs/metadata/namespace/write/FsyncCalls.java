@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace.write;
 
+import org.keelfs.metadata.api.ErrorKind;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,10 @@ public final class FsyncCalls {
                 return null;
             }
             length = confirmation.blockId() == blockId ? confirmation.length() : 0;
+            if (length < 0) {
+                throw new ClientException(
+                        ErrorKind.RETRIABLE, "No member of block " + blockId + " has confirmed its length");
+            }
         }
         if (length > blocks.getLength(blockId)) {
             FsyncEdit.Builder edit = FsyncEdit.newBuilder().setInode(file).setLastLength(length);

@@ -57,6 +57,7 @@ public final class LeaseManager {
     private final FileBlocks blocks;
     private final LeaseTable leases;
     private final LeaseRenewals renewals;
+    private final IdleBlockMonitor idleBlocks;
     private final StorageCluster cluster;
     private final PathResolver resolver;
     private final Permissions permissions;
@@ -81,6 +82,7 @@ public final class LeaseManager {
                 support.configuration().get(NamespaceSettings.LEASE_SOFT_LIMIT),
                 support.configuration().get(NamespaceSettings.LEASE_HARD_LIMIT));
         this.cluster = support.cluster();
+        this.idleBlocks = new IdleBlockMonitor(blocks, cluster, clock);
         this.resolver = support.resolver();
         this.permissions = support.permissions();
         this.edits = support.edits();
@@ -171,6 +173,7 @@ public final class LeaseManager {
                 cluster.cancelRecovery(blockId);
             }
         }
+        idleBlocks.removeClosedBlocks();
         List<Lease> dueLeases = Stream.concat(leases.getRecoveringLeases().stream(), findExpiredLeases().stream())
                 .filter(lease -> tree.isWithin(lease.getInode(), DirectoryTree.ROOT))
                 .filter(lease -> !recoveringBlockIds.contains(blocks.getLastBlock(lease.getInode())))
@@ -184,7 +187,7 @@ public final class LeaseManager {
         }
     }
 
-    /** Continues the scan for leases that are past the hard limit. */
+    /** Continues the scan for leases that are past the hard limit, or that keep a block with one replica from its repair. */
     private List<Lease> findExpiredLeases() {
         List<Lease> expiredLeases = new ArrayList<>();
         int remainingCount = Math.min(leases.getLeaseCount(), MAX_LEASES_PER_CHECK);
@@ -193,7 +196,7 @@ public final class LeaseManager {
             lastCheckedInode = lease == null ? 0 : lease.getInode();
             if (lease != null) {
                 remainingCount--;
-                if (!lease.getRecovering() && renewals.isPastHardLimit(lease)) {
+                if (!lease.getRecovering() && (renewals.isPastHardLimit(lease) || idleBlocks.checkNeedsRecovery(lease.getInode()))) {
                     expiredLeases.add(lease);
                 }
             }
