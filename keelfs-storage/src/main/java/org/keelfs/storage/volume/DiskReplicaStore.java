@@ -351,6 +351,11 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     }
 
     @Override
+    public boolean hasDetectedMissingFile() {
+        return catalog.hasDetectedMissingFile();
+    }
+
+    @Override
     public byte[] getNodeState() {
         return nodeState.getState();
     }

@@ -41,6 +41,7 @@ final class ReplicaCatalog {
     private final SequencedMap<Long, Long> fenceStamps = new LinkedHashMap<>();
     private final DuplicateFiles duplicates = new DuplicateFiles();
     private final RecentDeletions recentDeletions = new RecentDeletions();
+    private volatile boolean detectedMissingFile;
 
     ReplicaCatalog(Inventory inventory, List<Volume> volumes) {
         this.inventory = inventory;
@@ -167,11 +168,16 @@ final class ReplicaCatalog {
                 : null;
     }
 
+    boolean hasDetectedMissingFile() {
+        return detectedMissingFile;
+    }
+
     DiskFile openFile(Replica replica, Disk.OpenMode mode) throws IOException {
         Volume volume = getVolume(replica);
         try {
             return volume.runChecked(() -> volume.openFile(getName(replica), mode));
         } catch (NoSuchFileException e) {
+            detectedMissingFile = true;
             LOG.error("The file of {} has disappeared", replica);
             ReplicaName name = getName(replica);
             unlistReplica(replica);

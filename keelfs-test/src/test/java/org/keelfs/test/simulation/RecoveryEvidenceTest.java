@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import java.nio.file.NoSuchFileException;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.order.proto.Order;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -365,6 +366,19 @@ class RecoveryEvidenceTest {
     void waitsForADeadMemberWhenTheEmptyOnesHaveRestarted() throws IOException {
         restartNode(cluster.getStorageNode(1));
         restartNode(cluster.getStorageNode(2));
+
+        assertRecoveryWaitsForFirstMember();
+    }
+
+    @Test
+    void waitsForADeadMemberWhenTheReplicaFilesOfTheOthersHaveDisappeared() throws IOException {
+        for (SimulatedNode member : List.of(cluster.getStorageNode(1), cluster.getStorageNode(2))) {
+            cluster.writeReplica(member, file.block(), 1400).sync();
+            member.getDisk().delete(cluster.getReplicaFile(member, blockId));
+            assertThatThrownBy(() -> cluster.getStore(member).openReader(blockId, 0))
+                    .isInstanceOf(NoSuchFileException.class);
+        }
+        cluster.runSeconds(610);
 
         assertRecoveryWaitsForFirstMember();
     }
