@@ -40,12 +40,14 @@ record MemberLength(Kind kind, long length, boolean fanOut) {
     }
 
     /** The metadata server's side. It blocks. */
-    static MemberLength queryMember(NodeLocation member, BlockVersion block, int timeoutMillis) {
+    static MemberLength queryMember(
+            NodeLocation member, BlockVersion block, boolean mayAppendWithoutNewStamp, int timeoutMillis) {
         ExtendedBlockProto request = ExtendedBlockProto.newBuilder()
                 .setPoolId("")
                 .setBlockId(block.blockId())
                 .setGenerationStamp(block.generation())
-                .setNumBytes(block.length())
+                // The length at which a finalized replica may predate an append.
+                .setNumBytes(mayAppendWithoutNewStamp ? block.length() : -1)
                 .build();
         try {
             BlockOpResponseProto response = DataPortClient.sendRequest(

@@ -4,9 +4,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -16,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -46,10 +49,14 @@ public final class OpenBlockLocator implements ClientService {
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
 
     /** Bounds the sockets (I14). */
-    private static final int MAX_RUNNING_COUNT = 256;
+    private static final int MAX_RUNNING_COUNT = 2048;
+
+    /** Leaves permits for the other nodes while a whole rack is silent. */
+    private static final int MAX_RUNNING_COUNT_PER_NODE = 32;
 
     private final ClientService delegate;
     private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT, true);
+    private final Map<String, Semaphore> permitsByNode = new ConcurrentHashMap<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
     public OpenBlockLocator(ClientService delegate) {
@@ -90,7 +97,8 @@ public final class OpenBlockLocator implements ClientService {
         return lastBlock == null || located.lastBlockComplete()
                 ? CompletableFuture.completedFuture(located)
                 : CompletableFuture.supplyAsync(
-                        () -> located.withLastBlock(VisibleLengths.applyAnswers(lastBlock, collectAnswers(lastBlock))),
+                        () -> located.withLastBlock(
+                                VisibleLengths.applyAnswers(lastBlock, collectAnswers(located, lastBlock))),
                         threads);
     }
 
@@ -118,7 +126,7 @@ public final class OpenBlockLocator implements ClientService {
             return CompletableFuture.completedFuture(located);
         }
         return CompletableFuture.supplyAsync(
-                        () -> VisibleLengths.resolveLength(lastBlock, collectAnswers(lastBlock)), threads)
+                        () -> VisibleLengths.resolveLength(lastBlock, collectAnswers(located, lastBlock)), threads)
                 .thenCompose(resolved -> resolved.isPresent()
                         ? CompletableFuture.completedFuture(completeLastBlock(located, resolved.get()))
                         : CompletableFuture.failedFuture(new ClientException(
@@ -142,24 +150,37 @@ public final class OpenBlockLocator implements ClientService {
                 true);
     }
 
-    /** Without a permit, every member counts as silent. */
-    private List<MemberLength> collectAnswers(LocatedBlock block) {
+    private List<MemberLength> collectAnswers(LocatedBlocks located, LocatedBlock block) {
         try {
-            if (permits.tryAcquire(QUERY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
-                try {
-                    return queryMembers(block);
-                } finally {
-                    permits.release();
-                }
-            }
+            return queryMembers(block, located.mayAppendWithoutNewStamp());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+            return Collections.nCopies(block.nodes().size(), MemberLength.NO_ANSWER);
         }
-        return Collections.nCopies(block.nodes().size(), MemberLength.NO_ANSWER);
+    }
+
+    /** Blocks until the member answers, or the thread is interrupted. */
+    private MemberLength queryWithPermits(NodeLocation member, BlockVersion block, boolean mayAppendWithoutNewStamp)
+            throws InterruptedException {
+        Semaphore nodePermits =
+                permitsByNode.computeIfAbsent(member.name(), _ -> new Semaphore(MAX_RUNNING_COUNT_PER_NODE, true));
+        nodePermits.acquire();
+        try {
+            permits.acquire();
+            try {
+                return MemberLength.queryMember(
+                        member, block, mayAppendWithoutNewStamp, (int) QUERY_TIMEOUT.toMillis());
+            } finally {
+                permits.release();
+            }
+        } finally {
+            nodePermits.release();
+        }
     }
 
     /** Asks the members in turn until one can answer the reader. While no length is recorded, it asks all of them. */
-    private List<MemberLength> queryMembers(LocatedBlock block) throws InterruptedException {
+    private List<MemberLength> queryMembers(LocatedBlock block, boolean mayAppendWithoutNewStamp)
+            throws InterruptedException {
         CompletionService<MemberLength> completions = new ExecutorCompletionService<>(threads);
         List<Future<MemberLength>> queries = new ArrayList<>();
         boolean recorded = block.block().length() > 0;
@@ -170,7 +191,7 @@ public final class OpenBlockLocator implements ClientService {
             for (NodeLocation member : block.nodes()) {
                 if (!recorded || !canAnswerReader(queries)) {
                     queries.add(completions.submit(
-                            () -> MemberLength.queryMember(member, block.block(), (int) QUERY_TIMEOUT.toMillis())));
+                            () -> queryWithPermits(member, block.block(), mayAppendWithoutNewStamp)));
                     var _ = completions.poll(
                             Math.min(hedgeDelay.toNanos(), deadlineNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
                 }

@@ -184,9 +184,9 @@ final class PipelineWrite implements AutoCloseable {
 
     private ReplicaWriter resumeReplica(long maxLength) throws IOException {
         // A holder outside the pipeline becomes stale, although its replica can be the only intact one.
-            try (ReplicaReader reader =
-                    context.replicas().store().openReader(block.getBlockId(), block.getGenerationStamp())) {
-                ReplicaAccess.verifyPrefix(reader, reader.getReplica().length(), this::reportProgress);
+        try (ReplicaReader reader =
+                context.replicas().store().openReader(block.getBlockId(), block.getGenerationStamp())) {
+            ReplicaAccess.verifyPrefix(reader, reader.getReplica().length(), this::reportProgress);
         }
         return context.replicas()
                 .store()

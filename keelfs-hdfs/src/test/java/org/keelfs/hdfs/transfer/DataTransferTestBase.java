@@ -270,8 +270,12 @@ abstract class DataTransferTestBase {
                 reply.succeed((R) serviceResult);
             }
         };
+        return submitAsync(decorator.apply(service), request).join();
+    }
+
+    static <T> CompletableFuture<T> submitAsync(ClientService service, ClientRequest<T> request) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        decorator.apply(service).submit(new CallContext("user", 0, 0, 0, 0, ""), request, new Reply<>() {
+        service.submit(new CallContext("user", 0, 0, 0, 0, ""), request, new Reply<>() {
             @Override
             public void succeed(T value) {
                 result.complete(value);
@@ -282,7 +286,7 @@ abstract class DataTransferTestBase {
                 result.completeExceptionally(error);
             }
         });
-        return result.join();
+        return result;
     }
 
     static <T> T createProxy(Class<T> type, InvocationHandler handler) {

@@ -1,6 +1,5 @@
 package org.keelfs.hdfs.transfer;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpWriteBlockProto.BlockConstructionStage.PIPELINE_SETUP_CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -16,18 +15,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.hdfs.datanode.ClientDatanodeService;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations.Purpose;
+import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.DirectoryListing;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
+import org.keelfs.metadata.api.Reply;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.ReplicaWriter;
 
@@ -109,6 +114,55 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
         silenceNode(2);
 
         assertThat(requestLength(locateBlock(1000))).isEqualTo(1000);
+    }
+
+    @Test
+    void readsUnusedJavaAppendFromOneMember() throws IOException {
+        writeFinalizedReplica(0, 1000);
+        stopAllButFirstNode();
+
+        LocatedBlock block = locateBlock(1000, /* mayAppendWithoutNewStamp= */ false);
+
+        assertThat(block.nodes()).isNotEmpty();
+        assertThat(requestLength(block)).isEqualTo(1000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Before a Go or Rust append's first byte, the file is unreadable while only one member answers",
+            withExceptions = AssertionError.class)
+    void readsUnusedGoAppendFromOneMember() throws IOException {
+        writeFinalizedReplica(0, 1000);
+        stopAllButFirstNode();
+
+        assertThat(locateBlock(1000).nodes()).isNotEmpty();
+    }
+
+    @Test
+    void answersForHealthyMembersWhileQueriesToSilentNodeWait() throws IOException {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2).sendPacket(contents, 0, 5000);
+        silenceNode(2);
+        LocatedBlock silentBlock = new LocatedBlock(
+                new BlockVersion(BLOCK_ID, 1, 1000), 0, getLocations().subList(2, 3), BlockTokenSource.NONE);
+        Map<String, LocatedBlocks> locationsByPath = Map.of(
+                "/silent",
+                new LocatedBlocks(2, 0, true, List.of(silentBlock), silentBlock, false),
+                "/healthy",
+                createOpenFileStatus().locations());
+        ClientService locator = new OpenBlockLocator(new ClientService() {
+            @Override
+            @SuppressWarnings("unchecked")
+            public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+                reply.succeed((R) locationsByPath.get(((ClientRequest.GetBlockLocations) request).path()));
+            }
+        });
+        List<CompletableFuture<LocatedBlocks>> stalledCalls =
+                Stream.generate(() -> submitOpen(locator, "/silent")).limit(600).toList();
+
+        assertThat(submitOpen(locator, "/healthy").join().fileLength()).isEqualTo(5000);
+
+        assertThat(stalledCalls.stream().filter(CompletableFuture::isDone).count())
+                .isZero();
     }
 
     @Test
@@ -211,6 +265,17 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
                 .getFirst();
     }
 
+    private static CompletableFuture<LocatedBlocks> submitOpen(ClientService service, String path) {
+        return submitAsync(
+                service, new ClientRequest.GetBlockLocations(path, 0, Long.MAX_VALUE).withPurpose(Purpose.WHOLE_READ));
+    }
+
+    private void stopAllButFirstNode() throws IOException {
+        for (int node = 1; node < 3; node++) {
+            addresses.set(node, (InetSocketAddress) reserveRefusingPort().getLocalSocketAddress());
+        }
+    }
+
     private Socket reserveRefusingPort() throws IOException {
         Socket socket = closeLater(new Socket());
         socket.bind(new InetSocketAddress(LOOPBACK, 0));
@@ -243,12 +308,16 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
     }
 
     private LocatedBlock locateBlock(long recordedLength) {
+        return locateBlock(recordedLength, /* mayAppendWithoutNewStamp= */ true);
+    }
+
+    private LocatedBlock locateBlock(long recordedLength, boolean mayAppendWithoutNewStamp) {
         LocatedBlock block = new LocatedBlock(
                 new BlockVersion(BLOCK_ID, 1, recordedLength), 0, getLocations(), BlockTokenSource.NONE);
         return submitRequest(
                         OpenBlockLocator::new,
                         new ClientRequest.GetBlockLocations("/file", 0, 1),
-                        new LocatedBlocks(1, 0, true, List.of(block), block, false))
+                        new LocatedBlocks(1, 0, true, List.of(block), block, false, null, mayAppendWithoutNewStamp))
                 .lastBlock();
     }
 

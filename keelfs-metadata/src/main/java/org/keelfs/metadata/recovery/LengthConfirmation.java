@@ -28,7 +28,7 @@ final class LengthConfirmation {
     private boolean finished;
 
     LengthConfirmation(EventLoop applyLoop, ReplicaVersion claim, LongConsumer callback) {
- this.applyLoop = applyLoop;
+        this.applyLoop = applyLoop;
         this.claim = claim;
         this.callback = callback;
     }
@@ -49,7 +49,8 @@ final class LengthConfirmation {
         if (result.getOutcome() == Outcome.OUTCOME_DONE || result.getOutcome() == Outcome.OUTCOME_NOT_FOUND) {
             longestLength = Math.max(longestLength, result.getReplica().getLength());
         }
-        boolean unreachable = result.getOutcome() == Outcome.OUTCOME_UNKNOWN || result.getOutcome() == Outcome.OUTCOME_REFUSED;
+        boolean unreachable =
+                result.getOutcome() == Outcome.OUTCOME_UNKNOWN || result.getOutcome() == Outcome.OUTCOME_REFUSED;
         if (!answered && !finished && !unreachable) {
             answered = true;
             timer.cancel();
@@ -65,7 +66,8 @@ final class LengthConfirmation {
         if (!finished) {
             finished = true;
             timer.cancel();
-            callback.accept(answered && longestLength < 0 ? claim.getLength() : Math.min(longestLength, claim.getLength()));
+            callback.accept(
+                    answered && longestLength < 0 ? claim.getLength() : Math.min(longestLength, claim.getLength()));
         }
     }
 }

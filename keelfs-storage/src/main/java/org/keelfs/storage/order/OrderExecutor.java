@@ -97,7 +97,10 @@ public final class OrderExecutor {
                 runRecoveryTask(
                         () -> fenceReplica(order.getFence()),
                         result -> callback.accept(result.toBuilder()
-                                .setContinuousSessionId(volumeContinuity.isInterrupted() || store.hasDetectedMissingFile() ? 0 : sessionId.getAsLong())
+                                .setContinuousSessionId(
+                                        volumeContinuity.isInterrupted() || store.hasDetectedMissingFile()
+                                                ? 0
+                                                : sessionId.getAsLong())
                                 .build()));
             case FINALIZE ->
                 runRecoveryTask(() -> finalizeReplica(order.getFinalize().getReplica()), callback);

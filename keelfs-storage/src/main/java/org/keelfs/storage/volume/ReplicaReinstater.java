@@ -82,7 +82,9 @@ final class ReplicaReinstater {
         Replica expected = suspect.replica();
         // The name of a corrupt replica does not tell whether it was synced.
         boolean neverSynced = ReplicaHeader.isFirstSyncSlotBlank(file)
-                && (headers.isEmpty() ? expected.length() == 0 : headers.getFirst().sequence() == 0);
+                && (headers.isEmpty()
+                        ? expected.length() == 0
+                        : headers.getFirst().sequence() == 0);
         Kind kind = neverSynced || suspect.name().kind() == Kind.NEW ? Kind.NEW : Kind.OPEN;
         TailRecovery recovery = neverSynced || headers.size() >= (kind == Kind.NEW ? 1 : 2)
                 ? TailRecovery.examineFile(

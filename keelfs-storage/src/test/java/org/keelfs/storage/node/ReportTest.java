@@ -1,6 +1,5 @@
 package org.keelfs.storage.node;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -16,6 +15,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.report.ReplicaDigest;

@@ -1,6 +1,5 @@
 package org.keelfs.storage.volume;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.keelfs.storage.volume.StoreFixture.assertRefused;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.storage.replica.FencedReplica;
 import org.keelfs.storage.replica.Replica;

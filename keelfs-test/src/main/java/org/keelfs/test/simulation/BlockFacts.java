@@ -1,6 +1,5 @@
 package org.keelfs.test.simulation;
 
-import org.jspecify.annotations.Nullable;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.sim.SimulatedNode;
 

@@ -1,9 +1,9 @@
 package org.keelfs.test.simulation;
 
-import java.util.List;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.AdminOperation;

@@ -1,22 +1,22 @@
 package org.keelfs.test.simulation;
 
-import java.nio.file.NoSuchFileException;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.keelfs.core.order.proto.Order;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
+import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.Blocker;
 import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;

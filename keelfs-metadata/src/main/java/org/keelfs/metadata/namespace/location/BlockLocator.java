@@ -24,6 +24,7 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.NodeLocation;
+import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.NamespaceState;
@@ -154,7 +155,8 @@ public final class BlockLocator {
     /** Locates the blocks that overlap {@code [offset, endOffset)}, and at least the one at {@code offset}. */
     LocatedBlocks locateBlocks(
             int file, long offset, long endOffset, CallContext context, BlockTokenSource tokenSource) {
-        boolean underConstruction = state.isOpenForWriting(file);
+        Lease lease = state.getLeases().findLease(file);
+        boolean underConstruction = lease != null;
         int blockCount = inodes.getBlockCount(file);
         if (blockCount == 0) {
             return new LocatedBlocks(inodes.getFileId(file), 0, underConstruction, List.of(), null, false);
@@ -179,7 +181,14 @@ public final class BlockLocator {
         boolean lastBlockOpen = blocks.isOpen(lastBlockId);
         long fileLength = lastBlockOpen ? lastOffset : inodes.getLength(file);
         return new LocatedBlocks(
-                inodes.getFileId(file), fileLength, underConstruction, locatedBlocks, lastBlock, !lastBlockOpen);
+                inodes.getFileId(file),
+                fileLength,
+                underConstruction,
+                locatedBlocks,
+                lastBlock,
+                !lastBlockOpen,
+                null,
+                lease != null && ClientLibrary.of(lease.getClientName()).mayAppendWithoutNewStamp());
     }
 
     /** Orders the holders: those on the client's host first, silent ones last, and the rest in an order that varies from call to call. */

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.namespace.location;
 
-import org.keelfs.metadata.block.Verdict;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.ReplicaLocations;
+import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.membership.Liveness;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.namespace.write;
 
-import org.keelfs.metadata.api.ErrorKind;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +7,7 @@ import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.Fsync;
 import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.call.Call;

@@ -1,11 +1,11 @@
 package org.keelfs.metadata.namespace.write;
 
-import org.keelfs.metadata.namespace.location.StorageCluster;
-import org.keelfs.metadata.namespace.FileBlocks;
-import org.keelfs.core.runtime.Clock;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.time.Duration;
+import org.keelfs.core.runtime.Clock;
+import org.keelfs.metadata.namespace.FileBlocks;
+import org.keelfs.metadata.namespace.location.StorageCluster;
 
 /**
  * Finds open blocks that have one replica left and no pipeline. A stream has no pipeline before an append's first byte and at a

@@ -196,7 +196,8 @@ public final class LeaseManager {
             lastCheckedInode = lease == null ? 0 : lease.getInode();
             if (lease != null) {
                 remainingCount--;
-                if (!lease.getRecovering() && (renewals.isPastHardLimit(lease) || idleBlocks.checkNeedsRecovery(lease.getInode()))) {
+                if (!lease.getRecovering()
+                        && (renewals.isPastHardLimit(lease) || idleBlocks.checkNeedsRecovery(lease.getInode()))) {
                     expiredLeases.add(lease);
                 }
             }
