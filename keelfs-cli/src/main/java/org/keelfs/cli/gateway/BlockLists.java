@@ -1,5 +1,6 @@
 package org.keelfs.cli.gateway;
 
+import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -17,18 +18,23 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 final class BlockLists {
     private static final Semaphore DECODE_PERMITS = new Semaphore(8, true);
 
+    /** The reply for an open file can wait for a silent storage node, which must not delay other files. */
+    private static final Striped<Semaphore> OPEN_FILE_PERMITS = Striped.lazyWeakSemaphore(1 << 16, 8);
+
     private BlockLists() {}
 
     static LocatedBlocks fetchBlocks(ClientProtocol server, String path, long offset, long length) throws IOException {
         // A router holds the request for an unreported block. This one waits without a permit.
-        server.getBlockLocations(path, offset, Math.min(length, 1));
-        DECODE_PERMITS.acquireUninterruptibly();
+        boolean open =
+                server.getBlockLocations(path, offset, Math.min(length, 1)).isUnderConstruction();
+        Semaphore permits = open ? OPEN_FILE_PERMITS.get(path) : DECODE_PERMITS;
+        permits.acquireUninterruptibly();
         try {
             LocatedBlocks blocks = server.getBlockLocations(path, offset, length);
             deduplicateNodes(blocks.getLocatedBlocks());
             return blocks;
         } finally {
-            DECODE_PERMITS.release();
+            permits.release();
         }
     }
 

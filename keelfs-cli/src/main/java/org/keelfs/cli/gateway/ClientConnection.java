@@ -3,6 +3,7 @@ package org.keelfs.cli.gateway;
 import java.io.IOException;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -24,6 +25,12 @@ final class ClientConnection {
 
     void markBodyRead() {
         bodyPending = false;
+    }
+
+    /** Reads a body that the operation does not use. */
+    void discardBody() throws IOException {
+        Content.Source.consumeAll(request);
+        markBodyRead();
     }
 
     /** Fails if the client has closed its side. That cannot be seen before the request's body has been read. */

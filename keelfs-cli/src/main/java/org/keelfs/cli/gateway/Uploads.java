@@ -1,7 +1,9 @@
 package org.keelfs.cli.gateway;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.UUID;
 import org.apache.hadoop.fs.CreateFlag;
@@ -18,6 +20,10 @@ import org.eclipse.jetty.server.Request;
 /** Stores a request's body. */
 final class Uploads {
     private static final int BUFFER_BYTES = 64 << 10;
+    private static final Duration MAX_UNCHECKED_WAIT = Duration.ofMillis(500);
+
+    /** More than Linux's socket buffers hold of a body that has not been read. */
+    private static final int READ_AHEAD_BYTES = 5 << 20;
 
     private Uploads() {}
 
@@ -37,7 +43,7 @@ final class Uploads {
             // The file's own id would name the target after a rename whose reply was lost.
             long directoryId = ((HdfsFileStatus) fileSystem.getFileStatus(path.getParent())).getFileId();
             cleanupPath = new Path("/.reserved/.inodes/" + directoryId, temporaryPath.getName());
-            copyBody(exchange, output);
+            copyBody(exchange, Request.asInputStream(exchange.request()), output);
             exchange.connection().checkOpen();
             fileSystem.rename(
                     temporaryPath, path, allowsOverwrite(parameters) ? Options.Rename.OVERWRITE : Options.Rename.NONE);
@@ -88,10 +94,25 @@ final class Uploads {
         try {
             output = fileSystem.append(exchange.path());
             RequestRetries.CURRENT.get().markEffect();
-            copyBody(exchange, output);
+            InputStream body = Request.asInputStream(exchange.request());
+            output.write(readAheadAfterWait(exchange, body));
+            copyBody(exchange, body, output);
         } finally {
             IOUtils.closeStreams(output, fileSystem);
         }
+    }
+
+    /** Returns the start of the body of a request that has waited, and fails if its client has disconnected meanwhile. */
+    private static byte[] readAheadAfterWait(Exchange exchange, InputStream body) throws IOException {
+        if (System.nanoTime() - exchange.request().getHeadersNanoTime() < MAX_UNCHECKED_WAIT.toNanos()) {
+            return new byte[0];
+        }
+        byte[] bytes = body.readNBytes(READ_AHEAD_BYTES);
+        if (bytes.length < READ_AHEAD_BYTES) {
+            exchange.connection().markBodyRead();
+            exchange.connection().checkOpen();
+        }
+        return bytes;
     }
 
     /** Hadoop's {@code createNonRecursive} sends {@code createflag} instead of {@code overwrite}. */
@@ -101,8 +122,8 @@ final class Uploads {
     }
 
     /** Closes {@code output} only on success: a failed Hadoop stream throws the same exception again when it is closed. */
-    private static void copyBody(Exchange exchange, OutputStream output) throws IOException {
-        Request.asInputStream(exchange.request()).transferTo(output);
+    private static void copyBody(Exchange exchange, InputStream body, OutputStream output) throws IOException {
+        body.transferTo(output);
         exchange.connection().markBodyRead();
         output.close();
     }

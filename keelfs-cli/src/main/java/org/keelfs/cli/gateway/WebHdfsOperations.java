@@ -43,6 +43,9 @@ final class WebHdfsOperations {
         } else if (operation.startsWith("GET ")) {
             runQuery(exchange, operation);
         } else {
+            if (!transfer) {
+                exchange.connection().discardBody();
+            }
             // The request may have waited for a thread.
             exchange.connection().checkOpen();
             runChange(exchange, operation);

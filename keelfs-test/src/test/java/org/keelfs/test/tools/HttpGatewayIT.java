@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -278,6 +279,26 @@ class HttpGatewayIT {
         }
         assertThat(hdfs.getFileStatus(file).getLen()).isZero();
         await().atMost(TIMEOUT).until(() -> hdfs.listStatus(file.getParent()).length == 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"POST, APPEND", "DELETE, DELETE"})
+    void waitingChangeWithABodyIsCancelledByADisconnect(String method, String operation) throws IOException {
+        Path file = new Path("/user/ana/cancelled/" + operation);
+        webHdfs.create(file).close();
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.getPort())) {
+            cluster.pause("router-0", "router-1");
+            try {
+                socket.getOutputStream().write(formatUpload(method, file, operation, 3, "old"));
+                socket.shutdownOutput();
+                // The outage must outlast the delay after which an append counts as having waited.
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+            } finally {
+                cluster.resume("router-0", "router-1");
+            }
+            socket.getInputStream().readAllBytes();
+        }
+        assertThat(hdfs.getFileStatus(file).getLen()).isZero();
     }
 
     @Test
