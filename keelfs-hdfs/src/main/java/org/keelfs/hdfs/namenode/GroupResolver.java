@@ -143,7 +143,7 @@ public final class GroupResolver {
         String text = configuration.get(NamespaceSettings.GROUP_SOURCE);
         GroupSource source = switch (text) {
             case "none" -> _ -> Set.of();
-            case "system" -> GroupSource::readSystemGroups;
+            case "system" -> new VerifyingGroupSource(GroupSource::readSystemGroups, GroupSource::isSystemGroup);
             default -> new GroupFile(Path.of(text));
         };
         try {

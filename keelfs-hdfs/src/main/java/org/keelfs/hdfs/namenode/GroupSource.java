@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Set;
@@ -28,12 +29,7 @@ interface GroupSource {
         if (user.indexOf(0) >= 0) {
             throw new IOException("the user name contains a NUL character");
         }
-        Process process = new ProcessBuilder("id", "-Gnz", "--", user)
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        var _ = process.onExit()
-                .orTimeout(COMMAND_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-                .exceptionally(_ -> process.destroyForcibly());
+        Process process = startCommand("id", "-Gnz", "--", user);
         try (InputStream output = process.getInputStream()) {
             String names = new String(output.readAllBytes(), UTF_8);
             if (process.waitFor() == 1) {
@@ -47,5 +43,24 @@ interface GroupSource {
                     .filter(name -> !name.isEmpty())
                     .collect(Collectors.toUnmodifiableSet());
         }
+    }
+
+    /** Returns whether the name service returns {@code group} now. */
+    static boolean isSystemGroup(String group) throws IOException, InterruptedException {
+        Process process = startCommand("getent", "--", "group", group);
+        try (InputStream output = process.getInputStream()) {
+            output.transferTo(OutputStream.nullOutputStream());
+            return process.waitFor() == 0;
+        }
+    }
+
+    private static Process startCommand(String... command) throws IOException {
+        Process process = new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        var _ = process.onExit()
+                .orTimeout(COMMAND_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .exceptionally(_ -> process.destroyForcibly());
+        return process;
     }
 }

@@ -151,27 +151,34 @@ public final class CheckpointLayout {
         return chunks;
     }
 
-    /** Captures the sections now. The result serializes them, once and on any thread. */
-    Supplier<CheckpointSections> captureSections() {
+    /** Captures the sections now. The result serializes them as {@link CheckpointSections}, once and on any thread. */
+    Supplier<ByteString> captureSections() {
         List<Supplier<ByteString>> contents =
                 components.stream().map(DurableState::captureSection).toList();
         return () -> {
-            CheckpointSections.Builder sections = CheckpointSections.newBuilder();
+            ByteString sections = ByteString.EMPTY;
             for (int index = 0; index < components.size(); index++) {
-                sections.addSectionsBuilder()
+                ByteString section = CheckpointSections.Section.newBuilder()
                         .setName(components.get(index).getName())
-                        .setContents(contents.get(index).get());
+                        .build()
+                        .toByteString()
+                        .concat(FieldCodec.encodeBytes(
+                                CheckpointSections.Section.CONTENTS_FIELD_NUMBER,
+                                contents.get(index).get()));
+                sections = sections.concat(FieldCodec.encodeBytes(CheckpointSections.SECTIONS_FIELD_NUMBER, section));
             }
-            return sections.build();
+            return sections;
         };
     }
 
     /** Restores the section of {@code component} from all {@code serialized} sections, if it is among them. */
     static void loadSection(DurableState component, ByteString serialized) throws InvalidProtocolBufferException {
-        for (CheckpointSections.Section section :
-                CheckpointSections.parseFrom(serialized).getSectionsList()) {
-            if (section.getName().equals(component.getName())) {
-                component.loadSection(section.getContents());
+        for (ByteString section : FieldCodec.findValues(serialized, CheckpointSections.SECTIONS_FIELD_NUMBER)) {
+            if (FieldCodec.findValues(section, CheckpointSections.Section.NAME_FIELD_NUMBER)
+                    .contains(ByteString.copyFromUtf8(component.getName()))) {
+                List<ByteString> contents =
+                        FieldCodec.findValues(section, CheckpointSections.Section.CONTENTS_FIELD_NUMBER);
+                component.loadSection(contents.isEmpty() ? ByteString.EMPTY : contents.getLast());
                 return;
             }
         }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.checkpoint.CheckpointImage.BaseChunk;
-import org.keelfs.metadata.checkpoint.proto.CheckpointSections;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableSnapshot;
 
@@ -32,7 +31,7 @@ final class StateSnapshot {
     private final CheckpointLayout layout;
     private final ChunkCache cache;
     private final CheckpointImage previous;
-    private final Supplier<CheckpointSections> sections;
+    private final Supplier<ByteString> sections;
     private final List<TableSnapshot> tableSnapshots;
     private final List<List<BaseChunk>> chunksByTable = new ArrayList<>();
     private final List<String> layerKeys = new ArrayList<>();
@@ -78,7 +77,7 @@ final class StateSnapshot {
             }
         }
         flushLayerEntries();
-        ByteString serialized = sections.get().toByteString();
+        ByteString serialized = sections.get();
         for (int position = 0; position < serialized.size(); position += layout.getChunkBytes()) {
             int endPosition = Math.min(serialized.size(), position + layout.getChunkBytes());
             sectionKeys.add(writeChunk(

@@ -46,8 +46,8 @@ interface EditTargets {
             case UPDATE_XATTR -> onChange(edit.getUpdateXattr().getInode());
             case SET_XATTRS -> onChange(edit.getSetXattrs().getInode());
 
-            // These change only unlinked inodes, blocks in no file, and the retry cache.
-            case RECLAIM, RESERVE_BLOCK, RELEASE_BLOCK, FENCE_CALL -> {}
+            // These change only unlinked inodes, unused ownerships, blocks in no file, and the retry cache.
+            case RECLAIM, RELEASE_OWNERSHIPS, RESERVE_BLOCK, RELEASE_BLOCK, FENCE_CALL -> {}
             case FORMAT, REPLACE_BLOCK, CHANGE_NOT_SET -> onUnnamedChange();
         }
     }

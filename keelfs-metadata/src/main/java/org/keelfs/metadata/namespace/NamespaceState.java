@@ -1,14 +1,9 @@
 package org.keelfs.metadata.namespace;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.MessageLite;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Supplier;
@@ -16,6 +11,7 @@ import java.util.stream.Stream;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockTable;
 import org.keelfs.metadata.checkpoint.DurableState;
+import org.keelfs.metadata.checkpoint.FieldCodec;
 import org.keelfs.metadata.lease.LeaseTable;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.proto.DirectoryQuota;
@@ -144,35 +140,19 @@ public final class NamespaceState implements DurableState {
         List<Lease> capturedLeases = leases.getLeases();
         return () -> {
             capturedLeases.sort(Comparator.comparingInt(Lease::getInode));
-            return section.addAllLeases(capturedLeases)
-                    .build()
-                    .toByteString()
-                    .concat(encodeField(NamespaceSection.OWNERSHIPS_FIELD_NUMBER, capturedOwnerships))
-                    .concat(encodeField(NamespaceSection.ACLS_FIELD_NUMBER, capturedAcls))
-                    .concat(encodeField(NamespaceSection.QUOTAS_FIELD_NUMBER, capturedQuotas));
+            return FieldCodec.encodeMessages(NamespaceSection.LEASES_FIELD_NUMBER, capturedLeases.stream())
+                    .concat(section.build().toByteString())
+                    .concat(FieldCodec.encodeMessages(NamespaceSection.OWNERSHIPS_FIELD_NUMBER, capturedOwnerships))
+                    .concat(FieldCodec.encodeMessages(NamespaceSection.ACLS_FIELD_NUMBER, capturedAcls))
+                    .concat(FieldCodec.encodeMessages(NamespaceSection.QUOTAS_FIELD_NUMBER, capturedQuotas));
         };
-    }
-
-    /** Encodes a repeated field one message at a time. Holding them all would lengthen a garbage collection pause. */
-    private static ByteString encodeField(int fieldNumber, Stream<? extends MessageLite> messages) {
-        ByteString.Output bytes = ByteString.newOutput();
-        CodedOutputStream output = CodedOutputStream.newInstance(bytes);
-        try {
-            for (Iterator<? extends MessageLite> iterator = messages.iterator(); iterator.hasNext(); ) {
-                output.writeMessage(fieldNumber, iterator.next());
-            }
-            output.flush();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return bytes.toByteString();
     }
 
     @Override
     public void loadSection(ByteString encodedSection) throws InvalidProtocolBufferException {
         NamespaceSection section = NamespaceSection.parseFrom(encodedSection);
         for (StoredOwnership stored : section.getOwnershipsList()) {
-            ownerships.internOwnership(new Ownership(stored.getOwner(), stored.getGroup()));
+            ownerships.appendOwnership(new Ownership(stored.getOwner(), stored.getGroup()));
         }
         section.getLeasesList().forEach(leases::putLease);
         firstFeatureVersion = section.getFirstFeatureVersion();
@@ -269,6 +249,8 @@ public final class NamespaceState implements DurableState {
             case SET_REPLICATION -> fileEdits.setReplication(edit.getSetReplication());
             case DELETE -> treeEdits.deleteInode(edit.getDelete().getInode(), timeMillis);
             case RENAME -> treeEdits.rename(edit.getRename(), timeMillis);
+            case RELEASE_OWNERSHIPS ->
+                edit.getReleaseOwnerships().getOwnershipIdsList().forEach(ownerships::releaseOwnership);
             case RECLAIM -> treeEdits.reclaimSlice(0);
             case SET_ATTRIBUTES -> treeEdits.setAttributes(edit.getSetAttributes());
             case SET_XATTRS ->

@@ -102,6 +102,15 @@ public final class RetryCache {
         if (row == 0 || isFromEarlierWrap(row, findMarkRow(call))) {
             return null;
         }
+        return readOutcome(row);
+    }
+
+    public int getCapacity() {
+        return outcomes.getInt(0, CAPACITY);
+    }
+
+    /** Returns the outcome in {@code row}, from 1 to the capacity. An unused row has edit type 0. */
+    public CallOutcome readOutcome(int row) {
         return new CallOutcome(
                 outcomes.getInt(row, OUTCOME_EDIT_TYPE) & ((1 << EDIT_TYPE_BITS) - 1),
                 outcomes.getLong(row, OUTCOME_ID),

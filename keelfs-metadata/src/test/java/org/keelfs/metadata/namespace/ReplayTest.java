@@ -83,8 +83,9 @@ class ReplayTest extends NamespaceFixture {
         assertThat(records.stream()
                         .map(record -> record.getNamespace().getChangeCase())
                         .distinct())
-                .as("kinds of edit, of which only reclaim needs a larger tree")
-                .hasSize(NamespaceEdit.getDescriptor().getFields().size() - 1);
+                .as("kinds of edit, of which only two need a larger tree or more owners")
+                .doesNotContain(NamespaceEdit.ChangeCase.RECLAIM, NamespaceEdit.ChangeCase.RELEASE_OWNERSHIPS)
+                .hasSize(NamespaceEdit.getDescriptor().getFields().size() - 2);
         listDirectory("/").forEach(entry -> call(new Delete("/" + entry.name().toStringUtf8(), true)));
         simulation.runUntil(() -> image.blocks().getBlockCount() == 0);
         assertThat(image.namespace().getInodes().getInodeCount()).isEqualTo(1);

@@ -40,6 +40,9 @@ public final class Permissions {
             return isGrantedByAcl(user, ownership.group(), permission, acl, access);
         }
         int shift = user.hasName(ownership.owner()) ? 6 : user.groups().contains(ownership.group()) ? 3 : 0;
+        if (shift == 0 && ((permission >> 3) & access) != access && user.hasUnconfirmedGroup(ownership.group())) {
+            return false;
+        }
         return ((permission >> shift) & access) == access;
     }
 
@@ -81,6 +84,7 @@ public final class Permissions {
             if (entry.defaultScope()) {
                 break;
             }
+            String name = entry.name().isEmpty() ? owningGroup : entry.name();
             boolean granted = (entry.access() & (permission >> 3) & access) == access;
             if (entry.type() == AclEntry.Type.USER) {
                 if (user.hasName(entry.name())) {
@@ -89,10 +93,12 @@ public final class Permissions {
                     }
                     hasUserEntry = true;
                 }
-            } else if (user.groups().contains(entry.name().isEmpty() ? owningGroup : entry.name())) {
+            } else if (user.groups().contains(name)) {
                 if (granted) {
                     return true;
                 }
+                hasGroupEntry = true;
+            } else if (!granted && user.hasUnconfirmedGroup(name)) {
                 hasGroupEntry = true;
             }
         }

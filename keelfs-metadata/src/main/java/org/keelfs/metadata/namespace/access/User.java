@@ -1,6 +1,7 @@
 package org.keelfs.metadata.namespace.access;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.hash.Hashing;
 import java.util.Set;
 
 /**
@@ -12,6 +13,11 @@ import java.util.Set;
 public record User(String name, String statedName, Set<String> groups, boolean superuser) {
     private static final CharMatcher QUALIFIER_START = CharMatcher.anyOf("/@");
 
+    private static final int MAX_ACCOUNTING_KEY_CHARACTERS = 64;
+
+    /** Precedes the name of a group to which the user may belong. Such a group can deny access, and grants none. */
+    public static final String UNCONFIRMED_GROUP_PREFIX = "unconfirmed:";
+
     public User(String statedName, Set<String> groups, boolean superuser) {
         this(getShortName(statedName), statedName, groups, superuser);
     }
@@ -20,6 +26,17 @@ public record User(String name, String statedName, Set<String> groups, boolean s
     public static String getShortName(String statedName) {
         int index = QUALIFIER_START.indexIn(statedName);
         return index > 0 ? statedName.substring(0, index) : statedName;
+    }
+
+    /** Returns the name, or the hash of a long one, which bounds the size of the lease that stores it. */
+    public String getAccountingKey() {
+        return name.length() <= MAX_ACCOUNTING_KEY_CHARACTERS
+                ? name
+                : Hashing.sha256().hashUnencodedChars(name).toString();
+    }
+
+    boolean hasUnconfirmedGroup(String group) {
+        return groups.contains(UNCONFIRMED_GROUP_PREFIX + group);
     }
 
     public boolean hasName(String otherName) {

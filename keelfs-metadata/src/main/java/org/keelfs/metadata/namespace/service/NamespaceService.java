@@ -74,6 +74,7 @@ import org.keelfs.metadata.namespace.call.SubtreeChecks;
 import org.keelfs.metadata.namespace.change.AttributeCalls;
 import org.keelfs.metadata.namespace.change.ConcatCalls;
 import org.keelfs.metadata.namespace.change.DirectoryCalls;
+import org.keelfs.metadata.namespace.change.OwnershipCollector;
 import org.keelfs.metadata.namespace.change.RenameCalls;
 import org.keelfs.metadata.namespace.change.TrashEmptier;
 import org.keelfs.metadata.namespace.change.XAttrCalls;
@@ -134,6 +135,7 @@ public final class NamespaceService implements AutoCloseable {
     private final BlockReplacer blockReplacer;
     private final ConcatCalls concatenations;
     private final TrashEmptier trashEmptier;
+    private final OwnershipCollector ownershipCollector;
     private final Cancellable maintenanceTask;
     private boolean reclaimScheduled;
     private boolean closed;
@@ -197,6 +199,7 @@ public final class NamespaceService implements AutoCloseable {
                             .setFeatureVersion(edits.isVersion2() ? featureVersion.getNumber() : 0)
                             .setRetryCacheCapacity(configuration.get(NamespaceSettings.RETRY_CACHE_CAPACITY))));
         }
+        ownershipCollector = new OwnershipCollector(support, loop);
         maintenanceTask = loop.scheduleRepeating(MAINTENANCE_INTERVAL, this::runMaintenance);
     }
 
@@ -236,6 +239,7 @@ public final class NamespaceService implements AutoCloseable {
     public void close() {
         closed = true;
         maintenanceTask.cancel();
+        ownershipCollector.close();
         state.setAccessChangeListener(AccessChangeListener.NONE);
     }
 

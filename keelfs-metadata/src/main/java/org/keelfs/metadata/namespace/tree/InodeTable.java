@@ -98,6 +98,11 @@ public final class InodeTable {
         return allocator.getUsedCount();
     }
 
+    /** Returns an upper bound of the allocated inodes. */
+    public int getHighestInode() {
+        return allocator.getHighestRow();
+    }
+
     /** Returns whether {@code inodeCount} more inodes fit, whatever their names. */
     public boolean hasInodeCapacity(int inodeCount) {
         return allocator.getAvailableCount() >= inodeCount && blobs.hasCapacity(inodeCount, MAX_NAME_BYTES);

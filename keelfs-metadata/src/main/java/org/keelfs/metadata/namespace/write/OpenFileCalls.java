@@ -246,7 +246,7 @@ public final class OpenFileCalls {
     /** Returns the user whom the lease counts towards. */
     private String checkNewLease(User user, String clientName) throws ClientException {
         Limits.checkPrincipal("The length of a client name", clientName);
-        String leaseUser = edits.isVersion2() ? user.name() : "";
+        String leaseUser = edits.isVersion2() ? user.getAccountingKey() : "";
         Limits.checkOpenFileCount(state.getLeases().getLeaseCount(leaseUser), state.getOpenFileCount());
         return leaseUser;
     }
