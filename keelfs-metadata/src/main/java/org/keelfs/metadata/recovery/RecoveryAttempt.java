@@ -219,11 +219,13 @@ final class RecoveryAttempt {
         return null;
     }
 
+    /** A node reports length 0 for a corrupt replica whose header it could not read. */
     private boolean mayBeLonger(Member corruptMember, long length) {
         return length == 0
                 || cluster.locations().getReplicas(request.blockId()).stream()
                         .noneMatch(reported -> reported.nodeIndex() == corruptMember.nodeIndex
                                 && reported.verdict() == Verdict.CORRUPT
+                                && reported.replica().length() > 0
                                 && reported.replica().length() <= length);
     }
 

@@ -9,7 +9,7 @@ import org.keelfs.storage.replica.ReplicaState;
 
 /**
  * A replica's file name, {@code BLOCKID_STAMP_LENGTH.KIND}. The stamp and length are exact for finalized and
- * corrupt replicas; for the other kinds the file's header has the current values.
+ * corrupt replicas; for the other kinds the file's header has the current values. A corrupt replica of unknown length has 0.
  */
 record ReplicaName(long blockId, long generationStamp, long length, Kind kind) {
     private static final Pattern PATTERN = Pattern.compile(

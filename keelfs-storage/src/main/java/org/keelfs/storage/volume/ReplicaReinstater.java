@@ -81,16 +81,14 @@ final class ReplicaReinstater {
             Volume volume, Suspect suspect, DiskFile file, List<ReplicaHeader> headers) throws IOException {
         Replica expected = suspect.replica();
         // The name of a corrupt replica does not tell whether it was synced.
-        boolean neverSynced = ReplicaHeader.isFirstSyncSlotBlank(file)
-                && (headers.isEmpty()
-                        ? expected.length() == 0
-                        : headers.getFirst().sequence() == 0);
+        boolean neverSynced =
+                headers.size() == 1 && headers.getFirst().sequence() == 0 && ReplicaHeader.isFirstSyncSlotBlank(file);
         Kind kind = neverSynced || suspect.name().kind() == Kind.NEW ? Kind.NEW : Kind.OPEN;
-        TailRecovery recovery = neverSynced || headers.size() >= (kind == Kind.NEW ? 1 : 2)
+        TailRecovery recovery = headers.size() >= (kind == Kind.NEW ? 1 : 2)
                 ? TailRecovery.examineFile(
                         file, new ReplicaName(expected.blockId(), expected.generationStamp(), expected.length(), kind))
                 : null;
-        if (recovery == null || (!neverSynced && !recovery.savedHeader().equals(headers.getLast()))) {
+        if (recovery == null || !recovery.savedHeader().equals(headers.getLast())) {
             throw new IOException("a header is damaged or describes bytes that are missing");
         }
         long stamp = recovery.savedHeader().generationStamp();

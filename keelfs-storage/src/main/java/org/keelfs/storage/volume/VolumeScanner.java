@@ -115,7 +115,8 @@ final class VolumeScanner {
                 return new LoadedReplica(replica.toReplica(), null);
             }
         }
-        ReplicaName corruptName = new ReplicaName(name.blockId(), name.generationStamp(), name.length(), Kind.CORRUPT);
+        // The length in an open file's name is only a lower bound.
+        ReplicaName corruptName = new ReplicaName(name.blockId(), name.generationStamp(), 0, Kind.CORRUPT);
         LOG.error(
                 "Replica {} on volume '{}' is corrupt", name, volume.getLayout().root());
         volume.renameFile(name, corruptName);

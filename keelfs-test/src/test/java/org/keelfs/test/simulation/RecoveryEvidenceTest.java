@@ -84,6 +84,26 @@ class RecoveryEvidenceTest {
     }
 
     @Test
+    void staysOpenWhileTheHeaderOfTheLongestReplicaIsUnreadable() throws IOException {
+        cluster.writeReplica(cluster.getStorageNode(0), file.block(), 700).sync();
+        restartNode(cluster.getStorageNode(0));
+        SimulatedNode holder = cluster.getStorageNode(1);
+        ReplicaWriter writer = cluster.writeReplica(holder, file.block(), 700);
+        writer.sync();
+        ScriptedCluster.writeBytes(writer, blockId, 1400);
+        writer.sync();
+        byte[] intact = holder.getDisk().readAllBytes(cluster.getReplicaFile(holder, blockId));
+        holder.getDisk().replaceFile(cluster.getReplicaFile(holder, blockId), new byte[intact.length]);
+        restartNode(holder);
+
+        assertRecoveryBlocked("corrupt replica");
+        holder.getDisk().replaceFile(cluster.getReplicaFile(holder, blockId), intact);
+        cluster.runSeconds(60);
+
+        cluster.assertClosedWithLength("/file", 1400);
+    }
+
+    @Test
     void closesOnOneRestartedMemberIfTheCorruptReplicaIsNoLonger() throws IOException {
         writeRestartedAndCorruptReplicas(1400, 1400);
 
