@@ -148,7 +148,8 @@ final class FileReader {
             LocatedBlock last = locations.lastBlock();
             return locations.lastBlockComplete()
                     ? reads
-                    : reads.thenCompose(_ -> fetchVisibleLength(last.block(), last.nodes(), new HashSet<>()))
+                    : reads.thenCompose(_ -> fetchVisibleLength(
+                                    last.block(), last.nodes(), locations.mayAppendWithoutNewStamp(), new HashSet<>()))
                             .thenCompose(length -> {
                                 long blockId = last.block().blockId();
                                 long expectedLength = durableLengths.getOrDefault(blockId, 0L);
@@ -205,10 +206,13 @@ final class FileReader {
     }
 
     /** Asks the nodes in turn. A node that lacks a block with no recorded bytes answers 0.
-     * Replicas that are finalized at the recorded length, whose nodes {@code unchangedNodes} collects, count only if there are two.
+     * With {@code mayAppendWithoutNewStamp}, replicas that are finalized at the recorded length, whose nodes {@code unchangedNodes} collects, count only if there are two.
      */
     private CompletableFuture<Long> fetchVisibleLength(
-            BlockVersion block, List<NodeLocation> nodes, Set<NodeLocation> unchangedNodes) {
+            BlockVersion block,
+            List<NodeLocation> nodes,
+            boolean mayAppendWithoutNewStamp,
+            Set<NodeLocation> unchangedNodes) {
         if (nodes.isEmpty()) {
             return Futures.refuse("no node knows the length of " + block);
         }
@@ -219,7 +223,7 @@ final class FileReader {
             Replica replica = process.store().findReplica(block.blockId());
             if (replica != null && replica.state() == ReplicaState.FINALIZED && replica.length() == block.length()) {
                 unchangedNodes.add(nodes.getFirst());
-                if (unchangedNodes.size() < 2) {
+                if (mayAppendWithoutNewStamp && unchangedNodes.size() < 2) {
                     throw new IOException("the node may have an old disk");
                 }
             }
@@ -229,7 +233,8 @@ final class FileReader {
                 length,
                 refusal -> block.length() == 0 && refusal.getKind() == ErrorKind.FILE_NOT_FOUND
                         ? CompletableFuture.completedFuture(0L)
-                        : fetchVisibleLength(block, nodes.subList(1, nodes.size()), unchangedNodes));
+                        : fetchVisibleLength(
+                                block, nodes.subList(1, nodes.size()), mayAppendWithoutNewStamp, unchangedNodes));
     }
 
     /** The bytes must be those of a writer no older than the one whose index {@code contentIndexes} gives. */

@@ -438,6 +438,42 @@ class RecoveryEvidenceTest {
     }
 
     @Test
+    void repairsTheBlockOfAnUnusedAppendAfterTheVolumesOfTwoMembersHaveFailed() throws IOException {
+        startAppend(ScriptedCluster.WRITER);
+
+        for (int index : List.of(0, 1)) {
+            SimulatedCluster.VOLUMES.forEach(cluster.getStorageNode(index).getDisk()::failOperations);
+        }
+        cluster.runSeconds(20);
+
+        cluster.assertReplicas(blockId, 3, 700);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An appended block that was declared lost needs restore-appended after its replicas have returned",
+            withExceptions = AssertionError.class)
+    void servesAnAppendedBlockThatWasDeclaredLostOnceItsMembersReturn() throws IOException {
+        startAppend(GO_CLIENT);
+        for (SimulatedNode member : file.members()) {
+            ScriptedCluster.writeBytes(resumeReplica(member, stamp), blockId, 1400);
+        }
+        cluster.killAndDeclareLost(file.members().toArray(SimulatedNode[]::new));
+        runRecovery();
+        acceptLoss();
+
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(30);
+
+        assertThat(cluster.call(new ClientRequest.GetFileInfo("/file", true, false))
+                        .orElseThrow()
+                        .locations()
+                        .lastBlock()
+                        .nodes())
+                .isNotEmpty();
+    }
+
+    @Test
     void keepsTheLeaseOfAStreamWithoutAPipelineWhileItsMembersAreOnlyAbsent() throws IOException {
         startAppend(ScriptedCluster.WRITER);
         cluster.getStorageNode(0).crash();

@@ -196,16 +196,16 @@ public final class LiveStorageCluster implements StorageCluster {
 
     @Override
     public boolean hasOnlyOneIdleReplica(long blockId, int[] members) {
-        if (members.length < 2 || accounting.hasUnaccountedVolume()) {
-            return false;
-        }
         List<ClassifiedReplica> current = locations.getReplicas(blockId).stream()
                 .filter(reported -> reported.verdict() == Verdict.CURRENT)
                 .toList();
-        if (current.size() != 1 || !current.getFirst().replica().isFinalized()) {
+        if (members.length < 2
+                || current.size() != 1
+                || !current.getFirst().replica().isFinalized()) {
             return false;
         }
         return Arrays.stream(members).allMatch(node -> roster.isLost(node) || liveness.isResponsive(node))
+                && Arrays.stream(members).noneMatch(accounting::isPossibleHolder)
                 && placement.getWritableNodeCount() >= 2;
     }
 
