@@ -4,9 +4,26 @@ import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IPC_CLIENT_CONN
 import static org.apache.hadoop.fs.CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_MAX_RETRIES_ON_SOCKET_TIMEOUTS_KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.hdfs.DFSUtilClient;
+import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
+import org.apache.hadoop.hdfs.protocol.DatanodeID;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.ipc.RPC;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.core.netty.NettyTransport;
+import org.keelfs.hdfs.datanode.ClientDatanodeService;
+import org.keelfs.hdfs.rpc.RpcProtocol;
+import org.keelfs.hdfs.rpc.RpcServer;
 
 class ClientConfigurationTest {
     /** Hadoop's write timeout runs while a flush or close waits for a block that safe mode refuses. */
@@ -35,6 +52,46 @@ class ClientConfigurationTest {
     void hbaseKeepsNoNodeExcludedBetweenLogs() {
         assertThat(createClientConfiguration().getInt("hbase.regionserver.async.wal.max.exclude.datanode.count", 3))
                 .isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The open of a file that is being written fails if every member always exceeds client.data-timeout",
+            withExceptions = AssertionError.class)
+    void readerGetsTheLengthOfAnOpenBlockFromASlowMember() throws IOException {
+        var client = createClientConfiguration();
+        // A length that the server has decided needs no replica.
+        ExtendedBlock block = new ExtendedBlock("", 1, ~1000L, 1);
+        RpcProtocol protocol =
+                ClientDatanodeService.createProtocol(null, CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS));
+        EventLoopGroup eventLoops = NettyTransport.createGroup("member", 1);
+        try (RpcServer member = new RpcServer(
+                eventLoops, new InetSocketAddress("127.0.0.1", 0), Configuration.of(Map.of()), List.of(protocol))) {
+            ClientDatanodeProtocol proxy = DFSUtilClient.createClientDatanodeProtocolProxy(
+                    new DatanodeID(
+                            "127.0.0.1",
+                            "127.0.0.1",
+                            "member",
+                            0,
+                            0,
+                            0,
+                            member.getAddress().getPort()),
+                    client,
+                    client.getInt("dfs.client.socket-timeout", 0),
+                    /* connectToDnViaHostname= */ false);
+            long length;
+            try {
+                length = proxy.getReplicaVisibleLength(block);
+            } catch (SocketTimeoutException e) {
+                length = -1;
+            } finally {
+                RPC.stopProxy(proxy);
+            }
+
+            assertThat(length).isEqualTo(1000);
+        } finally {
+            var _ = eventLoops.shutdownGracefully();
+        }
     }
 
     private static org.apache.hadoop.conf.Configuration createClientConfiguration() {
