@@ -1,5 +1,7 @@
 package org.keelfs.cli.gateway;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -42,8 +44,6 @@ final class GatewayHandler extends Handler.Abstract {
 
     @Override
     public boolean handle(Request request, Response response, Callback callback) throws IOException {
-        // The idle timeout applies while the client is awaited, not while the cluster is.
-        request.addIdleTimeoutListener(_ -> false);
         addProtectiveHeaders(response);
         try {
             guard.checkRequest(request);
@@ -96,8 +96,8 @@ final class GatewayHandler extends Handler.Abstract {
                 .or(() -> Optional.ofNullable(request.getHeaders().get(HttpHeader.AUTHORIZATION))
                         .filter(header -> header.startsWith(BASIC_AUTHORIZATION))
                         .map(header -> Base64.getDecoder().decode(header.substring(BASIC_AUTHORIZATION.length())))
-                        .map(credentials -> UrlText.decodeUtf8(credentials, "the credentials must be UTF-8")
-                                .split(":", 2)[0]))
+                        .map(credentials -> new String(credentials, ISO_8859_1).split(":", 2)[0].getBytes(ISO_8859_1))
+                        .map(name -> UrlText.decodeUtf8(name, UserNames.RULE)))
                 .orElse(ANONYMOUS_USER);
         if (!UserNames.isValid(user)) {
             throw new IllegalArgumentException(UserNames.RULE);

@@ -70,7 +70,7 @@ record GatewayProxyProvider(FailoverProxyProvider<ClientProtocol> delegate)
             } catch (IOException failure) {
                 if (RequestRetries.CURRENT.isBound()) {
                     try {
-                        RequestRetries.CURRENT.get().checkRetry(failure);
+                        RequestRetries.CURRENT.get().checkRetry(method.getName(), failure);
                     } catch (IOException e) {
                         // Hadoop does not retry after an unchecked exception.
                         throw new UncheckedIOException(e);

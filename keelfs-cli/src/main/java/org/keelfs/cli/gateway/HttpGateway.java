@@ -11,9 +11,12 @@ import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.handler.QoSHandler;
+import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.keelfs.cli.config.ClientConfiguration;
@@ -47,6 +50,13 @@ public final class HttpGateway implements AutoCloseable {
     /** Binds {@code address}. URLs may name its host, one of {@code aliases}, localhost or an IP address. */
     public HttpGateway(Configuration configuration, InetSocketAddress address, List<String> aliases)
             throws IOException {
+        this(configuration, address, aliases, IDLE_TIMEOUT);
+    }
+
+    /** Closes a connection whose client is silent for {@code idleTimeout}. */
+    public HttpGateway(
+            Configuration configuration, InetSocketAddress address, List<String> aliases, Duration idleTimeout)
+            throws IOException {
         RequestGuard guard = new RequestGuard(
                 TrustedNetworks.forListener(address, configuration),
                 Stream.concat(aliases.stream(), Stream.of(address.getHostString(), "localhost"))
@@ -60,7 +70,7 @@ public final class HttpGateway implements AutoCloseable {
         connector = new ServerConnector(server, new HttpConnectionFactory(http));
         connector.setHost(address.getAddress().getHostAddress());
         connector.setPort(address.getPort());
-        connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+        connector.setIdleTimeout(idleTimeout.toMillis());
         connector.setAcceptQueueSize(MAX_CONNECTION_COUNT);
         server.addConnector(connector);
         server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, server));
@@ -69,7 +79,14 @@ public final class HttpGateway implements AutoCloseable {
         changeLimit.excludeMethod("GET", "HEAD");
         QoSHandler readLimit = createRequestLimit(changeLimit);
         readLimit.includeMethod("GET", "HEAD");
-        server.setHandler(readLimit);
+        server.setHandler(new Handler.Wrapper(readLimit) {
+            @Override
+            public boolean handle(Request request, Response response, Callback callback) throws Exception {
+                // The idle timeout applies while the client is awaited, not while a permit or the cluster is.
+                request.addIdleTimeoutListener(_ -> false);
+                return super.handle(request, response, callback);
+            }
+        });
         try {
             server.start();
         } catch (Exception e) {

@@ -1,10 +1,13 @@
 package org.keelfs.cli.gateway;
 
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
 import java.time.Duration;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.ipc.RetriableException;
 import org.apache.hadoop.ipc.StandbyException;
+import org.apache.hadoop.net.ConnectTimeoutException;
 import org.keelfs.hdfs.rpc.RpcCall;
 
 /** Decides when the Hadoop client must stop retrying the calls of one HTTP request. Used by that request's thread. */
@@ -34,9 +37,12 @@ final class RequestRetries {
     }
 
     /** Throws the request's error if the attempt that ended with {@code failure} must not be repeated. */
-    void checkRetry(IOException failure) throws IOException {
+    void checkRetry(String methodName, IOException failure) throws IOException {
         if (!(failure instanceof RemoteException remote)) {
-            markEffect();
+            boolean unsent = failure instanceof ConnectException
+                    || failure instanceof ConnectTimeoutException
+                    || failure instanceof NoRouteToHostException;
+            mayHaveEffect |= !unsent && !RpcCall.isQuery(methodName);
             connection.checkOpen();
             return;
         }

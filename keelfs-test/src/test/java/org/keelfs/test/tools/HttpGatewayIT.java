@@ -21,6 +21,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -224,6 +225,7 @@ class HttpGatewayIT {
         "/files/M%EF%BF%BDller, Accept, */*, 404",
         "/files/public?user.name=m%FCller, Accept, */*, 400",
         "/files/public, Authorization, Basic bfxsbGVyOg==, 400",
+        "/files/user/ana/private, Authorization, Basic YW5hOvw=, 200",
         "/webhdfs/v1/public?op=DELETE, Accept, */*, 400",
         "/webhdfs/v1/public?op=OPEN&offset=x, Accept, */*, 400",
         "/webhdfs/v1/public?OP=open&length=0, Accept, */*, 200"
@@ -364,6 +366,50 @@ class HttpGatewayIT {
             ((DistributedFileSystem) hdfs).setSafeMode(SafeModeAction.LEAVE);
         }
         assertThat(hdfs.exists(new Path("/user/ana/refused"))).isFalse();
+    }
+
+    @Test
+    void refusesAppendInManualSafeModeWhileARouterIsDown() throws Exception {
+        ((DistributedFileSystem) hdfs).setSafeMode(SafeModeAction.ENTER);
+        cluster.kill("router-0");
+        try {
+            for (int index = 0; index < 10; index++) {
+                assertThat(sendRequest("POST", "/webhdfs/v1/user/ana/private?op=APPEND&data=true&user.name=ana")
+                                .body())
+                        .contains("RetriableException", "safe mode");
+            }
+        } finally {
+            ((DistributedFileSystem) hdfs).setSafeMode(SafeModeAction.LEAVE);
+            cluster.startAll();
+        }
+    }
+
+    @Test
+    void queuedUploadOutlastsTheIdleTimeout() throws Exception {
+        Duration idleTimeout = Duration.ofSeconds(5);
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (HttpGateway other = new HttpGateway(
+                        cluster.getConfiguration(), new InetSocketAddress(loopback, 0), List.of(), idleTimeout);
+                Closer closer = Closer.create()) {
+            List<Socket> sockets = new ArrayList<>();
+            cluster.pause("router-0", "router-1");
+            try {
+                for (int index = 0; index < 260; index++) {
+                    sockets.add(closer.register(new Socket(loopback, other.getPort())));
+                    sockets.getLast()
+                            .getOutputStream()
+                            .write(formatUpload(
+                                    "PUT", new Path("/user/ana/queued/" + index), "CREATE&replication=1", 3, "new"));
+                }
+                Uninterruptibles.sleepUninterruptibly(idleTimeout.multipliedBy(2));
+            } finally {
+                cluster.resume("router-0", "router-1");
+            }
+            for (Socket socket : sockets) {
+                assertThat(new Scanner(socket.getInputStream(), UTF_8).nextLine())
+                        .startsWith("HTTP/1.1 201");
+            }
+        }
     }
 
     @Test
