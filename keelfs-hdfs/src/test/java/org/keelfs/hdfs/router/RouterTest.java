@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.StringValue;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -282,6 +283,39 @@ class RouterTest {
         assertThat(client.readResponse().header().getStatus()).isEqualTo(RpcStatusProto.FATAL);
         assertThat(client.isClosedByServer()).isTrue();
         assertThat(fetchHost(otherClient)).startsWith("ana@");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Requests that wait on a router's link are outside rpc.buffer-memory",
+            withExceptions = AssertionError.class)
+    void limitsRequestsQueuedOnALinkToTheBufferMemory() throws Exception {
+        long bufferBytes = 4 << 20;
+        configuration = configuration.with(Map.of(
+                "rpc.buffer-memory",
+                bufferBytes + "B",
+                "cluster.metadata-servers",
+                findFreeAddress("127.0.0.4") + "," + findFreeAddress("127.0.0.5")));
+        Server server = new Server(0, Role.ACTIVE);
+        standby = new Server(1, Role.STANDBY);
+        Router router = startRouter(configuration, null);
+        for (int clientIndex = 0; clientIndex < 32; clientIndex++) {
+            RawRpcClient client = connect(router);
+            for (int callId = 0; callId < 4; callId++) {
+                client.sendBytes(
+                        RawRpcClient.encodeCall(callId, PROTOCOL, "hold", StringValue.of("x".repeat(100_000))));
+            }
+        }
+
+        // No metric has the queued bytes. The first sample above bufferBytes ends the test.
+        for (int sampleIndex = 0; sampleIndex < 600; sampleIndex++) {
+            Thread.sleep(100);
+            assertThat(server.listener)
+                    .extracting("links", InstanceOfAssertFactories.MAP)
+                    .allSatisfy((link, _) -> assertThat(link)
+                            .extracting("unreadBytes", InstanceOfAssertFactories.LONG)
+                            .isLessThanOrEqualTo(bufferBytes));
+        }
     }
 
     private Router startRouter(Configuration routerConfiguration, @Nullable ClusterSecret secret) throws IOException {

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.ChangeAcl;
@@ -64,6 +65,31 @@ class AclLimitTest extends NamespaceFixture {
         makeDirectory("/shared/alice", 0755);
 
         assertThat(captured.get()).isEqualTo(expected);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Several users together fill the ACL table, and another user's first ACL is refused",
+            withExceptions = AssertionError.class)
+    void leavesSpaceForOtherUsersWhenSeveralReachTheirLimits() {
+        makeDirectory("/shared", 0777);
+        int aclCount = 0;
+        for (int userIndex = 0; userIndex < 10; userIndex++) {
+            user = "user-" + userIndex;
+            while (!(createDirectoryWithAcl(aclCount++) instanceof ClientException)) {
+                discardRecords();
+            }
+        }
+        user = "bob";
+
+        assertThat(createDirectoryWithAcl(aclCount) instanceof ClientException refusal ? refusal.getMessage() : null)
+                .isNull();
+    }
+
+    /** Returns the result or the exception of the ACL change. */
+    private Object createDirectoryWithAcl(int aclNumber) {
+        makeDirectory("/shared/" + aclNumber, 0755);
+        return simulation.awaitResult(submit(createAclChange("/shared/" + aclNumber, aclNumber)));
     }
 
     private static ChangeAcl createAclChange(String path, int aclNumber) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.SetOwner;
 import org.keelfs.metadata.api.ErrorKind;
@@ -63,6 +65,27 @@ class OwnershipLimitTest extends NamespaceFixture {
         fillTable();
         simulation.runFor(Duration.ofMinutes(2));
         assertRefused(ErrorKind.IO, NEW_PAIR);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "While files use all 100,000 pairs of owner and group, a new user cannot create a file",
+            withExceptions = AssertionError.class)
+    void acceptsANewUserWhileOtherUsersHoldEveryPair() {
+        makeDirectory("/shared", 0777);
+        failOver(StateImage.replay(records, 16 << 20));
+        int freePairCount = Limits.MAX_OWNERSHIP_COUNT
+                - image.namespace().getOwnerships().getOwnerships().size();
+        for (int index = 0; index < freePairCount; index++) {
+            user = "user-" + index;
+            makeDirectory("/shared/" + index, 0755);
+            discardRecords();
+        }
+        simulation.runFor(Duration.ofMinutes(2));
+        user = "bob";
+
+        assertThat(simulation.awaitResult(submit(createRequest("/shared/file", false))))
+                .isNotInstanceOf(ClientException.class);
     }
 
     private void fillTable() {

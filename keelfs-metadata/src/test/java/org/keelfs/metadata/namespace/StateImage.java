@@ -17,7 +17,11 @@ import org.keelfs.metadata.table.TableMemory;
 /** A server's durable namespace and blocks, which can be replayed, copied like a checkpoint and compared. */
 record StateImage(BlockTable blocks, NamespaceState namespace) {
     static StateImage replay(List<EditRecord> records) {
-        TableMemory memory = new HeapTableMemory(2 << 20);
+        return replay(records, 2 << 20);
+    }
+
+    static StateImage replay(List<EditRecord> records, int maxBytesPerTable) {
+        TableMemory memory = new HeapTableMemory(maxBytesPerTable);
         BlockTable blocks = new BlockTable(memory);
         StateImage image = new StateImage(blocks, new NamespaceState(memory, blocks));
         image.getComponents().forEach(component -> component.getTables().forEach(blocks.getUndoLog()::addTable));

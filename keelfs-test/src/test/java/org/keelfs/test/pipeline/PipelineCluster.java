@@ -157,6 +157,10 @@ final class PipelineCluster implements AutoCloseable {
         return (DFSOutputStream) createWriter(settings).create(path, false, (short) 3, blockBytes);
     }
 
+    DFSOutputStream createFile(String path, int replication, int blockBytes) throws IOException {
+        return (DFSOutputStream) createWriter(Map.of()).create(path, false, (short) replication, blockBytes);
+    }
+
     DFSOutputStream appendFile(String path) throws IOException {
         return (DFSOutputStream) createWriter(Map.of())
                 .append(path, 4096, EnumSet.of(CreateFlag.APPEND), null, null)

@@ -10,6 +10,7 @@ import static org.keelfs.test.blackbox.checker.Findings.Promise.WRITER_IS_FENCED
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.test.blackbox.history.Content;
 import org.keelfs.test.blackbox.history.Fault;
 import org.keelfs.test.blackbox.history.Reply;
@@ -181,6 +182,42 @@ class FileCheckerTest {
         assertThat(run.findViolatedPromises()).isEmpty();
         run.addCall(31, Request.forFile(Kind.READ, PATH), Reply.ofText(Outcome.UNKNOWN, ""));
         assertThat(run.findViolatedPromises()).containsExactly(CALLS_FAIL_ONLY_IN_FAULTS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The checker accepts a read that mixes the blocks of two versions if it overlaps a truncate",
+            withExceptions = AssertionError.class)
+    void detectsReadThatMixesVersionsAcrossTruncate() {
+        int blockBytes = Content.BLOCK_BYTES;
+        run.addCall(7, Request.forFile(Kind.WRITE, PATH, 300, 2 * blockBytes - 300), Reply.OK);
+        run.addCall(8, Request.forFile(Kind.CLOSE, PATH), Reply.OK);
+        run.addCall(10, Request.forFile(Kind.TRUNCATE, PATH, 0, 0), Reply.OK);
+        run.addCall(11, Request.forFile(Kind.APPEND, PATH), Reply.OK);
+        run.addCall(12, Request.forFile(Kind.WRITE, PATH, 2 * blockBytes, 2 * blockBytes), Reply.OK);
+        run.addCall(13, Request.forFile(Kind.CLOSE, PATH), Reply.OK);
+        byte[] mixedBytes = Content.EMPTY
+                .append(0, blockBytes)
+                .append(3 * blockBytes, blockBytes)
+                .toBytes();
+        run.addCall(
+                9,
+                14,
+                Request.forFile(Kind.READ, PATH),
+                Reply.ofFile(mixedBytes.length, Content.computeChecksums(mixedBytes)));
+
+        assertThat(run.findViolatedPromises()).contains(READS_ARE_CURRENT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The checker lets any unplanned fault of a storage node excuse any failed call",
+            withExceptions = AssertionError.class)
+    void detectsFailedListingDuringSlowStorageDisk() {
+        run.addFault(7, 12, Fault.Kind.SLOW_DISK, "storage-0");
+        run.addCall(10, new Request(Kind.LIST, "/n", "", "", 0, 0), Reply.ofText(Outcome.UNKNOWN, ""));
+
+        assertThat(run.findViolatedPromises()).contains(CALLS_FAIL_ONLY_IN_FAULTS);
     }
 
     private void addRead(int time, Kind kind, int poolOffset, int length) {

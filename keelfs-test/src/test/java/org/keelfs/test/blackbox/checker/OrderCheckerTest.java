@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.test.blackbox.checker.Findings.Promise;
 import org.keelfs.test.blackbox.history.Fault;
 import org.keelfs.test.blackbox.history.Reply;
@@ -228,6 +229,52 @@ class OrderCheckerTest {
         run.addFault(15, 20, Fault.Kind.DECOMMISSIONED, "storage-0");
         assertThat(run.findViolatedPromises()).containsExactly(DECOMMISSIONED_NODES_ARE_REDUNDANT);
         addCopy(11, 3);
+        assertThat(run.findViolatedPromises()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The checker accepts a needless second copy within 20 s of a real deficit",
+            withExceptions = AssertionError.class)
+    void detectsSecondCopyForOneDeficit() {
+        run.addFault(10, 100, Fault.Kind.KILL, "storage-0");
+        addCopy(31, 3);
+        addCopy(40, 4);
+
+        assertThat(run.findViolatedPromises()).contains(COPIES_ARE_JUSTIFIED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The checker does not check copies of a block under construction",
+            withExceptions = AssertionError.class)
+    void detectsCopyOfBlockUnderConstruction() {
+        run.addCall(10, Request.forFile(Kind.APPEND, PATH), Reply.OK);
+        addCopy(50, 3);
+
+        assertThat(run.findViolatedPromises()).contains(COPIES_ARE_JUSTIFIED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The checker does not know when start-up safe mode ends, and accepts a change during it",
+            withExceptions = AssertionError.class)
+    void detectsChangeBeforeAnyReplicaIsReported() {
+        run.addFault(9, 25, Fault.Kind.KILL, "storage-0", "storage-1", "storage-2");
+        run.addFault(10, 11, Fault.Kind.KILL, "metadata-0", "metadata-1");
+        run.addCall(15, new Request(Kind.MAKE_DIRECTORY, "/n", "/d0", "", 7, 0), Reply.OK);
+
+        assertThat(run.findViolatedPromises()).contains(Promise.SAFE_MODE_REFUSES_CHANGES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The checker wrongly flags the repair of a volume that was removed under its running node",
+            withExceptions = AssertionError.class)
+    void acceptsRepairOfVolumeRemovedWithoutRestart() {
+        run.addFault(10, 12, Fault.Kind.REPLACE, "storage-0");
+        addCopy(14, 3);
+
         assertThat(run.findViolatedPromises()).isEmpty();
     }
 
