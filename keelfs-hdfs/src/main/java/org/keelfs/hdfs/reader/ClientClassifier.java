@@ -32,10 +32,15 @@ final class ClientClassifier {
         if ((context.clientIdHigh() & 0xf0) != 0x40 || clientId.variant() != 2) {
             return ClientLibrary.JAVA;
         }
-        if (clientId.version() == 4 && isJavaRequest(request)) {
+        if (mayBeJava(context) && isJavaRequest(request)) {
             javaClientIds.add(clientId);
         }
         return javaClientIds.contains(clientId) ? ClientLibrary.JAVA : ClientLibrary.RUST;
+    }
+
+    /** Returns whether a client that is classified as Rust's can be Java's. */
+    static boolean mayBeJava(CallContext context) {
+        return getClientId(context).version() == 4;
     }
 
     /** Returns whether the client has opened a stream with the prefetch size of the generated configuration. */

@@ -17,25 +17,38 @@ import org.keelfs.metadata.namespace.location.ReaderLocations;
 final class OpenedStreams {
     private static final long SEVERAL_FILES = -1;
 
+    private record RangeKey(ReaderKey reader, long length) {}
+
     /**
-     * The opens of one path by one client.
+     * The last refused range of one length.
      *
-     * @param fileId the opened file, or {@link #SEVERAL_FILES}
-     * @param rangeRefused whether a later range could not be attributed to a file
+     * @param fromStream whether the refusals fit a stream better than {@code getFileBlockLocations}, which sends the same request
      */
-    private record Opens(long fileId, boolean rangeRefused) {}
+    private record Refusal(long offset, boolean fromStream) {}
 
-    private final ConcurrentMap<ReaderKey, Opens> opensByKey = ReaderKey.createTable();
+    /** The file that a client has opened at a path, or {@link #SEVERAL_FILES}. */
+    private final ConcurrentMap<ReaderKey, Long> openedFileIds = ReaderKey.createTable();
 
-    /** After a refusal, an open gets every block, so that a stream of the new file needs no later range. */
-    boolean needsWholeFile(ReaderKey key, GetBlockLocations request) {
-        Opens opens = request.offset() == 0 && request.mayHavePrefetchLength() ? opensByKey.get(key) : null;
-        return opens != null && opens.rangeRefused();
+    private final ConcurrentMap<RangeKey, Refusal> refusals = ReaderKey.createTable();
+
+    /** The offset of the first block of the last refused range, whatever its length. */
+    private final ConcurrentMap<ReaderKey, Long> refusedBlockOffsets = ReaderKey.createTable();
+
+    /** After a stream's refusal, an open of the same length gets every block, so that it needs no later range. Such an open is not recorded, so it grants nothing to the client's other streams. */
+    GetBlockLocations expandOpen(ReaderKey key, GetBlockLocations request) {
+        RangeKey rangeKey = new RangeKey(key, request.length());
+        Refusal refusal = request.offset() == 0 ? refusals.get(rangeKey) : null;
+        if (refusal == null || !refusal.fromStream()) {
+            return request;
+        }
+        if (!mayBeTenBlocksLong(request)) {
+            refusals.remove(rangeKey);
+        }
+        return new GetBlockLocations(request.path(), 0, GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH);
     }
 
     /**
-     * Without a token, Hadoop's stream opens the file again and compares its blocks. That also restores an entry that a failover or
-     * an eviction has lost. {@code getFileBlockLocations} needs no tokens.
+     * Without a token, Hadoop's stream opens the file again and compares its blocks. {@code getFileBlockLocations} needs no tokens.
      */
     LocatedBlocks filterJavaReply(ReaderKey key, GetBlockLocations request, LocatedBlocks located) {
         if (request.offset() == 0) {
@@ -44,7 +57,7 @@ final class OpenedStreams {
             }
             return located;
         }
-        if (located.blocks().isEmpty() || grantRange(key, located, /* grantsUnknown= */ false)) {
+        if (located.blocks().isEmpty() || grantRange(key, request, located, /* grantsUnknown= */ false)) {
             return located;
         }
         // A positional read keeps all blocks of its range. It renews placeholder tokens without counting a failure.
@@ -60,24 +73,41 @@ final class OpenedStreams {
     void checkLibhdfs3Read(ReaderKey key, GetBlockLocations request, LocatedBlocks located) throws ClientException {
         if (request.offset() == 0) {
             recordOpen(key, located);
-        } else if (!grantRange(key, located, /* grantsUnknown= */ true)) {
+        } else if (!grantRange(key, request, located, /* grantsUnknown= */ true)) {
             throw ReportedLengths.createChangedError(request);
         }
     }
 
     private void recordOpen(ReaderKey key, LocatedBlocks located) {
-        opensByKey.merge(
-                key,
-                new Opens(located.fileId(), false),
-                (earlier, later) -> earlier.fileId() == later.fileId()
-                        ? earlier
-                        : new Opens(SEVERAL_FILES, earlier.rangeRefused()));
+        openedFileIds.merge(key, located.fileId(), (earlier, later) -> earlier.equals(later) ? earlier : SEVERAL_FILES);
     }
 
-    private boolean grantRange(ReaderKey key, LocatedBlocks located, boolean grantsUnknown) {
-        Opens opens = opensByKey.computeIfPresent(
+    private boolean grantRange(ReaderKey key, GetBlockLocations request, LocatedBlocks located, boolean grantsUnknown) {
+        Long openedFileId = openedFileIds.get(key);
+        if (openedFileId == null ? grantsUnknown : openedFileId == located.fileId()) {
+            return true;
+        }
+        boolean tenBlocksLong = mayBeTenBlocksLong(request);
+        long offset = request.offset();
+        Long refusedBlockOffset = refusedBlockOffsets.put(
                 key,
-                (_, earlier) -> earlier.fileId() == located.fileId() ? earlier : new Opens(earlier.fileId(), true));
-        return opens == null ? grantsUnknown : opens.fileId() == located.fileId();
+                located.blocks().isEmpty()
+                        ? offset
+                        : located.blocks().getFirst().offset());
+        if (request.mayHavePrefetchLength()) {
+            // A stream asks for a refused block again, whereas a client that locates splits continues with the next
+            // one.
+            boolean repeated = refusedBlockOffset != null && refusedBlockOffset == offset;
+            refusals.compute(new RangeKey(key, request.length()), (_, earlier) -> {
+                boolean nextSplit = earlier != null && offset == earlier.offset() + request.length();
+                return new Refusal(offset, repeated || (tenBlocksLong && !nextSplit));
+            });
+        }
+        return false;
+    }
+
+    /** A stream without a configured prefetch size asks for ten times its client's block size. */
+    private static boolean mayBeTenBlocksLong(GetBlockLocations request) {
+        return request.length() > 0 && request.length() % (10 * 512) == 0;
     }
 }

@@ -1,9 +1,13 @@
 package org.keelfs.hdfs.reader;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.hdfs.transfer.AmendedReply;
+import org.keelfs.hdfs.transfer.ChecksumTokens;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -12,7 +16,9 @@ import org.keelfs.metadata.api.ClientRequest.GetBlockLocations.Purpose;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.GetListing;
 import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.lease.ClientLibrary;
@@ -57,12 +63,52 @@ public final class ReaderTracker implements ClientService {
 
     private void submitStatus(
             ClientLibrary library, CallContext context, String path, Reply<Optional<FileStatus>> reply) {
-        delegate.submit(context, new GetFileInfo(path, false, false, true), new AmendedReply<>(reply, result -> {
+        ReaderKey key = ReaderKey.of(context, path);
+        Runnable fallback = () -> delegate.submit(
+                context,
+                new GetFileInfo(path, false, false),
+                new AmendedReply<>(reply, observeFileStatus(status -> lengths.recordLowerBound(key, status))));
+        delegate.submit(
+                context,
+                new GetFileInfo(path, false, false, true),
+                new AmendedReply<>(
+                        reply,
+                        observeFileStatus(status -> lengths.recordStatus(library, key, status)),
+                        createFailureHandler(library, context, reply, fallback)));
+    }
+
+    private static Function<Object, CompletableFuture<?>> observeFileStatus(Consumer<FileStatus> observer) {
+        return result -> {
             if (((Optional<?>) result).orElse(null) instanceof FileStatus status && !status.directory()) {
-                lengths.recordStatus(library, ReaderKey.of(context, path), status);
+                observer.accept(status);
             }
             return CompletableFuture.completedFuture(result);
-        }));
+        };
+    }
+
+    /** A Java client must not wait for the length of an open block, so {@code fallback} answers a client that can be Java's. */
+    private static Consumer<ClientException> createFailureHandler(
+            ClientLibrary library, CallContext context, Reply<?> reply, Runnable fallback) {
+        return error -> {
+            if (error.getKind() == ErrorKind.RETRIABLE && isAmbiguous(library, context)) {
+                fallback.run();
+            } else {
+                reply.fail(error);
+            }
+        };
+    }
+
+    private static boolean isAmbiguous(ClientLibrary library, CallContext context) {
+        return library == ClientLibrary.RUST && ClientClassifier.mayBeJava(context);
+    }
+
+    /** Fails Rust's read, but neither {@code getFileChecksum} nor {@code getFileBlockLocations} of Java. */
+    private static CompletableFuture<LocatedBlocks> restrictTokens(LocatedBlocks located) {
+        List<LocatedBlock> blocks = located.blocks().stream()
+                .map(block -> new LocatedBlock(
+                        block.block(), block.offset(), block.nodes(), ChecksumTokens.addPrefix(block.tokenSource())))
+                .toList();
+        return CompletableFuture.completedFuture(located.withBlocks(blocks, null));
     }
 
     private void submitLocations(
@@ -74,13 +120,16 @@ public final class ReaderTracker implements ClientService {
             return;
         }
         ReaderKey key = ReaderKey.of(context, request.path());
-        GetBlockLocations submitted = streams.needsWholeFile(key, classified)
-                ? new GetBlockLocations(request.path(), 0, GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH)
-                : classified;
+        GetBlockLocations submitted = streams.expandOpen(key, classified);
+        Runnable fallback = () -> delegate.submit(
+                context, request, new AmendedReply<>(reply, result -> restrictTokens((LocatedBlocks) result)));
         delegate.submit(
                 context,
                 submitted,
-                new AmendedReply<>(reply, result -> checkLocations(library, key, submitted, (LocatedBlocks) result)));
+                new AmendedReply<>(
+                        reply,
+                        result -> checkLocations(library, context, key, submitted, (LocatedBlocks) result),
+                        createFailureHandler(library, context, reply, fallback)));
     }
 
     private Purpose findPurpose(ClientLibrary library, CallContext context, GetBlockLocations request) {
@@ -94,7 +143,11 @@ public final class ReaderTracker implements ClientService {
     }
 
     private CompletableFuture<LocatedBlocks> checkLocations(
-            ClientLibrary library, ReaderKey key, GetBlockLocations request, LocatedBlocks located) {
+            ClientLibrary library,
+            CallContext context,
+            ReaderKey key,
+            GetBlockLocations request,
+            LocatedBlocks located) {
         try {
             switch (library) {
                 case JAVA -> {
@@ -106,7 +159,7 @@ public final class ReaderTracker implements ClientService {
             }
             return CompletableFuture.completedFuture(located);
         } catch (ClientException e) {
-            return CompletableFuture.failedFuture(e);
+            return isAmbiguous(library, context) ? restrictTokens(located) : CompletableFuture.failedFuture(e);
         }
     }
 

@@ -24,9 +24,10 @@ final class ReportedLengths {
      */
     private record RustStatus(long fileId, long length, long minEarlierLength) {
         RustStatus mergeLater(RustStatus later) {
+            long minLength = Math.min(minEarlierLength, later.minEarlierLength);
             return later.fileId == fileId
-                    ? new RustStatus(fileId, Math.min(length, later.length), minEarlierLength)
-                    : new RustStatus(later.fileId, later.length, Math.min(length, minEarlierLength));
+                    ? new RustStatus(fileId, Math.min(length, later.length), minLength)
+                    : new RustStatus(later.fileId, later.length, Math.min(length, minLength));
         }
     }
 
@@ -40,6 +41,12 @@ final class ReportedLengths {
             rustStatuses.merge(
                     key, new RustStatus(status.fileId(), status.length(), Long.MAX_VALUE), RustStatus::mergeLater);
         }
+    }
+
+    /** The recorded length of an open file can truncate a read like the length of an earlier file. */
+    void recordLowerBound(ReaderKey key, FileStatus status) {
+        rustStatuses.merge(
+                key, new RustStatus(status.fileId(), status.length(), status.length()), RustStatus::mergeLater);
     }
 
     /** A client that replaces a file itself expects the new one. */

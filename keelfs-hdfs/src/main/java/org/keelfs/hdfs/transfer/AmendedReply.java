@@ -2,6 +2,7 @@ package org.keelfs.hdfs.transfer;
 
 import com.google.common.base.Throwables;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
@@ -9,9 +10,15 @@ import org.keelfs.metadata.api.Reply;
 
 /**
  * Passes a result to {@code reply} once {@code amendment} has completed. That keeps the result's class, or fails with a {@link
- * ClientException}.
+ * ClientException}. {@code failureHandler} receives a failure of the call itself.
  */
-public record AmendedReply<R>(Reply<R> reply, Function<Object, CompletableFuture<?>> amendment) implements Reply<R> {
+public record AmendedReply<R>(
+        Reply<R> reply, Function<Object, CompletableFuture<?>> amendment, Consumer<ClientException> failureHandler)
+        implements Reply<R> {
+    public AmendedReply(Reply<R> reply, Function<Object, CompletableFuture<?>> amendment) {
+        this(reply, amendment, reply::fail);
+    }
+
     @Override
     @SuppressWarnings("unchecked")
     public void succeed(R result) {
@@ -29,7 +36,7 @@ public record AmendedReply<R>(Reply<R> reply, Function<Object, CompletableFuture
 
     @Override
     public void fail(ClientException error) {
-        reply.fail(error);
+        failureHandler.accept(error);
     }
 
     @Override

@@ -51,7 +51,7 @@ final class BlockChecksum {
 
     private static OpBlockChecksumResponseProto computeChecksum(
             ReplicaAccess replicas, OpBlockChecksumProto request, ProgressListener listener) throws IOException {
-        replicas.verifyReadToken(request.getHeader());
+        replicas.verifyReadToken(ChecksumTokens.removePrefix(request.getHeader()));
         long length = request.getHeader().getBlock().getNumBytes();
         BlockChecksumOptionsProto options = request.getBlockChecksumOptions();
         if (length == 0) {

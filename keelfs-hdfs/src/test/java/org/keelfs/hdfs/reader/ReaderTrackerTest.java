@@ -18,6 +18,7 @@ import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
@@ -28,15 +29,18 @@ final class ReaderTrackerTest {
     private static final String PATH = "/file";
     private static final long SHORT_PREFETCH_LENGTH = 10 * 512;
     private static final long DEFAULT_PREFETCH_LENGTH = 10 * (64L << 20);
+    private static final ByteString TOKEN = ByteString.copyFromUtf8("token");
     private static final CallContext GO = new CallContext("ana", 0x6162636465666748L, 0x3031323334353637L, 1, -1, "");
     private static final CallContext RUST = new CallContext("ana", 0x0040, Long.MIN_VALUE, 1, 0, "");
     private static final CallContext JAVA = new CallContext("ana", 0x4000, Long.MIN_VALUE, 1, 0, "");
+    private static final CallContext AMBIGUOUS = new CallContext("ana", 0x4040, Long.MIN_VALUE, 1, 0, "");
     private static final CallContext LIBHDFS3 = new CallContext("ana", 0x4001, Long.MIN_VALUE, 1, -1, "");
 
     private final List<ClientRequest<?>> submittedRequests = new ArrayList<>();
     private ReaderTracker tracker = createTracker();
     private long fileId = 1;
     private long fileLength = 10_000;
+    private boolean openBlockLengthUnknown;
 
     @ParameterizedTest
     @ValueSource(longs = {0, 9000, 30_000})
@@ -95,12 +99,11 @@ final class ReaderTrackerTest {
 
     @Test
     void classifiesAmbiguousIdAsJavaAfterItOpensAStream() {
-        CallContext ambiguous = new CallContext("ana", 0x4040, Long.MIN_VALUE, 1, 0, "");
-        fetchStatus(ambiguous);
+        fetchStatus(AMBIGUOUS);
         assertThat(submittedRequests.getLast()).isEqualTo(new GetFileInfo(PATH, false, false, true));
 
-        canRead(ambiguous, 0, DEFAULT_PREFETCH_LENGTH);
-        fetchStatus(ambiguous);
+        canRead(AMBIGUOUS, 0, DEFAULT_PREFETCH_LENGTH);
+        fetchStatus(AMBIGUOUS);
         assertThat(submittedRequests.getLast()).isEqualTo(new GetFileInfo(PATH, false, false));
     }
 
@@ -126,7 +129,102 @@ final class ReaderTrackerTest {
         assertThat(canReadLaterRange(JAVA)).isFalse();
 
         openStream(JAVA);
-        assertThat(canReadLaterRange(JAVA)).isTrue();
+        assertThat(getLastLocationRequest().length()).isGreaterThan(fileLength);
+        assertThat(canReadLaterRange(JAVA))
+                .as("a second stream, which has compared nothing")
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1 << 20, 10 << 20})
+    void keepsPrefixesExactAfterSplitsOfAReplacementAreLocated(long splitBytes) {
+        for (int version = 0; version < 3; version++) {
+            replaceFile(4 * splitBytes);
+            locateSplits(splitBytes);
+
+            for (long length : List.of(splitBytes, 512_000L)) {
+                canRead(JAVA, 0, length);
+                assertThat(getLastLocationRequest().length()).isEqualTo(length);
+            }
+        }
+    }
+
+    @Test
+    void listsEveryBlockOnceToAStreamThatRepeatsARefusedRange() {
+        long prefetchBytes = 1 << 20;
+        fileLength = 4 * prefetchBytes;
+        canRead(JAVA, 0, prefetchBytes);
+        replaceFile(fileLength);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            canRead(JAVA, 0, prefetchBytes);
+            assertThat(canRead(JAVA, prefetchBytes, prefetchBytes)).isFalse();
+        }
+
+        canRead(JAVA, 0, prefetchBytes);
+        assertThat(getLastLocationRequest().length()).isGreaterThan(fileLength);
+        canRead(JAVA, 0, prefetchBytes);
+        assertThat(getLastLocationRequest().length()).isEqualTo(prefetchBytes);
+    }
+
+    @Test
+    void refusesReplacementToAmbiguousIdWithAChecksumToken() {
+        fetchStatus(AMBIGUOUS);
+        replaceFile(30_000);
+
+        assertThat(submitRequest(AMBIGUOUS, new GetBlockLocations(PATH, 0, Long.MAX_VALUE)))
+                .isInstanceOfSatisfying(
+                        LocatedBlocks.class,
+                        located -> assertThat(
+                                        located.blocks().getFirst().issueToken().toStringUtf8())
+                                .isEqualTo("checksum-only:token"));
+        assertThat(canRead(AMBIGUOUS, 0, Long.MAX_VALUE)).isTrue();
+    }
+
+    @Test
+    void answersAmbiguousIdButGrantsNoReadWhileTheLengthIsUnknown() {
+        openBlockLengthUnknown = true;
+
+        assertThat(fetchStatus(RUST)).isInstanceOf(ClientException.class);
+        assertThat(fetchStatus(AMBIGUOUS)).isInstanceOf(Optional.class);
+        assertThat(submitRequest(AMBIGUOUS, new GetBlockLocations(PATH, 0, Long.MAX_VALUE)))
+                .isInstanceOf(LocatedBlocks.class);
+        assertThat(canRead(AMBIGUOUS, 0, Long.MAX_VALUE)).isFalse();
+    }
+
+    @Test
+    void refusesReadOfAmbiguousIdThatTheRecordedLengthWouldTruncate() {
+        openBlockLengthUnknown = true;
+        fetchStatus(AMBIGUOUS);
+        openBlockLengthUnknown = false;
+        fileLength++;
+
+        assertThat(canRead(AMBIGUOUS, 0, Long.MAX_VALUE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After both splits of a replaced file are located, the first split lists every block",
+            withExceptions = AssertionError.class)
+    void keepsPrefixExactAfterTwoSplitsOfAReplacementAreLocated() {
+        locateSplits(SHORT_PREFETCH_LENGTH);
+        replaceFile(fileLength);
+        locateSplits(SHORT_PREFETCH_LENGTH);
+        canRead(JAVA, 0, SHORT_PREFETCH_LENGTH);
+
+        assertThat(getLastLocationRequest().length()).isEqualTo(SHORT_PREFETCH_LENGTH);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After a reconnect, a deltalake file object reads a replacement truncated to the old length",
+            withExceptions = AssertionError.class)
+    void refusesReplacementAfterRustReconnects() {
+        CallContext reconnected = new CallContext("ana", 0x0041, Long.MIN_VALUE, 0, 0, "");
+        fetchStatus(RUST);
+        replaceFile(30_000);
+        fetchStatus(reconnected);
+
+        assertThat(canRead(reconnected, 0, Long.MAX_VALUE)).isFalse();
     }
 
     @Test
@@ -191,13 +289,29 @@ final class ReaderTrackerTest {
         assertThat(canRead(GO, 0, fileLength)).isFalse();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "One Rust connection in 16 gets the recorded length of an open file whose members do not answer",
+            withExceptions = AssertionError.class)
+    void refusesStatusOfUnknownLengthToRustWithAmbiguousId() {
+        openBlockLengthUnknown = true;
+
+        assertThat(fetchStatus(AMBIGUOUS)).isInstanceOf(ClientException.class);
+    }
+
     private void replaceFile(long newLength) {
         fileId++;
         fileLength = newLength;
     }
 
-    private void fetchStatus(CallContext client) {
-        submitRequest(client, new GetFileInfo(PATH, false, false));
+    private void locateSplits(long splitBytes) {
+        for (long offset = 0; offset < fileLength; offset += splitBytes) {
+            submitRequest(JAVA, new GetBlockLocations(PATH, offset, splitBytes));
+        }
+    }
+
+    private Object fetchStatus(CallContext client) {
+        return submitRequest(client, new GetFileInfo(PATH, false, false));
     }
 
     private void openStream(CallContext client) {
@@ -210,7 +324,7 @@ final class ReaderTrackerTest {
 
     private boolean canRead(CallContext client, long offset, long length) {
         return submitRequest(client, new GetBlockLocations(PATH, offset, length)) instanceof LocatedBlocks located
-                && !located.blocks().getFirst().issueToken().isEmpty();
+                && located.blocks().getFirst().issueToken().equals(TOKEN);
     }
 
     private GetBlockLocations getLastLocationRequest() {
@@ -240,14 +354,21 @@ final class ReaderTrackerTest {
             @SuppressWarnings("unchecked")
             public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
                 submittedRequests.add(request);
-                reply.succeed((R) createResult(request));
+                boolean needsLength = (request instanceof GetFileInfo info && info.needOpenBlock())
+                        || (request instanceof GetBlockLocations locations
+                                && locations.purpose() == GetBlockLocations.Purpose.WHOLE_READ);
+                if (openBlockLengthUnknown && needsLength) {
+                    reply.fail(new ClientException(ErrorKind.RETRIABLE, "The length is unknown"));
+                } else {
+                    reply.succeed((R) createResult(request));
+                }
             }
         });
     }
 
     private Object createResult(ClientRequest<?> request) {
-        LocatedBlock block = new LocatedBlock(
-                new BlockVersion(fileId, 1, fileLength), 0, List.of(), _ -> ByteString.copyFromUtf8("token"));
+        long offset = request instanceof GetBlockLocations locations ? locations.offset() : 0;
+        LocatedBlock block = new LocatedBlock(new BlockVersion(fileId, 1, fileLength), offset, List.of(), _ -> TOKEN);
         return switch (request) {
             case GetBlockLocations _ -> new LocatedBlocks(fileId, fileLength, false, List.of(block), block, true);
             case GetFileInfo _ ->

@@ -16,11 +16,13 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpBlockChecksumP
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpReadBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockChecksumOptionsProto;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockChecksumTypeProto;
+import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.thirdparty.protobuf.InvalidProtocolBufferException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaReader;
@@ -184,6 +186,28 @@ final class BlockReadTest extends DataTransferTestBase {
                                         .build())
                         .getMessage())
                 .contains("does not permit reading");
+    }
+
+    @Test
+    void acceptsChecksumTokenOnlyForAChecksum() throws IOException {
+        writeBlock();
+        var header = createReadHeader(1, 512).toBuilder();
+        var token = header.getBaseHeaderBuilder().getTokenBuilder();
+        var readToken =
+                com.google.protobuf.ByteString.copyFrom(token.getIdentifier().toByteArray());
+        byte[] checksumToken = ChecksumTokens.addPrefix(_ -> readToken)
+                .issueToken(new BlockVersion(1, 1, 512))
+                .toByteArray();
+        token.setIdentifier(ByteString.copyFrom(checksumToken));
+
+        var checksum = OpBlockChecksumProto.newBuilder().setHeader(header.getBaseHeader());
+        assertThat(connect(0)
+                        .sendRequest(WireFormat.BLOCK_CHECKSUM, checksum.build())
+                        .getStatus())
+                .hasToString("SUCCESS");
+        var read = createRead(1, 0, 512).toBuilder().setHeader(header);
+        assertThat(connect(0).sendRequest(WireFormat.READ_BLOCK, read.build()).getStatus())
+                .hasToString("ERROR");
     }
 
     private byte[] requestChecksum(BlockChecksumTypeProto type, int length) throws IOException {

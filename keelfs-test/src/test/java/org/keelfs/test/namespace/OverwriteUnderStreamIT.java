@@ -3,6 +3,7 @@ package org.keelfs.test.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.ByteArrayOutputStream;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.config.ClientConfiguration;
@@ -87,6 +89,30 @@ class OverwriteUnderStreamIT {
     void streamWithShortPrefetchNeverReturnsBytesOfTheNewFile(InterveningEvent event) throws IOException {
         Path path = new Path("/short-prefetch-" + event);
         overwriteUnderStream(createShortPrefetchFileSystem(), path, event);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "With a short prefetch size, a positional read of many blocks fails if the JVM has read the file's predecessor",
+            withExceptions = AssertionError.class)
+    void streamWithShortPrefetchReadsReplacementInOnePositionalRead() throws IOException {
+        Path path = new Path("/short-prefetch-positional");
+        Configuration configuration;
+        try (FileSystem template = createShortPrefetchFileSystem()) {
+            configuration = new Configuration(template.getConf());
+        }
+        configuration.setLong("dfs.client.read.prefetch.size", 10 * 512);
+        configuration.setInt("dfs.client.max.block.acquire.failures", 3);
+        configuration.setInt("dfs.client.retry.window.base", 1);
+        try (FileSystem fileSystem = FileSystem.newInstance(configuration)) {
+            writeFile(fileSystem, path, OLD_BYTE);
+            fileSystem.open(path).close();
+            writeFile(fileSystem, path, NEW_BYTE);
+            try (FSDataInputStream stream = fileSystem.open(path)) {
+                assertThatNoException().isThrownBy(() -> stream.readFully(0, new byte[FILE_BYTES]));
+            }
+        }
     }
 
     @Test
