@@ -45,6 +45,52 @@ class BackupEndTest {
 
     @Test
     void excludesRecordOfTheSurvivorThatALaterEpochHasReplaced() {
+        replaceRecordOfFirstNode();
+        loseOtherJournalDisks();
+        cluster.startStoppedNodes();
+
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 1));
+    }
+
+    @Test
+    void excludesReplacedRecordOfSurvivorThatHasNotRestarted() {
+        replaceRecordOfFirstNode();
+        for (SimulatedNode machine : cluster.journalMachines.subList(1, 3)) {
+            machine.crash();
+            machine.getDisk().erase();
+        }
+        cluster.serverMachines.forEach(SimulatedNode::crash);
+        simulation.getNodes().forEach(simulation.getNetwork()::resetConnections);
+        simulation.getNetwork().heal();
+        cluster.startStoppedJournalNodes();
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 1));
+
+        cluster.startStoppedNodes();
+
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 1));
+    }
+
+    @Test
+    void countsAcknowledgedRecordsThatALaggingSurvivorLacks() {
+        cluster.journalMachines.get(0).crash();
+        cluster.writeRecords(10);
+
+        restartWithEmptySecondNodeAndWithoutThird();
+
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 10));
+    }
+
+    @Test
+    void includesAcknowledgedRecordsOfTheSurvivorWithOneEmptyNode() {
+        long lastId = cluster.writeRecords(10);
+        simulation.runUntil(() -> cluster.getNodeStatus(0).lastTransactionId() == lastId);
+
+        restartWithEmptySecondNodeAndWithoutThird();
+
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, lastId), 0));
+    }
+
+    private void replaceRecordOfFirstNode() {
         simulation
                 .getNetwork()
                 .partition(
@@ -55,10 +101,15 @@ class BackupEndTest {
                                 cluster.journalMachines.get(2)));
         var _ = cluster.startWrite(cluster.getServer(0));
         simulation.runUntil(cluster.getServer(1)::isActive);
-        loseOtherJournalDisks();
-        cluster.startStoppedNodes();
+    }
 
-        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 1));
+    private void restartWithEmptySecondNodeAndWithoutThird() {
+        simulation.getNodes().forEach(SimulatedNode::losePower);
+        cluster.journalMachines.get(1).getDisk().erase();
+        for (int index = 0; index < 2; index++) {
+            cluster.startJournalNode(index);
+            cluster.startServer(index);
+        }
     }
 
     private void loseOtherJournalDisks() {

@@ -14,6 +14,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.journal.backup.BackupDirectory;
 import org.keelfs.journal.node.NodeRestorer;
 import org.keelfs.journal.proto.BackupManifest;
+import org.keelfs.sim.SimulatedDisk;
+import org.keelfs.journal.disk.MirroredFile;
+import org.keelfs.journal.proto.StoredNodeState;
 import org.keelfs.sim.SimulatedNode;
 
 /** A node starts on a directory of an earlier file system with the same cluster id. An id of 0 is one before version 3. */
@@ -113,13 +116,7 @@ class ForeignDirectoryTest {
         long lastId = cluster.writeRecords(20);
         cluster.runPastTimeouts();
         cluster.simulation.getNodes().forEach(SimulatedNode::crash);
-        SimulatedJournal restored = new SimulatedJournal(1, 3, 2);
-        for (int index = 0; index < 3; index++) {
-            restoreEmptyBackup(restored, index);
-        }
-        restored.startStoppedNodes();
-        restored.writeRecords(1);
-        restored.runPastTimeouts();
+        SimulatedJournal restored = startRestoredCluster();
         for (int index = 0; index < 2; index++) {
             cluster.serverMachines
                     .get(index)
@@ -130,6 +127,78 @@ class ForeignDirectoryTest {
         cluster.startStoppedNodes();
 
         assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+    /** Two empty nodes have stored the namespace id, and not yet the restore epoch. */
+    @Test
+    void serversKeepTheirWatermarksWhileEmptyNodesJoinRestoredJournal() throws IOException {
+        SimulatedJournal restored = startRestoredCluster();
+        restored.simulation.getNodes().forEach(SimulatedNode::crash);
+        SimulatedDisk serverDisk = restored.serverMachines.get(0).getDisk();
+        Path watermarkFile = serverDisk.findFiles(Path.of("/")).stream()
+                .filter(file -> file.endsWith("journal-witness"))
+                .findFirst()
+                .orElseThrow();
+        byte[] expected = serverDisk.readAllBytes(watermarkFile);
+        for (int index = 0; index < 2; index++) {
+            SimulatedDisk disk = restored.journalMachines.get(index).getDisk();
+            disk.erase();
+            disk.createDirectories(SimulatedJournal.DIRECTORY);
+            new MirroredFile<>(disk, SimulatedJournal.DIRECTORY, "state", StoredNodeState.parser())
+                    .initialize(StoredNodeState.newBuilder().setClusterId("test").setNodeIndex(index).setRecovering(true).setNamespaceId(NAMESPACE_ID).build());
+            restored.startJournalNode(index);
+            restored.startServer(index);
+        }
+        restored.runPastTimeouts();
+
+        restored.startJournalNode(2);
+        restored.runPastTimeouts();
+
+        assertThat(serverDisk.readAllBytes(watermarkFile)).isEqualTo(expected);
+    }
+
+    @Test
+    void nodeWithoutIdKeepsItsLogBesideOneForeignPeer() {
+        SimulatedJournal unfinalized = startCluster(0);
+        long lastId = unfinalized.writeRecords(20);
+        unfinalized.runPastTimeouts();
+        unfinalized.journalMachines.subList(1, 3).forEach(SimulatedNode::crash);
+        unfinalized.journalMachines.get(2).getDisk()
+                .restore(createEarlierCluster(2, 100).journalMachines.get(2).getDisk().createSnapshot());
+
+        unfinalized.startJournalNode(2);
+        unfinalized.runPastTimeouts();
+
+        assertThat(unfinalized.getNodeStatus(0).lastTransactionId()).isEqualTo(lastId);
+    }
+
+    @Test
+    void obsoleteDiskFromBeforeTheNamespaceIdCatchesUpFromOnePeer() {
+        SimulatedJournal upgraded = startCluster(0);
+        upgraded.journalMachines.get(2).crash();
+        upgraded.history.setNamespaceId(NAMESPACE_ID);
+        upgraded.getServer(0).getJournal().setNamespaceId(NAMESPACE_ID);
+        for (int index = 0; index < 2; index++) {
+            upgraded.writeRecords(100);
+            upgraded.simulation.awaitResult(upgraded.awaitActiveServer().writeCheckpoint());
+            upgraded.runPastTimeouts();
+        }
+
+        upgraded.journalMachines.get(0).crash();
+        upgraded.startJournalNode(2);
+
+        assertThat(upgraded.writeRecords(1)).isGreaterThan(200);
+    }
+
+    private static SimulatedJournal startRestoredCluster() throws IOException {
+        SimulatedJournal restored = new SimulatedJournal(1, 3, 2);
+        for (int index = 0; index < 3; index++) {
+            restoreEmptyBackup(restored, index);
+        }
+        restored.startStoppedNodes();
+        restored.writeRecords(1);
+        restored.runPastTimeouts();
+        return restored;
     }
 
     private static void restoreEmptyBackup(SimulatedJournal journal, int nodeIndex) throws IOException {

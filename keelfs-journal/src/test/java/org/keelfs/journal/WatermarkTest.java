@@ -376,6 +376,36 @@ class WatermarkTest {
     }
 
     @Test
+    void hungDiskIsReportedAfterTenSecondsWithLongElectionTimeout() {
+        cluster.serverMachines.get(1).crash();
+        ModelServer standby = new ModelServer(
+                cluster.serverMachines.get(1).start(),
+                cluster.configuration.with(JournalSettings.ELECTION_TIMEOUT, "1s"),
+                1,
+                cluster.history);
+        cluster.runPastTimeouts();
+        cluster.serverMachines.get(1).setWorkerDelay(Duration.ofHours(1), Duration.ofHours(2));
+        cluster.writeRecords(1);
+        simulation.runFor(Duration.ofSeconds(15));
+
+        assertThat(standby.getJournal().findImpairment()).get().asString().contains("its directory");
+    }
+
+    @Test
+    void standbyReportsImpairmentWhileItsDiskFails() {
+        cluster.runPastTimeouts();
+        cluster.serverMachines.get(1).getDisk().failOperations(ROOT);
+        cluster.writeRecords(1);
+        cluster.runPastTimeouts();
+        assertThat(cluster.getServer(1).getJournal().findImpairment()).get().asString().contains("its directory");
+
+        cluster.serverMachines.get(1).getDisk().clearFaults();
+        cluster.runPastTimeouts();
+
+        assertThat(cluster.getServer(1).getJournal().findImpairment()).isEmpty();
+    }
+
+    @Test
     void serverThatCannotSaveItsWatermarkDoesNotStarveTheOther() {
         cluster.serverMachines.get(0).crash();
         simulation.runUntil(cluster.getServer(1)::isActive);

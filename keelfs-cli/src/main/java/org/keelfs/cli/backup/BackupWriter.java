@@ -99,7 +99,8 @@ final class BackupWriter implements AutoCloseable {
                 timeout,
                 Duration.ofMillis(50),
                 "proof that the journal's transactions after " + end.getTransactionId()
-                        + " are committed. Clients may have been told that they are saved. Start every journal node and every"
+                        + " are committed, and for a journal node that holds them. Clients may have been told that they are saved."
+                        + " Start every journal node, with an empty directory if its own is lost, and every"
                         + " metadata server that still has its directory, or pass --committed-only to leave them out",
                 () -> committedOnly || awaitAnswer(log.findEnd()).unresolvedCount() == 0);
         return awaitEnd(end.getTransactionId());

@@ -1,6 +1,8 @@
 package org.keelfs.journal.backup;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.keelfs.journal.proto.HighWaterMark;
 import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.Position;
 import org.keelfs.journal.protocol.Positions;
@@ -16,7 +18,9 @@ public record LogEnd(Position position, long unresolvedCount) {
     /** {@code reports} are those of the reachable nodes among {@code nodeCount}. */
     static LogEnd compute(List<NodeReport> reports, int nodeCount) {
         Position committed = reports.stream().map(NodeReport::getCommitted).reduce(Positions.ORIGIN, Positions::max);
-        if (reports.stream().anyMatch(LogEnd::followsWriter)) {
+        // A node that resumes after a pause still reports its former writer.
+        long followerCount = reports.stream().filter(report -> report.getVoting() && report.hasWriterIndex()).count();
+        if (followerCount > nodeCount / 2 && reports.stream().anyMatch(LogEnd::followsWriter)) {
             return new LogEnd(committed, 0);
         }
         Position end = reports.stream()
@@ -24,8 +28,18 @@ public record LogEnd(Position position, long unresolvedCount) {
                         || isLastSurvivingLog(report, reports, nodeCount))
                 .map(NodeReport::getDurable)
                 .reduce(committed, Positions::max);
-        Position last = reports.stream().map(NodeReport::getDurable).reduce(end, Positions::max);
-        return new LogEnd(end, last.getTransactionId() - end.getTransactionId());
+        Position last = findLastKnownPosition(reports);
+        return new LogEnd(
+                end, Positions.isBefore(end, last) ? Math.max(1, last.getTransactionId() - end.getTransactionId()) : 0);
+    }
+
+    /** Marks and watermarks also reveal records that no reachable node holds. */
+    private static Position findLastKnownPosition(List<NodeReport> reports) {
+        return reports.stream()
+                .flatMap(report -> Stream.concat(
+                        Stream.of(report.getDurable(), report.getHighestWatermark().getPosition()),
+                        report.getMarks().getMarksList().stream().map(HighWaterMark::getCommitted)))
+                .reduce(Positions.ORIGIN, Positions::max);
     }
 
     private static boolean followsWriter(NodeReport report) {
@@ -48,11 +62,17 @@ public record LogEnd(Position position, long unresolvedCount) {
                         > nodeCount / 2;
     }
 
-    /** Returns whether no election can be won any more, and the watermarks prove that none was won without this log. */
+    /**
+     * Returns whether no election can be won without {@code survivor}, and the watermarks prove that none was. Such an election
+     * needed one of the nodes that no longer vote. Their watermarks count too, because the survivor's may precede it.
+     */
     private static boolean isLastSurvivingLog(NodeReport survivor, List<NodeReport> reports, int nodeCount) {
+        long epoch = survivor.getDurable().getEpoch();
+        long nonVoterCount = reports.stream().filter(report -> !report.getVoting() && report.getAllWatermarksReceived()).count();
         return survivor.getVoting()
                 && survivor.getAllWatermarksReceived()
-                && survivor.getWatermarkEpoch() <= survivor.getDurable().getEpoch()
-                && reports.stream().filter(report -> !report.getVoting()).count() > nodeCount / 2;
+                && nonVoterCount + 1 > nodeCount / 2
+                && reports.stream().allMatch(report -> report.getHighestWatermark().getEpoch() <= epoch)
+                && findLastKnownPosition(reports).getEpoch() <= epoch;
     }
 }

@@ -2,11 +2,13 @@ package org.keelfs.journal.client;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.disk.MirroredFile;
+import org.keelfs.journal.log.WriteQueue;
 import org.keelfs.journal.proto.HighWaterMarks;
 import org.keelfs.journal.protocol.MarkTable;
 import org.slf4j.Logger;
@@ -19,27 +21,30 @@ import org.slf4j.LoggerFactory;
 final class MarkStore {
     private static final Logger LOG = LoggerFactory.getLogger(MarkStore.class);
 
-    private static final int STALL_SAVE_COUNT = 10;
-
     private final Disk disk;
     private final EventLoop eventLoop;
     private final Executor worker;
     private final Path directory;
     private final MirroredFile<HighWaterMarks> file;
     private final MarkTable marks;
+    private final Duration tickInterval;
+    private final Runnable failureListener;
     private HighWaterMarks savedMarks = HighWaterMarks.getDefaultInstance();
     private boolean saving;
-    private int skippedSaveCount;
+    private long savingTickCount;
     /** Confined to the worker. */
     private boolean initialized;
 
-    MarkStore(NodeRuntime runtime, EventLoop eventLoop, Path directory, MarkTable marks) {
+    /** {@code failureListener} runs on the event loop after each failed save. */
+    MarkStore(NodeRuntime runtime, EventLoop eventLoop, Path directory, MarkTable marks, Duration tickInterval, Runnable failureListener) {
         this.disk = runtime.getDisk();
         this.eventLoop = eventLoop;
         this.worker = runtime.getWorkerPool("journal-marks", 1);
         this.directory = directory;
         this.file = new MirroredFile<>(disk, directory, "journal-marks", HighWaterMarks.parser());
         this.marks = marks;
+        this.tickInterval = tickInterval;
+        this.failureListener = failureListener;
     }
 
     /** Merges the stored marks into the table, and then runs {@code callback} on the event loop. */
@@ -58,14 +63,17 @@ final class MarkStore {
         });
     }
 
-    /** Returns whether one write has outlasted several calls of {@link #save}. */
+    /** Returns whether one write has lasted for {@link WriteQueue#STALL_TIMEOUT}. */
     boolean isStalled() {
-        return saving && skippedSaveCount >= STALL_SAVE_COUNT;
+        return tickInterval.multipliedBy(savingTickCount).compareTo(WriteQueue.STALL_TIMEOUT) >= 0;
+    }
+
+    void onTick() {
+        savingTickCount = saving ? savingTickCount + 1 : 0;
     }
 
     /** Starts saving the table, if it has changed and no save is running. */
     void save() {
-        skippedSaveCount = saving ? skippedSaveCount + 1 : 0;
         HighWaterMarks snapshot = marks.getMarks();
         if (!saving && !snapshot.equals(savedMarks)) {
             saving = true;
@@ -89,6 +97,7 @@ final class MarkStore {
         } catch (IOException e) {
             initialized = false;
             LOG.error("Cannot save the journal's high-water marks in {}: {}", directory, e.toString());
+            eventLoop.execute(failureListener);
         }
     }
 }

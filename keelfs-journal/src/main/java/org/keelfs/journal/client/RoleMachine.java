@@ -77,8 +77,8 @@ final class RoleMachine {
         this.listener = listener;
         MarkTable marks =
                 new MarkTable(configuration.get(ClusterSettings.JOURNAL_NODES).size());
-        markStore = new MarkStore(runtime, eventLoop, stateDirectory, marks);
         watermark = new WatermarkStore(runtime, eventLoop, stateDirectory, this::handleWatermarkSaved);
+        markStore = new MarkStore(runtime, eventLoop, stateDirectory, marks, Ticks.getInterval(configuration), watermark::probeDisk);
         links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new EventDispatcher());
         reader = new LogReader(links);
         tailer = new Tailer(reader, listener, this::advanceRole, this::handleTailingFailure);
@@ -523,6 +523,7 @@ final class RoleMachine {
 
         @Override
         public void onTick() {
+            markStore.onTick();
             if (++tickCount % TICKS_PER_MARK_SAVE == 0) {
                 markStore.save();
             }

@@ -44,6 +44,7 @@ final class WatermarkStore {
     private boolean saving;
     private int savingTickCount;
     private boolean lastSaveFailed;
+    private boolean probeRequested;
     private boolean identityVerified;
 
     /** While the watermark is incomplete, an upper bound on what the lost file held. */
@@ -56,7 +57,7 @@ final class WatermarkStore {
     /** Confined to the worker. */
     private boolean intactFileLoaded;
 
-    /** {@code saveListener} runs on the event loop when {@link #getDurable} has changed. */
+    /** {@code saveListener} runs on the event loop after each successful save. */
     WatermarkStore(NodeRuntime runtime, EventLoop eventLoop, Path directory, Runnable saveListener) {
         this.disk = runtime.getDisk();
         this.eventLoop = eventLoop;
@@ -133,6 +134,11 @@ final class WatermarkStore {
         }
     }
 
+    /** Saves the watermark even if it is unchanged, as a standby's is, so that {@link #isFailing} describes the disk. */
+    void probeDisk() {
+        probeRequested = true;
+    }
+
     /** Repeats a failed save. */
     void onTick() {
         savingTickCount = saving ? savingTickCount + 1 : 0;
@@ -166,7 +172,7 @@ final class WatermarkStore {
 
     private void startSave() {
         eventLoop.assertInEventLoop();
-        if (saving || closed || current.equals(durable)) {
+        if (saving || closed || (current.equals(durable) && !probeRequested)) {
             return;
         }
         saving = true;
@@ -185,6 +191,7 @@ final class WatermarkStore {
         saving = false;
         savingTickCount = 0;
         lastSaveFailed = false;
+        probeRequested = false;
         durable = snapshot;
         startSave();
         saveListener.run();

@@ -75,6 +75,11 @@ final class LogService {
         reads.serveWaitingReads();
     }
 
+    /** Returns whether a connected metadata server follows the journal of {@code namespaceId}. */
+    boolean hasServerOfNamespace(long namespaceId) {
+        return sessions.stream().anyMatch(session -> session.isMetadataServer() && session.getNamespaceId() == namespaceId);
+    }
+
     void closeSessions() {
         sessions.forEach(Session::close);
         sessions.forEach(writerMonitor::release);

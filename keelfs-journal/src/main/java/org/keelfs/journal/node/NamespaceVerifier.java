@@ -3,6 +3,7 @@ package org.keelfs.journal.node;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.proto.Batch;
 import org.keelfs.journal.proto.NodeReport;
@@ -22,17 +23,19 @@ final class NamespaceVerifier {
     private final Path directory;
     private final LogReplica replica;
     private final NodeLinks links;
+    private final LongPredicate confirmedByServer;
 
     /** The highest log base that a peer has reported. */
     private Position peerBase = Positions.ORIGIN;
 
     private boolean comparing;
 
-    NamespaceVerifier(NodeRuntime runtime, Path directory, LogReplica replica, NodeLinks links) {
+    NamespaceVerifier(NodeRuntime runtime, Path directory, LogReplica replica, NodeLinks links, LongPredicate confirmedByServer) {
         this.runtime = runtime;
         this.directory = directory;
         this.replica = replica;
         this.links = links;
+        this.confirmedByServer = confirmedByServer;
     }
 
     void tick() {
@@ -104,12 +107,18 @@ final class NamespaceVerifier {
         }
     }
 
-    /** Returns whether a majority answers, and each other node among them has {@code namespaceId} or no committed record. */
+    /**
+     * Returns whether a majority answers, and each other node among them has {@code namespaceId} or no committed record. A
+     * silent node may share this node's records, so giving them up also takes a metadata server with {@code namespaceId}.
+     */
     private boolean isUncontested(long namespaceId) {
         List<NodeReport> reports = links.getAll().stream()
                 .flatMap(link -> link.findUnfilteredReport().stream())
                 .toList();
         return reports.size() >= links.getMajority()
+                && (reports.size() == links.getAll().size()
+                        || replica.getLog().getLast().equals(Positions.ORIGIN)
+                        || confirmedByServer.test(namespaceId))
                 && reports.stream()
                         .allMatch(report -> report.getNodeIndex() == replica.getNodeIndex()
                                 || report.getNamespaceId() == namespaceId

@@ -69,6 +69,10 @@ final class Session {
         return heartbeat.getServerIndex();
     }
 
+    long getNamespaceId() {
+        return heartbeat.getMarks().getIdentity().getNamespaceId();
+    }
+
     int getNodeIndex() {
         return heartbeat.getNodeIndex();
     }

@@ -19,6 +19,7 @@ final class WatermarkCollector {
 
     private final LogReplica replica;
     private final BitSet awaitedServers = new BitSet();
+    private final Watermark.Builder highestWatermark = Watermark.newBuilder();
     private Position watermarkPosition = Positions.ORIGIN;
     private long watermarkEpoch;
     private boolean waived;
@@ -31,8 +32,14 @@ final class WatermarkCollector {
     void onHeartbeat(Heartbeat heartbeat) {
         Watermark watermark = heartbeat.getWatermark();
         int serverIndex = heartbeat.getServerIndex();
+        boolean sameJournal = watermark.getIdentity().equals(JournalIdentities.toStoredForm(replica.getIdentity()));
+        if (sameJournal) {
+            highestWatermark
+                    .setEpoch(Math.max(highestWatermark.getEpoch(), watermark.getEpoch()))
+                    .setPosition(Positions.max(highestWatermark.getPosition(), watermark.getPosition()));
+        }
         if (watermark.getComplete()
-                && watermark.getIdentity().equals(JournalIdentities.toStoredForm(replica.getIdentity()))
+                && sameJournal
                 && serverIndex >= 0
                 && awaitedServers.get(serverIndex)) {
             awaitedServers.clear(serverIndex);
@@ -50,7 +57,7 @@ final class WatermarkCollector {
     }
 
     void completeReport(NodeReport.Builder report) {
-        report.setTailRemoved(replica.hasRemovedTail() && !waived);
+        report.setTailRemoved(replica.hasRemovedTail() && !waived).setHighestWatermark(highestWatermark);
         if (awaitedServers.isEmpty() || waived) {
             report.setWatermark(watermarkPosition)
                     .setWatermarkEpoch(watermarkEpoch)

@@ -127,7 +127,7 @@ public final class NodeLinks {
     public Optional<JournalIdentity> findMajorityIdentity() {
         List<JournalIdentity> identities = links.stream()
                 .flatMap(link -> link.findUnfilteredReport().stream())
-                .map(report -> JournalIdentities.of(report.getNamespaceId(), report.getRestoreEpoch()))
+                .map(NodeLinks::getReportedIdentity)
                 .toList();
         return identities.stream()
                 .filter(identity -> Collections.frequency(identities, identity) >= getMajority())
@@ -153,7 +153,7 @@ public final class NodeLinks {
         JournalIdentity own = getIdentity();
         if (JournalIdentities.toStoredForm(majority).equals(own)) {
             identityConfirmed = true;
-        } else if (JournalIdentities.hasPrecedence(majority, own)) {
+        } else if (JournalIdentities.hasPrecedence(majority, own) && canReplaceIdentity(majority)) {
             boolean sameNamespace = own.getNamespaceId() == majority.getNamespaceId();
             boolean continuesJournal =
                     (sameNamespace || own.getNamespaceId() == 0) && majority.getRestoreEpoch() >= restoreEpoch;
@@ -168,6 +168,23 @@ public final class NodeLinks {
             marks.setIdentity(majority);
             identityConfirmed = true;
         }
+    }
+
+    /**
+     * Only a later restore or a voting majority replaces a known identity. An empty node copies its identity from one peer,
+     * and reports the namespace id before the restore epoch.
+     */
+    private boolean canReplaceIdentity(JournalIdentity majority) {
+        int voterCount = count(link -> link.findUnfilteredReport()
+                .filter(report -> report.getVoting() && getReportedIdentity(report).equals(majority))
+                .isPresent());
+        return getNamespaceId() == 0
+                || majority.getRestoreEpoch() > getIdentity().getRestoreEpoch()
+                || voterCount >= getMajority();
+    }
+
+    private static JournalIdentity getReportedIdentity(NodeReport report) {
+        return JournalIdentities.of(report.getNamespaceId(), report.getRestoreEpoch());
     }
 
     private void tick() {
