@@ -12,11 +12,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.journal.backup.BackupDirectory;
+import org.keelfs.journal.disk.MirroredFile;
 import org.keelfs.journal.node.NodeRestorer;
 import org.keelfs.journal.proto.BackupManifest;
-import org.keelfs.sim.SimulatedDisk;
-import org.keelfs.journal.disk.MirroredFile;
 import org.keelfs.journal.proto.StoredNodeState;
+import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 
 /** A node starts on a directory of an earlier file system with the same cluster id. An id of 0 is one before version 3. */
@@ -145,7 +145,12 @@ class ForeignDirectoryTest {
             disk.erase();
             disk.createDirectories(SimulatedJournal.DIRECTORY);
             new MirroredFile<>(disk, SimulatedJournal.DIRECTORY, "state", StoredNodeState.parser())
-                    .initialize(StoredNodeState.newBuilder().setClusterId("test").setNodeIndex(index).setRecovering(true).setNamespaceId(NAMESPACE_ID).build());
+                    .initialize(StoredNodeState.newBuilder()
+                            .setClusterId("test")
+                            .setNodeIndex(index)
+                            .setRecovering(true)
+                            .setNamespaceId(NAMESPACE_ID)
+                            .build());
             restored.startJournalNode(index);
             restored.startServer(index);
         }
@@ -163,8 +168,15 @@ class ForeignDirectoryTest {
         long lastId = unfinalized.writeRecords(20);
         unfinalized.runPastTimeouts();
         unfinalized.journalMachines.subList(1, 3).forEach(SimulatedNode::crash);
-        unfinalized.journalMachines.get(2).getDisk()
-                .restore(createEarlierCluster(2, 100).journalMachines.get(2).getDisk().createSnapshot());
+        unfinalized
+                .journalMachines
+                .get(2)
+                .getDisk()
+                .restore(createEarlierCluster(2, 100)
+                        .journalMachines
+                        .get(2)
+                        .getDisk()
+                        .createSnapshot());
 
         unfinalized.startJournalNode(2);
         unfinalized.runPastTimeouts();

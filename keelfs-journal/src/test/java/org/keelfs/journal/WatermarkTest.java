@@ -397,7 +397,10 @@ class WatermarkTest {
         cluster.serverMachines.get(1).getDisk().failOperations(ROOT);
         cluster.writeRecords(1);
         cluster.runPastTimeouts();
-        assertThat(cluster.getServer(1).getJournal().findImpairment()).get().asString().contains("its directory");
+        assertThat(cluster.getServer(1).getJournal().findImpairment())
+                .get()
+                .asString()
+                .contains("its directory");
 
         cluster.serverMachines.get(1).getDisk().clearFaults();
         cluster.runPastTimeouts();

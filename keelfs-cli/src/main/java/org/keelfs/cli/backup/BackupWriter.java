@@ -19,6 +19,7 @@ import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.backup.BackupDirectory;
 import org.keelfs.journal.backup.CommittedLogSource;
+import org.keelfs.journal.backup.LogEnd;
 import org.keelfs.journal.checkpoint.Checkpoint;
 import org.keelfs.journal.checkpoint.CheckpointClient;
 import org.keelfs.journal.checkpoint.CheckpointDirectory;
@@ -95,6 +96,7 @@ final class BackupWriter implements AutoCloseable {
     private Position awaitCompleteEnd() throws IOException {
         // Nodes with empty disks can be a majority, and a backup of them would hold no file system.
         Position end = awaitEnd(1);
+        AtomicReference<Position> completeEnd = new AtomicReference<>(end);
         Polling.waitUntil(
                 timeout,
                 Duration.ofMillis(50),
@@ -102,8 +104,12 @@ final class BackupWriter implements AutoCloseable {
                         + " are committed, and for a journal node that holds them. Clients may have been told that they are saved."
                         + " Start every journal node, with an empty directory if its own is lost, and every"
                         + " metadata server that still has its directory, or pass --committed-only to leave them out",
-                () -> committedOnly || awaitAnswer(log.findEnd()).unresolvedCount() == 0);
-        return awaitEnd(end.getTransactionId());
+                () -> {
+                    LogEnd current = awaitAnswer(log.findEnd());
+                    completeEnd.set(Positions.max(end, current.position()));
+                    return committedOnly || current.unresolvedCount() == 0;
+                });
+        return requireNonNull(completeEnd.get());
     }
 
     /** Returns the end of the committed log, once a reachable node has {@code minTransactionId}. */

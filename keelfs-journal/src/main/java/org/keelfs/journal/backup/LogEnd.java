@@ -19,7 +19,9 @@ public record LogEnd(Position position, long unresolvedCount) {
     static LogEnd compute(List<NodeReport> reports, int nodeCount) {
         Position committed = reports.stream().map(NodeReport::getCommitted).reduce(Positions.ORIGIN, Positions::max);
         // A node that resumes after a pause still reports its former writer.
-        long followerCount = reports.stream().filter(report -> report.getVoting() && report.hasWriterIndex()).count();
+        long followerCount = reports.stream()
+                .filter(report -> report.getVoting() && report.hasWriterIndex())
+                .count();
         if (followerCount > nodeCount / 2 && reports.stream().anyMatch(LogEnd::followsWriter)) {
             return new LogEnd(committed, 0);
         }
@@ -37,7 +39,9 @@ public record LogEnd(Position position, long unresolvedCount) {
     private static Position findLastKnownPosition(List<NodeReport> reports) {
         return reports.stream()
                 .flatMap(report -> Stream.concat(
-                        Stream.of(report.getDurable(), report.getHighestWatermark().getPosition()),
+                        Stream.of(
+                                report.getDurable(),
+                                report.getHighestWatermark().getPosition()),
                         report.getMarks().getMarksList().stream().map(HighWaterMark::getCommitted)))
                 .reduce(Positions.ORIGIN, Positions::max);
     }
@@ -68,11 +72,14 @@ public record LogEnd(Position position, long unresolvedCount) {
      */
     private static boolean isLastSurvivingLog(NodeReport survivor, List<NodeReport> reports, int nodeCount) {
         long epoch = survivor.getDurable().getEpoch();
-        long nonVoterCount = reports.stream().filter(report -> !report.getVoting() && report.getAllWatermarksReceived()).count();
+        long nonVoterCount = reports.stream()
+                .filter(report -> !report.getVoting() && report.getAllWatermarksReceived())
+                .count();
         return survivor.getVoting()
                 && survivor.getAllWatermarksReceived()
                 && nonVoterCount + 1 > nodeCount / 2
-                && reports.stream().allMatch(report -> report.getHighestWatermark().getEpoch() <= epoch)
+                && reports.stream()
+                        .allMatch(report -> report.getHighestWatermark().getEpoch() <= epoch)
                 && findLastKnownPosition(reports).getEpoch() <= epoch;
     }
 }

@@ -36,7 +36,13 @@ final class MarkStore {
     private boolean initialized;
 
     /** {@code failureListener} runs on the event loop after each failed save. */
-    MarkStore(NodeRuntime runtime, EventLoop eventLoop, Path directory, MarkTable marks, Duration tickInterval, Runnable failureListener) {
+    MarkStore(
+            NodeRuntime runtime,
+            EventLoop eventLoop,
+            Path directory,
+            MarkTable marks,
+            Duration tickInterval,
+            Runnable failureListener) {
         this.disk = runtime.getDisk();
         this.eventLoop = eventLoop;
         this.worker = runtime.getWorkerPool("journal-marks", 1);

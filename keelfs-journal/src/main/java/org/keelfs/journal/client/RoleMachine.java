@@ -78,7 +78,8 @@ final class RoleMachine {
         MarkTable marks =
                 new MarkTable(configuration.get(ClusterSettings.JOURNAL_NODES).size());
         watermark = new WatermarkStore(runtime, eventLoop, stateDirectory, this::handleWatermarkSaved);
-        markStore = new MarkStore(runtime, eventLoop, stateDirectory, marks, Ticks.getInterval(configuration), watermark::probeDisk);
+        markStore = new MarkStore(
+                runtime, eventLoop, stateDirectory, marks, Ticks.getInterval(configuration), watermark::probeDisk);
         links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new EventDispatcher());
         reader = new LogReader(links);
         tailer = new Tailer(reader, listener, this::advanceRole, this::handleTailingFailure);

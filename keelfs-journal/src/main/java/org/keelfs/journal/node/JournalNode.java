@@ -86,7 +86,8 @@ public final class JournalNode implements AutoCloseable {
                 new PeerCatchUp(runtime, eventLoop, configuration, replica, marks, checkpoints::getNewestTransactionId);
         status = createStatus();
         identity = replica.getIdentity();
-        namespaceVerifier = new NamespaceVerifier(runtime, directory.getPath(), replica, catchUp.getLinks(), logService::hasServerOfNamespace);
+        namespaceVerifier = new NamespaceVerifier(
+                runtime, directory.getPath(), replica, catchUp.getLinks(), logService::hasServerOfNamespace);
         LOG.info("Starting journal-{} at {}: {}", state.getNodeIndex(), address, status);
         checkpointService = new CheckpointService(runtime, configuration, address, checkpoints, () -> identity);
         try {

@@ -77,7 +77,8 @@ final class LogService {
 
     /** Returns whether a connected metadata server follows the journal of {@code namespaceId}. */
     boolean hasServerOfNamespace(long namespaceId) {
-        return sessions.stream().anyMatch(session -> session.isMetadataServer() && session.getNamespaceId() == namespaceId);
+        return sessions.stream()
+                .anyMatch(session -> session.isMetadataServer() && session.getNamespaceId() == namespaceId);
     }
 
     void closeSessions() {

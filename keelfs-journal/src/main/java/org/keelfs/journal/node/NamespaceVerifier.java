@@ -30,7 +30,8 @@ final class NamespaceVerifier {
 
     private boolean comparing;
 
-    NamespaceVerifier(NodeRuntime runtime, Path directory, LogReplica replica, NodeLinks links, LongPredicate confirmedByServer) {
+    NamespaceVerifier(
+            NodeRuntime runtime, Path directory, LogReplica replica, NodeLinks links, LongPredicate confirmedByServer) {
         this.runtime = runtime;
         this.directory = directory;
         this.replica = replica;

@@ -176,7 +176,8 @@ public final class NodeLinks {
      */
     private boolean canReplaceIdentity(JournalIdentity majority) {
         int voterCount = count(link -> link.findUnfilteredReport()
-                .filter(report -> report.getVoting() && getReportedIdentity(report).equals(majority))
+                .filter(report ->
+                        report.getVoting() && getReportedIdentity(report).equals(majority))
                 .isPresent());
         return getNamespaceId() == 0
                 || majority.getRestoreEpoch() > getIdentity().getRestoreEpoch()

@@ -148,7 +148,9 @@ class BackupRestoreIT {
     void recoversFromLossOfJournalMajorityAndRejectsNodeThatWasNotRestored() throws IOException {
         cluster.writeFiles(5);
         cluster.runSuccessfully("backup", "create", directory.resolve("earlier").toString());
-        cluster.nodes.kill("metadata-0", "metadata-1");
+        // A standby that outlives the active starts an epoch, whose first record only a watermark can prove.
+        String activeName = cluster.nodes.getActiveServerName();
+        cluster.nodes.kill(activeName.equals("metadata-0") ? "metadata-1" : "metadata-0", activeName);
         replaceJournalDisks("journal-0", "journal-1");
         cluster.nodes.pause("journal-2");
         cluster.nodes.restart("journal-0", "journal-1");
