@@ -7,11 +7,12 @@ import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.AttemptNumbers;
 
 /** One call in flight. Thread-safe. Complete it exactly once, with {@code respond} or {@code fail}. */
 public final class RpcCall {
     /** Starts the message of a retryable error that is not a refusal. Any other means that the call has changed nothing. */
-    public static final String UNKNOWN_OUTCOME = "The call may still take effect. ";
+    public static final String UNKNOWN_OUTCOME = AttemptNumbers.UNKNOWN_OUTCOME_PREFIX;
 
     public static final String DEPOSED_MESSAGE = UNKNOWN_OUTCOME + "This server is no longer active";
 

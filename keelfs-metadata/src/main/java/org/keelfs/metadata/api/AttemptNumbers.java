@@ -22,6 +22,9 @@ public final class AttemptNumbers {
     /** Starts the message of a retryable error that only a higher retry count of the client avoids, if it sends one. */
     public static final String FENCED_MESSAGE_PREFIX = "The attempt is fenced: ";
 
+    /** Starts the message of a retryable error after which an attempt of the call can still take effect. */
+    public static final String UNKNOWN_OUTCOME_PREFIX = "The call may still take effect. ";
+
     private AttemptNumbers() {}
 
     /** Returns the number for a call that a router has already sent {@code repeatCount} times. */

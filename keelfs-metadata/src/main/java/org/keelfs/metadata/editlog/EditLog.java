@@ -1,5 +1,6 @@
 package org.keelfs.metadata.editlog;
 
+import java.util.concurrent.CompletableFuture;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.proto.EditRecord;
 
@@ -29,6 +30,14 @@ public interface EditLog {
 
     /** Returns the feature version as of the last applied record. A record must need no newer one. */
     FeatureVersion getFeatureVersion();
+
+    /**
+     * Returns a future that completes when this server's start-up safe mode ends, possibly while a record is applied. Until
+     * then client calls must append nothing, because a longer log can hide a rollback from storage nodes that connect later.
+     */
+    default CompletableFuture<?> getStartupCompletion() {
+        return CompletableFuture.completedFuture(true);
+    }
 
     long getEpoch();
 

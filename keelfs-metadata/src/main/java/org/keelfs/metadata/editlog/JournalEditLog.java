@@ -1,5 +1,6 @@
 package org.keelfs.metadata.editlog;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -14,6 +15,7 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
     private final long epoch;
     private final FeatureVersion featureVersion;
     private final Consumer<EditRecord> applier;
+    private final CompletableFuture<?> startupCompletion;
 
     /** The last record that raised no inode version, and so can have affected any result. */
     private volatile long lastUnversionedId;
@@ -26,12 +28,14 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
             Journal journal,
             long epoch,
             FeatureVersion featureVersion,
-            Consumer<EditRecord> applier) {
+            Consumer<EditRecord> applier,
+            CompletableFuture<?> startupCompletion) {
         this.runtime = runtime;
         this.journal = journal;
         this.epoch = epoch;
         this.featureVersion = featureVersion;
         this.applier = applier;
+        this.startupCompletion = startupCompletion;
     }
 
     @Override
@@ -78,6 +82,11 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
     @Override
     public FeatureVersion getFeatureVersion() {
         return featureVersion;
+    }
+
+    @Override
+    public CompletableFuture<?> getStartupCompletion() {
+        return startupCompletion;
     }
 
     @Override

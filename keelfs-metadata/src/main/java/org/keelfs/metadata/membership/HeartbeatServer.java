@@ -35,7 +35,7 @@ public final class HeartbeatServer implements AutoCloseable {
     /**
      * The highest log positions that the nodes of one namespace have seen.
      *
-     * @param fromOtherEpochs leaves out the positions that have the epoch of this server while it is active
+     * @param fromOtherEpochs leaves out the positions that this server can have sent in its current epoch
      */
     public record SeenPositions(LogPosition overall, LogPosition fromOtherEpochs) {
         private static final SeenPositions NONE =
@@ -59,6 +59,7 @@ public final class HeartbeatServer implements AutoCloseable {
     private Listener listener = () -> {};
     private Cancellable tickTimer = () -> {};
     private long lastTickNanos;
+    private long highestSentTransactionId;
 
     public HeartbeatServer(NodeRuntime runtime, Roster roster, Liveness liveness) {
         this.runtime = runtime;
@@ -140,8 +141,11 @@ public final class HeartbeatServer implements AutoCloseable {
     private void recordPosition(Heartbeat heartbeat) {
         LogPosition position = heartbeat.getHighestPosition();
         SeenPositions seen = seenPositionsByNamespace.getOrDefault(heartbeat.getNamespaceId(), SeenPositions.NONE);
+        // A restored journal issues an epoch again, so an equal epoch does not prove that this server sent the
+        // position.
         boolean fromThisEpoch =
-                position.getEpoch() == replyTemplate.getPosition().getEpoch();
+                position.getEpoch() == replyTemplate.getPosition().getEpoch()
+                        && position.getCommittedTransactionId() <= highestSentTransactionId;
         seenPositionsByNamespace.put(
                 heartbeat.getNamespaceId(),
                 new SeenPositions(
@@ -201,7 +205,10 @@ public final class HeartbeatServer implements AutoCloseable {
             }
             NodeHeartbeat previous = liveness.findHeartbeat(heartbeat.getNodeName());
             liveness.recordHeartbeat(heartbeat);
-            connection.send(replyTemplate.toBuilder()
+            HeartbeatReply template = replyTemplate;
+            highestSentTransactionId =
+                    Math.max(highestSentTransactionId, template.getPosition().getCommittedTransactionId());
+            connection.send(template.toBuilder()
                     .setUnreachable(unreachablePredicate.test(heartbeat.getNodeName()))
                     .setWallTimeMillis(runtime.getClock().wallTimeMillis())
                     .setSequence(heartbeat.getSequence())

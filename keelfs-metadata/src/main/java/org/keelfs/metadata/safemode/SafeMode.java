@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -46,6 +47,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
     private final Duration gracePeriod;
     private final Duration shortGracePeriod;
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<Boolean> startupCompletion = new CompletableFuture<>();
 
     private StartupPhase startupPhase = StartupPhase.LOADING;
     private long graceStartNanos;
@@ -140,6 +142,11 @@ public final class SafeMode implements DurableState, AutoCloseable {
 
     public StartupPhase getStartupPhase() {
         return startupPhase;
+    }
+
+    /** Returns a future that completes at {@link StartupPhase#FINISHED}. */
+    public CompletableFuture<?> getStartupCompletion() {
+        return startupCompletion;
     }
 
     public SafeModeStatus getStatus() {
@@ -271,6 +278,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
         startupPhase = phase;
         if (phase == StartupPhase.FINISHED) {
             coverageTimer.cancel();
+            startupCompletion.complete(true);
         }
         LOGGER.info("{}", getStatus().describe());
         listeners.forEach(Runnable::run);

@@ -186,7 +186,12 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         hasQuorum = true;
         epochSettled = new CompletableFuture<>();
         editLog = new JournalEditLog(
-                context.runtime(), journal, epoch, state.features().getVersion(), this::applyOwnRecord);
+                context.runtime(),
+                journal,
+                epoch,
+                state.features().getVersion(),
+                this::applyOwnRecord,
+                state.safeMode().getStartupCompletion());
 
         // Release 0.1.0 halts at any upgrade record, so a file system that starts at version 1 gets none.
         int initialVersion = context.configuration().get(UpgradeSettings.INITIAL_FEATURE_VERSION);

@@ -50,6 +50,7 @@ abstract class NamespaceFixture {
     int maxBlockCount = 20;
     boolean recordsUndo;
     FeatureVersion featureVersion = FeatureVersion.createNewest();
+    CompletableFuture<Boolean> startupCompletion = CompletableFuture.completedFuture(true);
 
     /** The user whom calls are sent as. */
     String user = SUPERUSER;
@@ -221,6 +222,11 @@ abstract class NamespaceFixture {
     }
 
     private final class MemoryLog implements EditLog {
+        @Override
+        public CompletableFuture<?> getStartupCompletion() {
+            return startupCompletion;
+        }
+
         @Override
         public long append(EditRecord.Builder record) {
             records.add(

@@ -5,9 +5,11 @@ import static org.keelfs.metadata.api.ErrorKind.IO;
 import static org.keelfs.metadata.api.ErrorKind.RETRIABLE;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,7 +71,7 @@ class RetriedCallsTest extends NamespaceFixture {
     void refusesChangeInSafeModeAndAcceptsItsRetryAfterwards(Class<?> type) {
         Change<?> change = prepareChange(type);
         Map<String, ByteString> before = image.getContents();
-        cluster.safeMode = true;
+        enterStartupSafeMode();
         CallContext context = createContext();
 
         assertFails(RETRIABLE, submit(context, change));
@@ -79,11 +81,64 @@ class RetriedCallsTest extends NamespaceFixture {
         assertThat(getBlocks("/closed")).hasSize(2);
         call(new RenewLease(WRITER));
 
-        // The refused retry has fenced the first attempt.
-        before.keySet().removeIf(name -> name.startsWith("retry-outcomes"));
-        assertThat(image.getContents()).containsAllEntriesOf(before);
-        cluster.safeMode = false;
+        assertThat(image.getContents()).isEqualTo(before);
+        leaveStartupSafeMode();
         call(createRetry(createRetry(context)), change);
+    }
+
+    @ParameterizedTest
+    @MethodSource("streamChangeTypes")
+    void manualSafeModeJournalsOnlyTheFenceOfARefusedRetry(Class<?> type) {
+        Change<?> change = prepareChange(type);
+        Map<String, ByteString> before = image.getContents();
+        int recordCount = records.size();
+        cluster.safeMode = true;
+        CallContext context = createContext();
+
+        assertFails(RETRIABLE, submit(context, change));
+        assertThat(image.getContents()).isEqualTo(before);
+        assertFails(RETRIABLE, submit(createRetry(context), change));
+
+        assertThat(records).hasSize(recordCount + 1);
+        assertThat(records.getLast().getNamespace().hasFenceCall()).isTrue();
+        Map<String, ByteString> after = image.getContents();
+        Stream.of(before, after)
+                .forEach(contents -> contents.keySet().removeIf(name -> name.startsWith("retry-outcomes")));
+        assertThat(after).isEqualTo(before);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void journalsFenceOnlyAfterTheStartupSafeMode(boolean failsOver) {
+        Delete delete = new Delete("/f", false);
+        writeFile("/f", 1);
+        int recordCount = records.size();
+        enterStartupSafeMode();
+        CallContext delayed = createContext();
+        assertThat((Exception) simulation.awaitResult(submit(createRetry(delayed), delete)))
+                .hasMessageStartingWith("The call may still take effect")
+                .hasMessageContaining("safe mode");
+        assertThat(records).hasSize(recordCount);
+
+        leaveStartupSafeMode();
+        if (failsOver) {
+            simulation.runFor(Duration.ofMillis(100));
+            failOver();
+        }
+
+        assertFails(RETRIABLE, submit(delayed, delete));
+        assertThat(exists("/f")).isTrue();
+    }
+
+    @Test
+    void startupRefusalLeavesTheOutcomeUnknownOnlyAfterAMissingAttempt() {
+        enterStartupSafeMode();
+        for (int retryCount : List.of(0, 1, 2, 4, 5)) {
+            CallContext attempt = createAttempt(retryCount, 0, new CallOrigin(0, 0, 1));
+            assertThat((Exception) simulation.awaitResult(submit(attempt, new Delete("/f", false))))
+                    .hasMessageStartingWith(
+                            retryCount < 3 ? "The metadata server is in safe mode" : "The call may still take effect");
+        }
     }
 
     /** HDFS-6229. */
@@ -213,6 +268,26 @@ class RetriedCallsTest extends NamespaceFixture {
         call(createRoutedContext(7, 2), createRequest("/f", true));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void fencesEveryHedgedCopyOfARepeatedDelete(int callIdGap) {
+        Delete delete = new Delete("/f", false);
+        CallContext firstCopy = createRoutedContext(7, 1);
+        call(createRoutedContext(7, 2), delete);
+        for (int index = 0; index < callIdGap; index++) {
+            createContext();
+        }
+        CallContext secondCopy = createRoutedContext(7, 1);
+        call(createRoutedContext(7, 2), delete);
+        writeFile("/f", 1);
+
+        for (CallContext copy : List.of(firstCopy, firstCopy, secondCopy)) {
+            assertFails(RETRIABLE, submit(copy, delete));
+        }
+
+        assertThat(call(createRoutedContext(7, 1), delete)).isTrue();
+    }
+
     @Test
     @ExpectedToFail(
             value = "With Hadoop 3.3's hedging provider, a change runs twice if a failover separates its copies",
@@ -332,6 +407,16 @@ class RetriedCallsTest extends NamespaceFixture {
         CallContext context = createContext();
         call(context, new Mkdirs("/d", 0755, true));
         assertFails(IO, submit(context, createRequest("/f", true)));
+    }
+
+    private void enterStartupSafeMode() {
+        cluster.safeMode = true;
+        startupCompletion = new CompletableFuture<>();
+    }
+
+    private void leaveStartupSafeMode() {
+        cluster.safeMode = false;
+        startupCompletion.complete(true);
     }
 
     private CallContext createRoutedContext(int requestHash, int routerId) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.checkpoint.DurableState;
@@ -181,6 +182,39 @@ class SafeModeTest {
 
         BlockServer server = cluster.restartActive();
         server.changeBlocks(_ -> {});
+        node.reportTo(server);
+        cluster.simulation.runFor(ofSeconds(5));
+
+        assertThat(server.safeMode.getStatus().rollbackEvidence()).contains("transaction " + (backupLength + 1));
+    }
+
+    @Test
+    void detectsRollbackAfterTheLogHasGrownInAReissuedEpoch() {
+        verifyRollbackAfterLogGrowth(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A short rollback goes unnoticed if the log grows past it and a failover follows before any node connects",
+            withExceptions = AssertionError.class)
+    void detectsRollbackAfterTheLogHasGrownBeforeAFailover() {
+        verifyRollbackAfterLogGrowth(true);
+    }
+
+    private void verifyRollbackAfterLogGrowth(boolean failsOver) {
+        int backupLength = cluster.journal.size();
+        cluster.active.changeBlocks(_ -> {});
+        cluster.simulation.runFor(ofSeconds(3));
+        cluster.journal.subList(backupLength, cluster.journal.size()).clear();
+        BlockServer server =
+                cluster.startServer(cluster.active.machine.getName()).load().promote(cluster.active.getEpoch());
+        server.changeBlocks(_ -> {});
+        server.changeBlocks(_ -> {});
+        if (failsOver) {
+            server = cluster.restartActive();
+        }
+
         node.reportTo(server);
         cluster.simulation.runFor(ofSeconds(5));
 

@@ -10,6 +10,7 @@ import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.Mkdirs;
+import org.keelfs.metadata.api.ErrorKind;
 
 /**
  * Calls whose identity occurs twice, on a directory that no other client changes: an attempt that a paused router delivers
@@ -57,7 +58,7 @@ final class DuplicateWorkload {
     private CompletableFuture<Integer> sendDelete(ClusterClient client, int callId, int retryCount) {
         return Futures.catchRefusal(
                 client.sendAttempt(DELETE, callId, 0, retryCount).thenApply(_ -> retryCount + 1),
-                refusal -> switch (refusal.getKind()) {
+                refusal -> switch (isOutcomeUnknown(refusal) ? ErrorKind.STANDBY : refusal.getKind()) {
                     case STANDBY ->
                         cluster.remoteCalls
                                 .sleep(Duration.ofMillis(50))
@@ -65,6 +66,10 @@ final class DuplicateWorkload {
                     case RETRIABLE -> CompletableFuture.completedFuture(retryCount);
                     default -> CompletableFuture.completedFuture(retryCount + 1);
                 });
+    }
+
+    private static boolean isOutcomeUnknown(Exception error) {
+        return String.valueOf(error.getMessage()).startsWith(AttemptNumbers.UNKNOWN_OUTCOME_PREFIX);
     }
 
     private static CompletableFuture<Boolean> sendDelayedDelete(ClusterClient client, int callId, int attemptNumber) {

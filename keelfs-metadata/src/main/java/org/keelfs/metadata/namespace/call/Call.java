@@ -1,9 +1,11 @@
 package org.keelfs.metadata.namespace.call;
 
 import java.util.function.Consumer;
+import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.namespace.access.User;
 
@@ -18,6 +20,7 @@ public final class Call {
     private final Reply<?> reply;
     private final Consumer<Call> runner;
     private boolean answered;
+    private boolean outcomeUnknown;
 
     public <R> Call(CallContext context, User user, ClientRequest<R> request, Reply<R> reply, Consumer<Call> runner) {
         this.context = context;
@@ -47,6 +50,11 @@ public final class Call {
         return reply.isAbandoned();
     }
 
+    /** Sets whether a retryable error says that another attempt can still take effect. */
+    void setOutcomeUnknown(boolean outcomeUnknown) {
+        this.outcomeUnknown = outcomeUnknown;
+    }
+
     public void resume() {
         runner.accept(this);
     }
@@ -63,6 +71,10 @@ public final class Call {
 
     public void fail(ClientException error) {
         answered = true;
-        reply.fail(error);
+        reply.fail(
+                outcomeUnknown && error.getKind() == ErrorKind.RETRIABLE
+                        ? new ClientException(
+                                error.getKind(), AttemptNumbers.UNKNOWN_OUTCOME_PREFIX + error.getMessage())
+                        : error);
     }
 }

@@ -2,13 +2,13 @@ package org.keelfs.metadata.namespace.call;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ErrorKind;
-import org.keelfs.metadata.namespace.proto.FenceCallEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.proto.CallIdentity;
 import org.keelfs.metadata.retry.CallOutcome;
@@ -26,11 +26,15 @@ import org.keelfs.metadata.retry.RetryCache;
 public final class CallAttempts {
     private static final int MAX_REFUSAL_COUNT = 1 << 15;
 
-    /** The last attempt of a call that got a retryable error. All earlier ones are fenced or have ended. */
-    private record Refusal(long sessionId, int retryCount) {
+    /**
+     * The last attempt of a call that got a retryable error. All earlier ones are fenced or have ended.
+     *
+     * @param earlierAttemptsEnded whether every earlier attempt was refused on the same connection
+     */
+    private record Refusal(long sessionId, int retryCount, boolean earlierAttemptsEnded) {
         /** A router drops an attempt when the next one arrives on the same connection. */
-        boolean isSupersededBy(Refusal next) {
-            return sessionId != 0 && sessionId == next.sessionId && next.retryCount <= retryCount + 1;
+        boolean isSupersededBy(long nextSessionId, int nextRetryCount) {
+            return sessionId != 0 && sessionId == nextSessionId && nextRetryCount <= retryCount + 1;
         }
     }
 
@@ -39,6 +43,9 @@ public final class CallAttempts {
     private final HedgedCopies hedgedCopies = new HedgedCopies();
     private final SequencedMap<CallIdentity, Refusal> refusals = new LinkedHashMap<>();
 
+    /** The retry counts of the fences that are journaled after the start-up safe mode. */
+    private final SequencedMap<CallIdentity, Integer> deferredFences = new LinkedHashMap<>();
+
     public CallAttempts(RetryCache cache, EditWriter edits) {
         this.cache = cache;
         this.edits = edits;
@@ -46,6 +53,7 @@ public final class CallAttempts {
 
     /** Returns the outcome of an earlier attempt that took effect, or null if the call may be evaluated. */
     public @Nullable CallOutcome findEarlierOutcome(Call call) throws ClientException {
+        appendDeferredFences();
         CallContext context = call.getContext();
         CallIdentity identity = edits.createIdentity(context);
         CallOutcome outcome = cache.findOutcome(identity);
@@ -118,38 +126,69 @@ public final class CallAttempts {
         appendFence(call, getRetryCount(call));
     }
 
-    /** Called before a change gets a retryable error. The client may give up after any of them. */
+    /**
+     * Called before a change gets a retryable error. The client may give up after any of them. A failover loses a deferred
+     * fence, so an error that would depend on one leaves the outcome unknown.
+     */
     public void fenceRefusal(Call call) {
         CallContext context = call.getContext();
         int retryCount = getRetryCount(call);
-        if (retryCount > 0) {
-            Refusal refusal = new Refusal(context.origin().sessionId(), retryCount);
-            Refusal previous = refusals.putLast(edits.createIdentity(context), refusal);
+        boolean deferred = !edits.isStartupComplete();
+        if (retryCount > 0 || (retryCount == 0 && deferred)) {
+            CallIdentity identity = edits.createIdentity(context);
+            long sessionId = context.origin().sessionId();
+            Refusal previous = refusals.get(identity);
+            boolean consecutive = previous != null && previous.isSupersededBy(sessionId, retryCount);
+            boolean earlierAttemptsEnded =
+                    retryCount == 0 || (previous != null && consecutive && previous.earlierAttemptsEnded());
+            refusals.putLast(identity, new Refusal(sessionId, retryCount, earlierAttemptsEnded));
             if (refusals.size() > MAX_REFUSAL_COUNT) {
                 refusals.pollFirstEntry();
             }
-            if (previous == null || !previous.isSupersededBy(refusal)) {
+            if (retryCount > 0 && (!consecutive || deferred)) {
                 appendFence(call, retryCount - 1);
             }
+            call.setOutcomeUnknown(deferred && !earlierAttemptsEnded);
         } else if (retryCount < 0 && context.origin().connectionId() == 0) {
             // Another router may have sent its first attempt before it redirected the client.
             appendFence(call, 0);
+            call.setOutcomeUnknown(deferred);
         }
     }
 
-    /** Appends nothing if the call has taken effect, or if an existing fence covers as many attempts. */
     private void appendFence(Call call, int retryCount) {
         if (!call.getContext().hasCallIdentity()) {
             return;
         }
         CallIdentity identity = edits.createIdentity(call.getContext());
+        if (edits.isStartupComplete()) {
+            appendFenceIfNeeded(identity, retryCount);
+            return;
+        }
+        if (deferredFences.isEmpty()) {
+            edits.runAfterStartup(this::appendDeferredFences);
+        }
+        deferredFences.merge(identity, retryCount, BinaryOperator.maxBy(Integer::compareUnsigned));
+        if (deferredFences.size() > MAX_REFUSAL_COUNT) {
+            deferredFences.pollFirstEntry();
+        }
+    }
+
+    private void appendDeferredFences() {
+        if (!deferredFences.isEmpty() && edits.isStartupComplete()) {
+            deferredFences.forEach(this::appendFenceIfNeeded);
+            deferredFences.clear();
+        }
+    }
+
+    /** Appends nothing if the call has taken effect, or if an existing fence covers as many attempts. */
+    private void appendFenceIfNeeded(CallIdentity identity, int retryCount) {
         CallOutcome outcome = cache.findOutcome(identity);
         boolean needed = outcome == null
                 ? !cache.mayBeEvicted(identity) && !cache.hasOutcomeBeforeWrap(identity)
                 : isFence(outcome) && Integer.compareUnsigned(retryCount, getFencedRetryCount(outcome)) > 0;
         if (needed) {
-            FenceCallEdit.Builder fence = FenceCallEdit.newBuilder().setRetryCount(retryCount);
-            edits.appendCallEdit(call, NamespaceEdit.newBuilder().setFenceCall(fence));
+            edits.appendFence(identity, retryCount);
         }
     }
 

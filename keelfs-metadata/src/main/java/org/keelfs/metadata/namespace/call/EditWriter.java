@@ -9,6 +9,7 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.InodeVersions;
 import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.proto.FenceCallEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.proto.CallIdentity;
 import org.keelfs.metadata.proto.EditRecord;
@@ -74,6 +75,27 @@ public final class EditWriter {
     /** Returns the key of a call in records and in the retry cache. */
     CallIdentity createIdentity(CallContext context) {
         return (isVersion3() ? context : context.withOrigin(CallOrigin.UNKNOWN)).createIdentity();
+    }
+
+    void appendFence(CallIdentity identity, int retryCount) {
+        NamespaceEdit.Builder edit = NamespaceEdit.newBuilder()
+                .setFenceCall(FenceCallEdit.newBuilder().setRetryCount(retryCount));
+        appendRecord(EditRecord.newBuilder().setNamespace(edit).setCall(identity), edit);
+    }
+
+    /** See {@link EditLog#getStartupCompletion}. */
+    boolean isStartupComplete() {
+        return editLog.getStartupCompletion().isDone();
+    }
+
+    /** Runs {@code action} as a task of the apply thread after the start-up safe mode, unless the epoch has ended. */
+    void runAfterStartup(Runnable action) {
+        var _ = editLog.getStartupCompletion()
+                .thenRun(() -> applyLoop.execute(() -> {
+                    if (editLog.isOpen()) {
+                        action.run();
+                    }
+                }));
     }
 
     private CallOutcome appendRecord(EditRecord.Builder record, NamespaceEdit.Builder edit) {
