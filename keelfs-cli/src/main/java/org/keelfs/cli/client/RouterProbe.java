@@ -21,8 +21,7 @@ public final class RouterProbe {
     /** Returns why the router of {@code server} gave no answer from that server, or empty if it did. */
     public static Optional<String> findFailure(NodeAddress server) {
         PrivilegedAction<Optional<String>> probe = () -> callServer(server);
-        return UserGroupInformation.createRemoteUser(System.getProperty("user.name"))
-                .doAs(probe);
+        return UserGroupInformation.createRemoteUser("keelfs-probe").doAs(probe);
     }
 
     private static Optional<String> callServer(NodeAddress server) {

@@ -25,6 +25,8 @@ final class UserFileSystems {
 
     UserFileSystems(Configuration configuration) {
         this.configuration = configuration;
+        // This loads the name rules, which createRemoteUser needs for a name with a domain.
+        var _ = UserGroupInformation.isSecurityEnabled();
         // WebHDFS applies no umask to a requested permission.
         FsPermission.setUMask(configuration, new FsPermission(0));
     }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -24,8 +25,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelfs.cli.Keelfs;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
+import org.keelfs.reference.ChildProcess;
 
 /** Revocations and denials on a cluster whose cached groups never expire by themselves. */
 class AccessControlIT {
@@ -85,6 +88,25 @@ class AccessControlIT {
                         .content()
                         .containsPattern("allowed=false\tugi=carol.*cmd=safemode_leave")
                         .contains("cmd=saveNamespace", "cmd=datanodeReport", "cmd=isFileClosed", "cmd=listOpenFiles"));
+    }
+
+    @Test
+    void operatorWithADomainAccountWaitsUntilHealthy() throws Exception {
+        List<String> command = List.of(
+                System.getProperty("java.home") + "/bin/java",
+                "-Xmx256m",
+                "-Duser.name=alice@example.org",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Keelfs.class.getName(),
+                "admin",
+                "wait-healthy",
+                "--dir",
+                cluster.getDirectory().toString());
+        try (ChildProcess process = ChildProcess.start(command, directory.resolve("operator.log"))) {
+            process.awaitSuccess(Duration.ofMinutes(2));
+            assertThat(process.readLog()).doesNotContain("NullPointerException");
+        }
     }
 
     private static void failOver() {

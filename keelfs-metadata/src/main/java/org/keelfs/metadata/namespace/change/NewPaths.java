@@ -76,19 +76,20 @@ public final class NewPaths {
         List<ByteString> names = path.getInode() == 0
                 ? path.missingNames()
                 : List.of(ByteString.copyFrom(inodes.getName(path.getInode())));
+        // An earlier release knows the user only by its stated name.
+        String owner = edits.isVersion3() ? user.name() : user.statedName();
         checkDepth(path);
         PathResolver.checkNewNames(parent, names);
         state.getOwnerships()
-                .checkStorable(
-                        new Ownership(user.name(), state.getOwnership(parent).group()));
+                .checkStorable(new Ownership(owner, state.getOwnership(parent).group()));
         checkInodeCapacity(path, names.size());
         state.getQuotas().checkGrowth(parent, path.missingNames().size(), 0, 0);
-        state.getAcls().checkInheritable(parent, user.name());
+        state.getAcls().checkInheritable(parent, owner);
         return NewPath.newBuilder()
                 .addAllFileIds(edits.isVersion2() ? inodes.peekFileIds(names.size()) : List.of())
                 .setParent(parent)
                 .addAllNames(names)
-                .setOwner(user.name())
+                .setOwner(owner)
                 .setPermission(mode)
                 .setAncestorPermission(names.size() > 1 ? ancestorMode : 0)
                 .build();
