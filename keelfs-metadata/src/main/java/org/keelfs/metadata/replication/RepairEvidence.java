@@ -177,7 +177,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
             unreportedCopies.recordLoss(
                     blockId,
                     volumeIndex,
-                    blocks.getReplication(blockId) - remainingCount - (BlockAssessment.isLeaving(node) ? 0 : 1));
+                    blocks.getReplication(blockId) - remainingCount - 1);
             if (node.serviceState() != ServiceState.DECOMMISSIONED) {
                 setWitnessedCount(blockId, Math.max(getWitnessedCount(blockId), remainingCount + 1));
             }
@@ -202,7 +202,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         }
         int remainingCount = countReplicas(blockId);
         if (cluster.isClosed(blockId) && remainingCount < blocks.getReplication(blockId)) {
-            unreportedCopies.recordLoss(blockId, volumeIndex, blocks.getReplication(blockId) - remainingCount - 1);
+            unreportedCopies.recordTrim(blockId, volumeIndex, blocks.getReplication(blockId) - remainingCount - 1);
             setWitnessedCount(blockId, Math.min(getWitnessedCount(blockId), remainingCount));
             lossWitnessed.setRelease(true);
         }

@@ -2,6 +2,7 @@ package org.keelfs.metadata.replication;
 
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.report.proto.RunningOrders;
 import org.keelfs.metadata.membership.RosterNode;
@@ -84,7 +85,7 @@ final class ReportBarrier implements AutoCloseable {
     private boolean isResolved(int nodeIndex) {
         return answeredNodes.get(nodeIndex)
                 ? !cluster.accounting().isPossibleHolder(nodeIndex)
-                : cluster.roster().isLost(nodeIndex)
+                : cluster.accounting().areOtherVolumesLostOrFailed(nodeIndex, List.of())
                         && !cluster.accounting()
                                 .isBehindBarrier(cluster.roster().getNode(nodeIndex), epoch);
     }

@@ -21,8 +21,9 @@ import org.keelfs.metadata.table.TableMemory;
  * Bounds the copies that earlier active servers may have made on the nodes that this one has not heard from since its
  * promotion (I8). Such a node can hold a copy only for a shortfall that arose while it could be a copy's target.
  *
- * <p>A logical clock orders the two. A new <b>period</b> begins at each promotion and demotion, and when a standby
- * applies a node's absence. Each block stores the period of its latest loss, close or change of target, and its shortfall
+ * <p>A logical clock orders the two. A new <b>period</b> begins at each promotion and demotion, and at a node's
+ * absence unless this server is active with possible targets.
+ * Each block stores the period of its latest loss, close or change of target, and its shortfall
  * before that period. Period 0 stands for an unknown time.
  *
  * <p>The queries and {@link #recordLoss} are thread-safe; the rest runs on the apply thread.
@@ -41,6 +42,7 @@ final class UnreportedCopies implements RosterListener {
 
     private final Int2IntMap absencePeriodsByNode = new Int2IntOpenHashMap();
     private final Map<Integer, Integer> lossPeriodsByVolume = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> drainPeriodsByNode = new ConcurrentHashMap<>();
 
     /** For each node that has answered, the blocks that it was deleting for an earlier epoch. */
     private final Map<Integer, Set<Long>> deletedBlockIdsByNode = new ConcurrentHashMap<>();
@@ -57,13 +59,14 @@ final class UnreportedCopies implements RosterListener {
 
     @Override
     public void onRosterChanged() {
+        updateDrainPeriods();
         int nextPeriod = period + 1;
         for (RosterNode node : cluster.roster().getNodes()) {
             if (!cluster.roster().isAbsent(node.index())) {
                 absencePeriodsByNode.remove(node.index());
             } else if (!absencePeriodsByNode.containsKey(node.index())) {
                 absencePeriodsByNode.put(node.index(), nextPeriod);
-                if (!active) {
+                if (!active || !hasPossibleTarget()) {
                     period = nextPeriod;
                 }
             }
@@ -78,6 +81,7 @@ final class UnreportedCopies implements RosterListener {
 
     /** Makes every node a possible target. */
     void beginEpoch() {
+        updateDrainPeriods();
         int nextPeriod = period + 1;
         possibleTargets = cluster.roster().getNodes().stream()
                 .map(node ->
@@ -129,14 +133,17 @@ final class UnreportedCopies implements RosterListener {
         recordEvent(blockId, period, earlierShortfall);
     }
 
-    /** Records that the block has lost its replica on {@code volumeIndex}. */
+    /**
+     * Records that the block has lost its replica on {@code volumeIndex}. A report that precedes its node's answer describes
+     * the period before the promotion.
+     */
     void recordLoss(long blockId, int volumeIndex, int earlierShortfall) {
-        RosterVolume volume = cluster.roster().getVolume(volumeIndex);
-        int reportPeriod = deletedBlockIdsByNode.containsKey(volume.nodeIndex()) ? period : 0;
-        recordEvent(
-                blockId,
-                volume.isLost() ? lossPeriodsByVolume.getOrDefault(volumeIndex, 0) : reportPeriod,
-                earlierShortfall);
+        recordRemoval(blockId, volumeIndex, earlierShortfall, active && hasPossibleTarget() ? period - 1 : period);
+    }
+
+    /** Records a removal that another server may have ordered, on account of a copy of unknown age. */
+    void recordTrim(long blockId, int volumeIndex, int earlierShortfall) {
+        recordRemoval(blockId, volumeIndex, earlierShortfall, 0);
     }
 
     /** Returns how many of the assessed block's missing replicas may exist as unreported copies. */
@@ -163,9 +170,28 @@ final class UnreportedCopies implements RosterListener {
         return Math.min(block.getShortfall(), laterTargetCount + Math.min(earlierTargetCount, history & MAX_SHORTFALL));
     }
 
+    /** The shortfall for a replica on a leaving node dates from the start of the drain. */
+    private void recordRemoval(long blockId, int volumeIndex, int earlierShortfall, int unansweredPeriod) {
+        RosterVolume volume = cluster.roster().getVolume(volumeIndex);
+        int reportPeriod = deletedBlockIdsByNode.containsKey(volume.nodeIndex()) ? period : unansweredPeriod;
+        int lossPeriod = volume.isLost() ? lossPeriodsByVolume.getOrDefault(volumeIndex, 0) : reportPeriod;
+        int drainPeriod = drainPeriodsByNode.getOrDefault(volume.nodeIndex(), lossPeriod);
+        recordEvent(blockId, Math.min(lossPeriod, drainPeriod), earlierShortfall);
+    }
+
+    private void updateDrainPeriods() {
+        for (RosterNode node : cluster.roster().getNodes()) {
+            if (BlockAssessment.isLeaving(node)) {
+                drainPeriodsByNode.putIfAbsent(node.index(), period);
+            } else {
+                drainPeriodsByNode.remove(node.index());
+            }
+        }
+    }
+
     /** Touches no page unless some node's end period precedes the event, because an older history then means the same. */
     private void recordEvent(long blockId, int eventPeriod, int earlierShortfall) {
-        if (active ? !hasPossibleTarget() : !hasAbsentNode) {
+        if (!hasAbsentNode && !(active && hasPossibleTarget())) {
             return;
         }
         int history = getHistory(blockId);

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedNode;
@@ -103,5 +104,63 @@ class SuccessorRepairTest {
         cluster.runSeconds(10);
 
         assertThat(cluster.getNodeState(cluster.getStorageNode(0))).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void repairsAVolumeThatFailedAfterAnotherNodesAbsence(int failoverCount) throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        stopNodeForMaintenance();
+
+        assertRepairAfterFailovers(blockId, 1, failoverCount);
+    }
+
+    @Test
+    void awaitsNoAnswerFromANodeWhoseVolumesHaveAllFailed() throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+
+        assertRepairAfterFailovers(blockId, SimulatedCluster.VOLUMES.size(), 1);
+    }
+
+    @Test
+    void repairsALostNodeWhoseDrainBeganAfterThePromotion() throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        stopNodeForMaintenance();
+        cluster.failOver();
+        cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, cluster.getStorageNode(0));
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(1, 0);
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    private void stopNodeForMaintenance() {
+        cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(8));
+        cluster.getStorageNode(8).crash();
+        cluster.runSeconds(60);
+    }
+
+    /** Fails {@code volumeCount} volumes of node 0. Safe mode defers the repair until the failovers are over. */
+    private void assertRepairAfterFailovers(long blockId, int volumeCount, int failoverCount) {
+        SimulatedNode node = cluster.getStorageNode(0);
+        cluster.runSeconds(1);
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+        SimulatedCluster.VOLUMES.subList(0, volumeCount).forEach(node.getDisk()::failOperations);
+        cluster.simulation.runUntil(() -> !cluster.findHolders(blockId).contains(node));
+        for (int index = 0; index < failoverCount; index++) {
+            cluster.runSeconds(10);
+            SimulatedNode predecessor = cluster.awaitActiveServer();
+            predecessor.pause();
+            cluster.runSeconds(8);
+            predecessor.resume();
+            cluster.runSeconds(2);
+            assertThat(cluster.awaitActiveServer()).isNotSameAs(predecessor);
+        }
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(1, 0);
+        assertThat(cluster.findHolders(blockId)).hasSize(3);
     }
 }
