@@ -40,6 +40,12 @@ public final class PathResolver {
         return path;
     }
 
+    /** Like {@link #resolvePath}, but repeats no access check for a child of {@code traversableDirectory}. */
+    public ResolvedPath resolveChildPath(User user, String text, int traversableDirectory) throws ClientException {
+        ResolvedPath path = walkPath(user, text, false);
+        return path.getParent() == traversableDirectory ? path : resolvePath(user, text);
+    }
+
     /** Fails if an ancestor is a file or cannot be searched. */
     public void checkTraversable(User user, ResolvedPath path) throws ClientException {
         checkSearchable(user, path);
@@ -90,6 +96,10 @@ public final class PathResolver {
 
     /** Resolves {@code text} without failing on what it finds. */
     public ResolvedPath walkPath(User user, String text) throws ClientException {
+        return walkPath(user, text, true);
+    }
+
+    private ResolvedPath walkPath(User user, String text, boolean checksAccess) throws ClientException {
         if (!text.startsWith("/")) {
             throw new ClientException(ErrorKind.INVALID_PATH, "Path '" + text + "' is not absolute");
         }
@@ -99,7 +109,7 @@ public final class PathResolver {
         int untraversableDirectory = 0;
         int start = skipSeparators(bytes, 0);
         while (start < bytes.length && inodes.isDirectory(inode)) {
-            if (untraversableDirectory == 0 && !permissions.hasAccess(user, inode, Permissions.EXECUTE)) {
+            if (checksAccess && untraversableDirectory == 0 && !permissions.hasAccess(user, inode, Permissions.EXECUTE)) {
                 untraversableDirectory = inode;
             }
             int end = findSeparator(bytes, start);

@@ -72,7 +72,7 @@ public final class ConcatCalls {
 
     private int resolveSource(User user, String text, int file) throws ClientException {
         checkNotReserved(text);
-        ResolvedPath path = resolver.resolvePath(user, text);
+        ResolvedPath path = resolver.resolveChildPath(user, text, inodes.getParent(file));
         permissions.checkAccess(user, path.getInode(), READ);
         permissions.checkRemovable(user, path);
         int source = resolver.requireFile(path);
