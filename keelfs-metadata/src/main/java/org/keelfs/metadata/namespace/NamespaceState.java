@@ -251,7 +251,7 @@ public final class NamespaceState implements DurableState {
             case RENAME -> treeEdits.rename(edit.getRename(), timeMillis);
             case RELEASE_OWNERSHIPS ->
                 edit.getReleaseOwnerships().getOwnershipIdsList().forEach(ownerships::releaseOwnership);
-            case RECLAIM -> treeEdits.reclaimSlice(0);
+            case RECLAIM -> treeEdits.reclaimSlice(0, edit.getReclaim().getInNameOrder());
             case SET_ATTRIBUTES -> treeEdits.setAttributes(edit.getSetAttributes());
             case SET_XATTRS ->
                 getInodes()

@@ -82,7 +82,7 @@ final class TreeEdits {
         int earlierDiscarded = tree.getNextDiscarded();
         detachInode(inode, timeMillis);
         tree.discardInode(inode);
-        reclaimSlice(earlierDiscarded);
+        reclaimSlice(earlierDiscarded, false);
     }
 
     void rename(RenameEdit edit, long timeMillis) {
@@ -97,18 +97,18 @@ final class TreeEdits {
     }
 
     /** Frees discarded inodes and their blocks, until the slice is used up or {@code stopInode} is next. */
-    void reclaimSlice(int stopInode) {
+    void reclaimSlice(int stopInode, boolean inNameOrder) {
         for (int step = 0; step < RECLAIM_STEP_COUNT && tree.getNextDiscarded() != stopInode; step++) {
             int inode = tree.getNextDiscarded();
             acls.setAcl(inode, List.of());
             if (inodes.isDirectory(inode)) {
                 quotas.setQuota(inode, Quota.NONE);
-                tree.reclaimNextDiscarded();
+                tree.reclaimNextDiscarded(inNameOrder);
             } else if (inodes.getBlockCount(inode) > 0) {
                 fileBlocks.deleteFirstBlock(inode);
             } else {
                 leases.removeLease(inode);
-                tree.reclaimNextDiscarded();
+                tree.reclaimNextDiscarded(inNameOrder);
             }
         }
     }

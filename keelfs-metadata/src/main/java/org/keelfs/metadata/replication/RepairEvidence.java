@@ -174,10 +174,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         int remainingCount = countReplicas(blockId);
         if (remainingCount < blocks.getReplication(blockId)) {
             RosterNode node = cluster.roster().getNode(cluster.roster().getNodeIndexOfVolume(volumeIndex));
-            unreportedCopies.recordLoss(
-                    blockId,
-                    volumeIndex,
-                    blocks.getReplication(blockId) - remainingCount - 1);
+            unreportedCopies.recordLoss(blockId, volumeIndex, blocks.getReplication(blockId) - remainingCount - 1);
             if (node.serviceState() != ServiceState.DECOMMISSIONED) {
                 setWitnessedCount(blockId, Math.max(getWitnessedCount(blockId), remainingCount + 1));
             }

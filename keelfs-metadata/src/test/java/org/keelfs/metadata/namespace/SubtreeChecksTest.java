@@ -2,6 +2,7 @@ package org.keelfs.metadata.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -82,8 +83,31 @@ class SubtreeChecksTest extends NamespaceFixture {
 
     @Test
     void stopsWhenTheCallerHasLeft() {
+        abandonSummary(createContext());
+    }
+
+    @Test
+    void discardsASuspendedCheckAfterItsTimeout() {
+        int fullSliceCount = countSlices(createContext());
+        CallContext resumedContext = createContext();
+        CallContext expiredContext = createContext();
+        abandonSummary(resumedContext);
+        abandonSummary(expiredContext);
+
+        assertThat(countSlices(resumedContext)).isLessThan(fullSliceCount);
+        simulation.runFor(Duration.ofSeconds(31));
+        assertThat(countSlices(expiredContext)).isEqualTo(fullSliceCount);
+    }
+
+    /** Returns how many retries of the call with {@code context}, of one slice each, finish the summary. */
+    private int countSlices(CallContext context) {
+        CallContext retry = createRetry(context);
+        return submit(retry, SUMMARY).isDone() ? 1 : 1 + countSlices(retry);
+    }
+
+    private void abandonSummary(CallContext context) {
         CompletableFuture<Object> answer = new CompletableFuture<>();
-        service.handle(createContext(), SUMMARY, new Reply<>() {
+        service.handle(context, SUMMARY, new Reply<>() {
             @Override
             public void succeed(ContentSummary result) {
                 answer.complete(result);

@@ -27,6 +27,7 @@ final class RecordFormatChecker {
                 || record.getSafeMode().getRollbackOverride().getFileIdOffset() != 0
                 || record.getNamespace().getAppend().getStreamId() != 0
                 || record.getBalancer().getMovedBytes() != 0
+                || record.getNamespace().getReclaim().getInNameOrder()
                 || record.getNamespace().hasReleaseOwnerships()
                 || record.getRoster().getServiceState().getMaintenanceEndClockMillis() != 0
                 || record.getRoster().getServiceState().getRestartsAbsences()

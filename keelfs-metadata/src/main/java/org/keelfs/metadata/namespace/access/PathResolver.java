@@ -109,7 +109,9 @@ public final class PathResolver {
         int untraversableDirectory = 0;
         int start = skipSeparators(bytes, 0);
         while (start < bytes.length && inodes.isDirectory(inode)) {
-            if (checksAccess && untraversableDirectory == 0 && !permissions.hasAccess(user, inode, Permissions.EXECUTE)) {
+            if (checksAccess
+                    && untraversableDirectory == 0
+                    && !permissions.hasAccess(user, inode, Permissions.EXECUTE)) {
                 untraversableDirectory = inode;
             }
             int end = findSeparator(bytes, start);

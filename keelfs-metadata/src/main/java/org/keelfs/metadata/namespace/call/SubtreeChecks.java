@@ -2,11 +2,13 @@ package org.keelfs.metadata.namespace.call;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -27,14 +29,19 @@ public final class SubtreeChecks {
     /** How many checks of callers that have left are kept, without running, for a retry on a new connection. */
     private static final int MAX_SUSPENDED_COUNT = 64;
 
+    /** How long such a check is kept. Each one adds work to every change below its root. */
+    private static final Duration SUSPENSION_TIMEOUT = Duration.ofSeconds(30);
+
     private final NamespaceState state;
     private final Permissions permissions;
     private final SliceScheduler scheduler;
+    private final EventLoop loop;
     private final Map<CallKey, RunningCheck> runningChecks = new LinkedHashMap<>();
     private final SetMultimap<Long, SubtreeCheck> checksByRootId = LinkedHashMultimap.create();
-    private final SequencedSet<CallKey> suspendedKeys = new LinkedHashSet<>();
+    private final SequencedMap<CallKey, Cancellable> suspensionTimers = new LinkedHashMap<>();
 
-    public SubtreeChecks(NamespaceState state, Permissions permissions, SliceScheduler scheduler) {
+    public SubtreeChecks(NamespaceState state, Permissions permissions, SliceScheduler scheduler, EventLoop loop) {
+        this.loop = loop;
         this.state = state;
         this.permissions = permissions;
         this.scheduler = scheduler;
@@ -93,15 +100,21 @@ public final class SubtreeChecks {
         }
         if (!call.isAbandoned()) {
             removeCheck(key);
-        } else if (suspendedKeys.add(key) && suspendedKeys.size() > MAX_SUSPENDED_COUNT) {
-            removeCheck(suspendedKeys.getFirst());
+        } else if (!suspensionTimers.containsKey(key)) {
+            suspensionTimers.put(key, loop.schedule(SUSPENSION_TIMEOUT, () -> removeCheck(key)));
+            if (suspensionTimers.size() > MAX_SUSPENDED_COUNT) {
+                removeCheck(suspensionTimers.firstEntry().getKey());
+            }
         }
     }
 
     private @Nullable RunningCheck removeCheck(CallKey key) {
         RunningCheck running = runningChecks.remove(key);
         if (running != null) {
-            suspendedKeys.remove(key);
+            Cancellable timer = suspensionTimers.remove(key);
+            if (timer != null) {
+                timer.cancel();
+            }
             checksByRootId.remove(running.check().getRootId(), running.check());
         }
         return running;

@@ -161,7 +161,7 @@ public final class NamespaceService implements AutoCloseable {
         PathResolver resolver = new PathResolver(state.getTree(), permissions);
         CallSupport support = new CallSupport(configuration, state, cluster, permissions, resolver, locator, edits);
         SliceScheduler scheduler = new SliceScheduler(loop, clock);
-        SubtreeChecks subtreeChecks = new SubtreeChecks(state, permissions, scheduler);
+        SubtreeChecks subtreeChecks = new SubtreeChecks(state, permissions, scheduler, loop);
         openFileLister = new OpenFileLister(support, scheduler);
         state.getTree().clearCachedCounts();
         leaseManager = new LeaseManager(support, clock);
@@ -412,7 +412,8 @@ public final class NamespaceService implements AutoCloseable {
         loop.schedule(RECLAIM_INTERVAL, () -> {
             reclaimScheduled = false;
             if (!closed && cluster.findSafeModeReason() == null) {
-                edits.appendServerEdit(NamespaceEdit.newBuilder().setReclaim(ReclaimEdit.getDefaultInstance()));
+                edits.appendServerEdit(NamespaceEdit.newBuilder()
+                        .setReclaim(ReclaimEdit.newBuilder().setInNameOrder(edits.isVersion3())));
                 scheduleReclaim();
             }
         });

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace.tree;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Map;
 
 /**
@@ -11,9 +12,6 @@ final class ChildCounter {
     private static final int MIN_CACHED_PRIORITY = Integer.MAX_VALUE - (1 << 24);
 
     private static final int MAX_VISITED_COUNT = 8192;
-
-    /** Ends the recursion of an optimistic reader, which can see a cycle. */
-    private static final int MAX_DEPTH = 128;
 
     private final InodeTable inodes;
     private final Map<Integer, Integer> sizesByNode;
@@ -31,31 +29,36 @@ final class ChildCounter {
         return ChildOrder.getPriority(node) >= MIN_CACHED_PRIORITY;
     }
 
-    /** Returns the size of the subtree of {@code node}, or {@link DirectoryTree#UNKNOWN_COUNT}. */
-    int countNodes(int node, int depth) {
-        if (node == 0) {
-            return 0;
-        }
-        Integer cachedSize = isCacheable(node) ? sizesByNode.get(node) : null;
-        if (cachedSize != null) {
-            return cachedSize;
-        }
-        boolean exhausted = ++visitedCount > MAX_VISITED_COUNT;
-        // An attempt that updates the cache stops only after it has made progress for the next one.
-        if (updatesCache ? exhausted && cacheUpdated : exhausted || depth > MAX_DEPTH) {
-            return DirectoryTree.UNKNOWN_COUNT;
-        }
-        int size = 1;
-        for (int side = 0; side < 2; side++) {
-            int sideSize = countNodes(inodes.getSibling(node, side), depth + 1);
-            if (sideSize == DirectoryTree.UNKNOWN_COUNT) {
-                return sideSize;
+    /** Returns the size of the subtree of {@code root}, or {@link DirectoryTree#UNKNOWN_COUNT}. */
+    int countNodes(int root) {
+        // A negated node marks the end of its subtree. The element below it is the size at the subtree's start.
+        IntArrayList stack = IntArrayList.of(root);
+        int size = 0;
+        while (!stack.isEmpty()) {
+            int node = stack.popInt();
+            if (node < 0 && updatesCache) {
+                sizesByNode.put(-node, size - stack.popInt());
+                cacheUpdated = true;
             }
-            size += sideSize;
-        }
-        if (updatesCache && isCacheable(node)) {
-            sizesByNode.put(node, size);
-            cacheUpdated = true;
+            if (node <= 0) {
+                continue;
+            }
+            Integer cachedSize = isCacheable(node) ? sizesByNode.get(node) : null;
+            if (cachedSize != null) {
+                size += cachedSize;
+                continue;
+            }
+            // An attempt that updates the cache stops only after it has made progress for the next one.
+            if (++visitedCount > MAX_VISITED_COUNT && (cacheUpdated || !updatesCache)) {
+                return DirectoryTree.UNKNOWN_COUNT;
+            }
+            if (updatesCache && isCacheable(node)) {
+                stack.push(size);
+                stack.push(-node);
+            }
+            size++;
+            stack.push(inodes.getSibling(node, 1));
+            stack.push(inodes.getSibling(node, 0));
         }
         return size;
     }

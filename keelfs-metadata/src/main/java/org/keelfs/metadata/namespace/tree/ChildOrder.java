@@ -11,12 +11,14 @@ import org.keelfs.metadata.table.RowPrefetcher;
 
 /**
  * Keeps each directory's children in signed byte order of their names, like HDFS, as a treap threaded through their inode rows.
- * A node's priority is a hash of its row number, so the expected depth is logarithmic for any names, and every server
- * builds the same tree.
+ * A node's priority is a hash of its row number, so every server builds the same tree. Reused rows can make the depth
+ * linear, so no operation may recurse over it.
  */
 final class ChildOrder {
     private static final int SMALLER = 0;
     private static final int LARGER = 1;
+    private static final int CHILD_ROOT = 2;
+    private static final int MAX_RECLAIM_DEPTH = 64;
 
     private final InodeTable inodes;
 
@@ -30,11 +32,18 @@ final class ChildOrder {
     void addChild(int directory, int child, byte[] name) {
         inodes.setSibling(child, SMALLER, 0);
         inodes.setSibling(child, LARGER, 0);
-        inodes.setChildRoot(directory, insertNode(inodes.getChildRoot(directory), child, name));
+        Link link = findLink(directory, child, name);
+        splitSubtree(link.getNode(), child, name);
+        link.setNode(child);
     }
 
     void removeChild(int directory, int child) {
-        inodes.setChildRoot(directory, removeNode(inodes.getChildRoot(directory), child, inodes.getName(child)));
+        Link link = findLink(directory, child, inodes.getName(child));
+        if (child == 0 || link.getNode() != child) {
+            throw new IllegalStateException("inode " + child + " is not among its parent's children");
+        }
+        invalidateSize(child);
+        mergeSubtrees(link, inodes.getSibling(child, SMALLER), inodes.getSibling(child, LARGER));
     }
 
     /** Returns up to {@code maxCount} children whose names sort after {@code startAfter}, in order. */
@@ -55,13 +64,24 @@ final class ChildOrder {
         ChildCounter counter = new ChildCounter(inodes, sizesByNode, updatesCache);
         int count = 0;
         for (int node : findLargerAncestors(directory, startAfter)) {
-            int size = counter.countNodes(inodes.getSibling(node, LARGER), 0);
+            int size = counter.countNodes(inodes.getSibling(node, LARGER));
             if (size == DirectoryTree.UNKNOWN_COUNT) {
                 return size;
             }
             count += 1 + size;
         }
         return count;
+    }
+
+    /** Returns the child with the smallest name within {@link #MAX_RECLAIM_DEPTH} levels of the root, or 0. */
+    int findLeftmostChild(int directory) {
+        int child = 0;
+        int node = inodes.getChildRoot(directory);
+        for (int depth = 0; node != 0 && depth < MAX_RECLAIM_DEPTH; depth++) {
+            child = node;
+            node = inodes.getSibling(node, SMALLER);
+        }
+        return child;
     }
 
     void clearCachedSizes() {
@@ -110,55 +130,48 @@ final class ChildOrder {
         }
     }
 
-    /** Inserts {@code child} below {@code root}, and returns the subtree's new root. */
-    private int insertNode(int root, int child, byte[] name) {
-        if (root == 0) {
-            return child;
+    /** Returns the link at which {@code child} is or belongs, and invalidates the cached sizes above it. */
+    private Link findLink(int directory, int child, byte[] name) {
+        Link link = new Link(directory, CHILD_ROOT);
+        for (int node = link.getNode(); node != 0 && getPriority(node) > getPriority(child); node = link.getNode()) {
+            invalidateSize(node);
+            link.moveTo(node, getSide(node, name));
         }
-        invalidateSize(root);
-        int side = getSide(root, name);
-        int subtree = insertNode(inodes.getSibling(root, side), child, name);
-        if (getPriority(subtree) < getPriority(root)) {
-            updateSibling(root, side, subtree);
-            return root;
-        }
-        inodes.setSibling(root, side, inodes.getSibling(subtree, 1 - side));
-        inodes.setSibling(subtree, 1 - side, root);
-        return subtree;
+        return link;
     }
 
-    private int removeNode(int root, int child, byte[] name) {
-        if (root == 0) {
-            throw new IllegalStateException("inode " + child + " is not among its parent's children");
+    /** Splits the subtree of {@code root} at {@code name} into the two subtrees of {@code child}. */
+    private void splitSubtree(int root, int child, byte[] name) {
+        Link smallerLink = new Link(child, SMALLER);
+        Link largerLink = new Link(child, LARGER);
+        int node = root;
+        while (node != 0) {
+            int side = getSide(node, name);
+            node = attachNode(side == SMALLER ? largerLink : smallerLink, node, side);
         }
-        invalidateSize(root);
-        if (root == child) {
-            return mergeSubtrees(inodes.getSibling(child, SMALLER), inodes.getSibling(child, LARGER));
-        }
-        int side = getSide(root, name);
-        updateSibling(root, side, removeNode(inodes.getSibling(root, side), child, name));
-        return root;
+        smallerLink.setNode(0);
+        largerLink.setNode(0);
     }
 
-    private int mergeSubtrees(int smaller, int larger) {
-        if (smaller == 0 || larger == 0) {
-            return smaller | larger;
+    private void mergeSubtrees(Link link, int smallerRoot, int largerRoot) {
+        int smaller = smallerRoot;
+        int larger = largerRoot;
+        while (smaller != 0 && larger != 0) {
+            if (getPriority(smaller) > getPriority(larger)) {
+                smaller = attachNode(link, smaller, LARGER);
+            } else {
+                larger = attachNode(link, larger, SMALLER);
+            }
         }
-        if (getPriority(smaller) > getPriority(larger)) {
-            invalidateSize(smaller);
-            updateSibling(smaller, LARGER, mergeSubtrees(inodes.getSibling(smaller, LARGER), larger));
-            return smaller;
-        }
-        invalidateSize(larger);
-        updateSibling(larger, SMALLER, mergeSubtrees(smaller, inodes.getSibling(larger, SMALLER)));
-        return larger;
+        link.setNode(smaller | larger);
     }
 
-    /** Skips a write that changes nothing, so that the row's chunk stays out of the next checkpoint. */
-    private void updateSibling(int node, int side, int sibling) {
-        if (inodes.getSibling(node, side) != sibling) {
-            inodes.setSibling(node, side, sibling);
-        }
+    /** Stores {@code node} in {@code link}, moves the link to the node's {@code side}, and returns the node there. */
+    private int attachNode(Link link, int node, int side) {
+        invalidateSize(node);
+        link.setNode(node);
+        link.moveTo(node, side);
+        return link.getNode();
     }
 
     /** Returns the side of {@code node} that {@code name} belongs to; an equal name counts as larger. */
@@ -168,5 +181,33 @@ final class ChildOrder {
 
     static int getPriority(int node) {
         return HashCommon.murmurHash3(node);
+    }
+
+    /** A cursor on a field that refers to a node: a directory's child root, or one side of another node. */
+    private final class Link {
+        private int inode;
+        private int field;
+
+        Link(int inode, int field) {
+            moveTo(inode, field);
+        }
+
+        void moveTo(int newInode, int newField) {
+            inode = newInode;
+            field = newField;
+        }
+
+        int getNode() {
+            return field == CHILD_ROOT ? inodes.getChildRoot(inode) : inodes.getSibling(inode, field);
+        }
+
+        /** Skips a sibling write that changes nothing, so that the row's chunk stays out of the next checkpoint. */
+        void setNode(int node) {
+            if (field == CHILD_ROOT) {
+                inodes.setChildRoot(inode, node);
+            } else if (getNode() != node) {
+                inodes.setSibling(inode, field, node);
+            }
+        }
     }
 }

@@ -161,10 +161,16 @@ public final class DirectoryTree {
         return rows.getInt(0, DISCARDED_TOP);
     }
 
-    /** Discards one child of the next discarded inode, or frees that inode if it has none. */
-    public void reclaimNextDiscarded() {
+    /**
+     * Discards one child of the next discarded inode, or frees that inode if it has none. Without {@code inNameOrder}, rows
+     * are freed in order of their treap priority, which unbalances a directory that reuses them for sequential names.
+     */
+    public void reclaimNextDiscarded(boolean inNameOrder) {
         int inode = getNextDiscarded();
-        int child = inodes.isDirectory(inode) ? inodes.getChildRoot(inode) : 0;
+        int child = 0;
+        if (inodes.isDirectory(inode)) {
+            child = inNameOrder ? childOrder.findLeftmostChild(inode) : inodes.getChildRoot(inode);
+        }
         if (child != 0) {
             unlinkInode(child);
             discardInode(child);

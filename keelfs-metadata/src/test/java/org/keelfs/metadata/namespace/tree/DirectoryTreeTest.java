@@ -26,6 +26,52 @@ class DirectoryTreeTest {
     }
 
     @Test
+    void recreatedDirectoryIsBalancedAfterAReclaimInNameOrder() {
+        DirectoryTree tree = createTree(new HeapTableMemory(1 << 20));
+        int root = tree.getInodes().getChildRoot(recreateDirectory(tree, 1000, true));
+
+        assertThat(getHeight(tree.getInodes(), root)).isLessThan(40);
+    }
+
+    @Test
+    void changesAndCountsATreapOfLinearDepth() {
+        DirectoryTree tree = createTree(new HeapTableMemory(1 << 23));
+        int directory = recreateDirectory(tree, 50_000, false);
+
+        assertThat(tree.countChildrenAfter(directory, new byte[] {'!'}, true)).isEqualTo(50_000);
+        tree.unlinkInode(addChild(tree, directory, new byte[] {'!'}, false));
+        tree.unlinkInode(tree.listChildren(directory, new byte[0], 1).getInt(0));
+        assertThat(tree.listChildren(directory, new byte[0], 50_000).size()).isEqualTo(49_999);
+    }
+
+    private static int recreateDirectory(DirectoryTree tree, int childCount, boolean inNameOrder) {
+        int directory = createSequentialChildren(tree, childCount);
+        tree.unlinkInode(directory);
+        tree.discardInode(directory);
+        while (tree.getNextDiscarded() != 0) {
+            tree.reclaimNextDiscarded(inNameOrder);
+        }
+        return createSequentialChildren(tree, childCount);
+    }
+
+    private static int createSequentialChildren(DirectoryTree tree, int childCount) {
+        int directory = addChild(tree, ROOT, new byte[] {'d'}, true);
+        IntStream.range(0, childCount)
+                .forEach(index ->
+                        addChild(tree, directory, "%06d".formatted(index).getBytes(UTF_8), false));
+        return directory;
+    }
+
+    private static int getHeight(InodeTable inodes, int node) {
+        return node == 0
+                ? 0
+                : 1
+                        + Math.max(
+                                getHeight(inodes, inodes.getSibling(node, 0)),
+                                getHeight(inodes, inodes.getSibling(node, 1)));
+    }
+
+    @Test
     void refusesLinkThatWouldFormCycle() {
         DirectoryTree tree = createTree(new HeapTableMemory(1 << 20));
         int directory = tree.createInode(true);
@@ -114,7 +160,7 @@ class DirectoryTreeTest {
         tree.unlinkInode(inode);
         tree.discardInode(inode);
         while (tree.getNextDiscarded() != 0) {
-            tree.reclaimNextDiscarded();
+            tree.reclaimNextDiscarded(false);
         }
     }
 }
