@@ -77,9 +77,8 @@ record MemberLength(Kind kind, long length, boolean fanOut) {
                     && replica.state() == ReplicaState.FINALIZED
                     && replica.generationStamp() > block.getGenerationStamp();
             // Go and Rust append without a new stamp, so an old disk from before the append has this state too.
-            boolean mayPredateAppend = replica != null
-                    && replica.state() == ReplicaState.FINALIZED
-                    && replica.length() == block.getNumBytes();
+            boolean mayPredateAppend = (replica == null || replica.state() == ReplicaState.FINALIZED)
+                    && visibleLength.equals(OptionalLong.of(block.getNumBytes()));
             if (visibleLength.isPresent() && !recovered && !mayPredateAppend) {
                 boolean fanOut = context.fanOutBlocks().containsBlock(block.getBlockId())
                         && replica != null

@@ -108,6 +108,15 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
     }
 
     @Test
+    void skipsDeletedReplicaFromBeforeAppendWithoutNewStamp() throws IOException {
+        writeFinalizedReplica(0, 1000);
+        stores.getFirst().deleteReplica(BLOCK_ID, 1);
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 1, 2).sendPacket(contents, 0, 5000);
+
+        assertThat(requestLength(locateBlock(1000))).isEqualTo(5000);
+    }
+
+    @Test
     void readsUnusedAppendWhileOneMemberIsSilent() throws IOException {
         writeFinalizedReplica(0, 1000);
         writeFinalizedReplica(1, 1000);

@@ -144,9 +144,26 @@ final class RecoveryAttempt {
             finish(new RecoveryOutcome.Failed(lossRisk));
         } else if (length > 0) {
             finalizeReplicas(holders.stream().filter(member -> member.getLength() == length), length);
-        } else {
+        } else if (!tryFinalizeOlderReplicas()) {
             finish(request.minimumLength() == 0 ? new RecoveryOutcome.Empty() : new RecoveryOutcome.Lost());
         }
+    }
+
+    /**
+     * Rust can commit a stamp that no member has. A new block has had one writer, so the members' replicas with older stamps
+     * are prefixes of its bytes too. Returns whether there is one.
+     */
+    private boolean tryFinalizeOlderReplicas() {
+        List<Member> olderHolders = members.stream()
+                .filter(member -> isInPipeline(member) && member.result.getOutcome() == Outcome.OUTCOME_DONE)
+                .toList();
+        long olderLength =
+                olderHolders.stream().mapToLong(Member::getLength).max().orElse(0);
+        if (olderLength == 0 || request.minimumLength() > 0 || !request.mayAppendWithoutNewStamp()) {
+            return false;
+        }
+        finalizeReplicas(olderHolders.stream().filter(member -> member.getLength() == olderLength), olderLength);
+        return true;
     }
 
     /**

@@ -221,7 +221,7 @@ final class FileReader {
                     .getVisibleLength(block.blockId(), block.generation())
                     .orElseThrow(() -> new IOException("the node restarted"));
             Replica replica = process.store().findReplica(block.blockId());
-            if (replica != null && replica.state() == ReplicaState.FINALIZED && replica.length() == block.length()) {
+            if ((replica == null || replica.state() == ReplicaState.FINALIZED) && visibleLength == block.length()) {
                 unchangedNodes.add(nodes.getFirst());
                 if (mayAppendWithoutNewStamp && unchangedNodes.size() < 2) {
                     throw new IOException("the node may have an old disk");

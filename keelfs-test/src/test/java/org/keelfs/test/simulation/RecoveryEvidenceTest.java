@@ -373,6 +373,23 @@ class RecoveryEvidenceTest {
                 .hasMessageContaining("Only 1 pipeline members");
     }
 
+    /** Rust can commit such a stamp while the server has no report of the block. */
+    @Test
+    void keepsTheBytesOfANewBlockWhoseCommittedStampNoMemberHas() throws IOException {
+        BlockVersion renewed = cluster.call(
+                        new ClientRequest.UpdateBlockForPipeline(ScriptedCluster.WRITER, file.block()))
+                .block();
+        for (SimulatedNode member : file.members()) {
+            cluster.writeReplica(member, file.block(), 700).sync();
+        }
+        cluster.call(new ClientRequest.UpdatePipeline(
+                ScriptedCluster.WRITER, file.block(), renewed, List.of("storage-0", "storage-1")));
+
+        runRecovery();
+
+        cluster.assertClosedWithLength("/file", 700);
+    }
+
     @Test
     void dropsAnUnwrittenBlockWithoutWaitingForADeadMember() {
         cluster.getStorageNode(0).crash();
