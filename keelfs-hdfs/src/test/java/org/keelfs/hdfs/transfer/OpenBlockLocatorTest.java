@@ -199,7 +199,8 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
                         return null;
                     }
                     Thread.sleep(2000);
-                    return OptionalLong.of(1000);
+                    // Exactly the recorded length, without an open replica, could predate an append.
+                    return OptionalLong.of(5000);
                 }),
                 Map.of());
         addresses.set(2, addresses.getFirst());
