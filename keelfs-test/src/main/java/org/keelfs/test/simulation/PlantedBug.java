@@ -186,8 +186,8 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "Recovery trusts a replica from before an append",
                     "metadata.recovery.RecoveryAttempt",
-                    "request.mayAppendWithoutNewStamp()",
-                    "false"),
+                    "return request.mayAppendWithoutNewStamp()",
+                    "return false"),
             new PlantedBug(
                     "A fenced stream recovers its successor's pipeline",
                     "metadata.namespace.write.PipelineCalls",
