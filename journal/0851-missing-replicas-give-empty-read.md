@@ -10,7 +10,7 @@ The second shortest of the lengths 0, 0 and 100,000 equalled the recorded length
 
 ## Fix
 
-Among restarted members, a length of 0 needs that answer from every member.
+Among restarted members, a length of 0 needs that answer from every member that answers.
 
 ## Checks
 
@@ -19,5 +19,6 @@ with an error, and is complete after lease recovery.
 
 ## Cost
 
-A file whose last block has no pipeline yet cannot be opened while one of its members is down, until the writer abandons the block
-or the lease is recovered.
+None, but the fix is partial: the block still reads as empty while its only holder is stopped (`showsNoEmptyBlockWhileItsOnlyHolderIsStopped`).
+Requiring an answer from every member was tried and undone. It failed `MemberFailureIT.opensFileWhoseNewBlockHasADeadMember`, because a new block
+with one dead member gives the same answers. Members must also say whether they have restarted since the block was allocated.

@@ -75,7 +75,7 @@ public final class VisibleLengths {
         }
         long length = storedLengths[requiredCount - 1];
 
-        if (length == 0 && (storedLengths.length < answers.size() || storedLengths[storedLengths.length - 1] > 0)) {
+        if (length == 0 && storedLengths[storedLengths.length - 1] > 0) {
             // A member that has lost its replica answers 0 too, and some writers flush without recording a length.
             return OptionalLong.empty();
         }

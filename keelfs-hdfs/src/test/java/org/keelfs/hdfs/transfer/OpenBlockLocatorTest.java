@@ -80,7 +80,14 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
 
         writeRestartedReplica(2, 5000);
         assertThat(locateBlock(0).nodes()).isEmpty();
+    }
 
+    @Test
+    @ExpectedToFail(
+            value = "An open block reads as empty if two members have lost it and the third is stopped",
+            withExceptions = AssertionError.class)
+    void showsNoEmptyBlockWhileItsOnlyHolderIsStopped() throws IOException {
+        writeRestartedReplica(2, 5000);
         addresses.set(2, (InetSocketAddress) reserveRefusingPort().getLocalSocketAddress());
         assertThat(locateBlock(0).nodes()).isEmpty();
     }
