@@ -6,8 +6,8 @@
 
 **Cause.** A refused connection counted as an attempt that may have had an effect.
 
-**Fix.** Failed connections and failed queries do not count.
+**Fix.** Failed connections and failed queries do not count. That alone still hung in one run, so an attempt of unknown outcome no longer holds the refusal back: the server fences that attempt, or says that it may still take effect.
 
 **Test.** `HttpGatewayIT.refusesAppendInManualSafeModeWhileARouterIsDown` fails without the fix. The original reproduction passes.
 
-**Cost.** A change that timed out at a hung router still waits, because its outcome is unknown.
+**Cost.** A server of an earlier release does not fence such an attempt.

@@ -22,6 +22,7 @@ final class RequestRetries {
     private final ClientConnection connection;
     private final long startNanos = System.nanoTime();
     private boolean mayHaveEffect;
+    private boolean hasEffect;
 
     RequestRetries(ClientConnection connection) {
         this.connection = connection;
@@ -30,6 +31,7 @@ final class RequestRetries {
     /** Notes that the request has changed something, so that it can no longer be refused as a whole. */
     void markEffect() {
         mayHaveEffect = true;
+        hasEffect = true;
     }
 
     boolean mayHaveEffect() {
@@ -53,7 +55,8 @@ final class RequestRetries {
         String message = String.valueOf(remote.getMessage());
         mayHaveEffect |= message.startsWith(RpcCall.UNKNOWN_OUTCOME);
         boolean expired = System.nanoTime() - startNanos >= MAX_SAFE_MODE_WAIT.toNanos();
-        if (!mayHaveEffect && message.startsWith(expired ? SAFE_MODE_REFUSAL : MANUAL_SAFE_MODE_REFUSAL)) {
+        // A refusal fences the earlier attempts, or says that they may still take effect.
+        if (!hasEffect && message.contains(expired ? SAFE_MODE_REFUSAL : MANUAL_SAFE_MODE_REFUSAL)) {
             throw refusal;
         }
         connection.checkOpen();
