@@ -45,7 +45,7 @@ final class RequestRetries {
                     || failure instanceof ConnectTimeoutException
                     || failure instanceof NoRouteToHostException;
             mayHaveEffect |= !unsent && !RpcCall.isQuery(methodName);
-            connection.checkOpen();
+            checkConnection(methodName);
             return;
         }
         IOException refusal = remote.unwrapRemoteException(RetriableException.class, StandbyException.class);
@@ -54,11 +54,21 @@ final class RequestRetries {
         }
         String message = String.valueOf(remote.getMessage());
         mayHaveEffect |= message.startsWith(RpcCall.UNKNOWN_OUTCOME);
-        boolean expired = System.nanoTime() - startNanos >= MAX_SAFE_MODE_WAIT.toNanos();
         // A refusal fences the earlier attempts, or says that they may still take effect.
-        if (!hasEffect && message.contains(expired ? SAFE_MODE_REFUSAL : MANUAL_SAFE_MODE_REFUSAL)) {
+        if (!hasEffect && message.contains(hasExpired() ? SAFE_MODE_REFUSAL : MANUAL_SAFE_MODE_REFUSAL)) {
             throw refusal;
         }
-        connection.checkOpen();
+        checkConnection(methodName);
+    }
+
+    /** A late query does no harm, and its client may have closed only the sending side. */
+    private void checkConnection(String methodName) throws IOException {
+        if (!RpcCall.isQuery(methodName) || hasExpired()) {
+            connection.checkOpen();
+        }
+    }
+
+    private boolean hasExpired() {
+        return System.nanoTime() - startNanos >= MAX_SAFE_MODE_WAIT.toNanos();
     }
 }
