@@ -45,6 +45,13 @@ public record CallContext(
         return new CallContext(user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, groups, newOrigin);
     }
 
+    /** Adds the router of a first attempt, by which a hedged copy of the call is recognized. */
+    public CallIdentity createRoutedIdentity() {
+        return AttemptNumbers.getClientRetryCount(retryCount) == 0
+                ? createIdentity().toBuilder().setRouterId(origin.routerId()).build()
+                : createIdentity();
+    }
+
     public CallIdentity createIdentity() {
         return CallIdentity.newBuilder()
                 .setClientIdHigh(clientIdHigh)

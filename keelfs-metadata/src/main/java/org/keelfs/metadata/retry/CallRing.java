@@ -49,12 +49,20 @@ final class CallRing {
         int row = index.getFirstCandidate(hashKey(call.getClientIdHigh(), call.getClientIdLow(), callId));
         while (row != 0
                 && (rows.getInt(row, CALL_ID) != callId
-                        || rows.getLong(row, CLIENT_ID_HIGH) != call.getClientIdHigh()
-                        || rows.getLong(row, CLIENT_ID_LOW) != call.getClientIdLow()
+|| !hasClientId(row, call)
                         || !filter.test(row))) {
             row = index.getNextCandidate(row);
         }
         return row;
+    }
+
+    boolean hasClientId(int row, CallIdentity call) {
+        return rows.getLong(row, CLIENT_ID_HIGH) == call.getClientIdHigh() && rows.getLong(row, CLIENT_ID_LOW) == call.getClientIdLow();
+    }
+
+    /** Returns how many rows have been added after {@code row}. */
+    int getAge(int capacity, int row) {
+        return Math.floorMod(rows.getLong(0, 0) - row, capacity);
     }
 
     int getRequestHash(int row) {
@@ -118,8 +126,12 @@ final class CallRing {
         return hashKey(rows.getLong(row, CLIENT_ID_HIGH), rows.getLong(row, CLIENT_ID_LOW), rows.getInt(row, CALL_ID));
     }
 
-    private static int hashKey(long clientIdHigh, long clientIdLow, int callId) {
-        return (int) HashCommon.murmurHash3(
+    static int hashKey(long clientIdHigh, long clientIdLow, int callId) {
+        return (int) hashKeyToLong(clientIdHigh, clientIdLow, callId);
+    }
+
+    static long hashKeyToLong(long clientIdHigh, long clientIdLow, int callId) {
+        return HashCommon.murmurHash3(
                 HashCommon.murmurHash3(clientIdHigh + HashCommon.murmurHash3(clientIdLow)) + callId);
     }
 }

@@ -16,7 +16,7 @@ import org.keelfs.metadata.table.TableMemory;
  *
  * <p>A call that is not in the cache either never ran or was evicted. To tell which, an eviction raises a mark for its
  * client: the highest call id evicted. A client's call ids increase, so a call above the mark never ran. The marks are
- * a second ring of the same capacity. Belongs to the apply thread.
+ * a second ring of the same capacity, and {@link EvictedClients} has the clients whose marks it has evicted. Belongs to the apply thread.
  *
  * <p>Call ids have 31 bits and wrap. So the cache compares <em>sequence numbers</em>, which do not: the one that a call id
  * denotes is the first at or above {@link #MAX_CALL_AGE} before the client's newest change.
@@ -34,6 +34,9 @@ public final class RetryCache {
     private static final int EDIT_TYPE_BITS = 8;
     private static final int NEWEST_CHANGE_SHIFT = 16;
     private static final int NO_MARK = -1;
+
+    /** No call has this connection id, so a row with it is never found. */
+    private static final int MOVED_CONNECTION_ID = -1;
 
     private static final int OUTCOME_ID = PAYLOAD;
     private static final int OUTCOME_VALUE = PAYLOAD + 8;
@@ -53,16 +56,20 @@ public final class RetryCache {
     private final CallRing markRing;
     private final RowTable outcomes;
     private final RowTable marks;
+    private final HedgedCopies hedgedCopies;
+    private final EvictedClients evictedClients;
 
     public RetryCache(TableMemory memory) {
         outcomeRing = new CallRing(memory, "retry-outcomes", OUTCOME_BYTES);
         markRing = new CallRing(memory, "retry-marks", Long.BYTES);
         outcomes = outcomeRing.getRows();
         marks = markRing.getRows();
+ hedgedCopies = new HedgedCopies(memory, outcomeRing);
+ evictedClients = new EvictedClients(memory);
     }
 
     public List<RowTable> getTables() {
-        return Stream.concat(outcomeRing.getTables().stream(), markRing.getTables().stream())
+        return Stream.of(outcomeRing.getTables(), markRing.getTables(), hedgedCopies.getTables(), List.of(evictedClients.getTable())).flatMap(List::stream)
                 .toList();
     }
 
@@ -78,11 +85,12 @@ public final class RetryCache {
             int capacity = outcomes.getInt(0, CAPACITY);
             int evictedRow = outcomeRing.getEvictionCandidate(capacity);
             if (evictedRow != 0) {
-                raiseMark(evictedRow);
+                raiseMark(evictedRow, isVersion3(call));
             }
             row = outcomeRing.addRow(capacity, call.getClientIdHigh(), call.getClientIdLow(), call.getCallId());
         }
         outcomeRing.setOrigin(row, call.getRequestHash(), call.getConnectionId());
+        hedgedCopies.replaceRow(row, call);
         outcomes.putLong(row, OUTCOME_ID, outcome.id());
         outcomes.putLong(row, OUTCOME_VALUE, outcome.value());
         outcomes.putInt(row, OUTCOME_EDIT_TYPE, recordNewestChange(call) << EDIT_TYPE_BITS | outcome.editType());
@@ -125,6 +133,17 @@ public final class RetryCache {
         return markRing.findRow(call, 0, coversCall) != 0;
     }
 
+    /** Returns whether the client may have had a mark that is gone, so that any of its repeated calls may have taken effect. */
+    public boolean mayHaveEvictedMark(CallIdentity call) {
+        return getMark(findMarkRow(call)) == NO_MARK && evictedClients.mayContainClient(getCapacity(), call);
+    }
+
+    /** Returns the {@code original_call_id_offset} of a call that has a {@code router_id}. See {@link HedgedCopies}. */
+    public int findOriginalOffset(CallIdentity call) {
+        int row = findOutcomeRow(call);
+        return row == 0 ? hedgedCopies.findOriginalOffset(call) : hedgedCopies.getOriginalOffset(row);
+    }
+
     /** Returns whether the same request has an outcome under the same call id, which seems to have wrapped since. */
     public boolean hasOutcomeBeforeWrap(CallIdentity call) {
         int row = findOutcomeRow(call);
@@ -147,12 +166,27 @@ public final class RetryCache {
         return storedValue == value || storedValue == 0 || value == 0;
     }
 
-    private void raiseMark(int evictedRow) {
+    /** Only a record of feature version 3 has a request hash. */
+    private static boolean isVersion3(CallIdentity call) {
+        return call.getRequestHash() != 0;
+    }
+
+    private void raiseMark(int evictedRow, boolean version3) {
         CallIdentity call = outcomeRing.getIdentity(evictedRow);
         int row = findMarkRow(call);
-        if (!isFromEarlierWrap(evictedRow, row) && getSequenceNumber(row, call.getCallId()) > getMark(row)) {
-            marks.putInt(row == 0 ? addMarkRow(call) : row, HIGHEST_EVICTED_CALL_ID, call.getCallId());
+        if (isFromEarlierWrap(evictedRow, row) || getSequenceNumber(row, call.getCallId()) <= getMark(row)) {
+            return;
         }
+        if (row == 0) {
+            row = addMarkRow(call, version3);
+        } else if (version3 && markRing.getAge(getCapacity(), row) > getCapacity() / 2) {
+            // The mark moves to the head of the ring, so that only an idle client loses it.
+            int newestChange = marks.getInt(row, NEWEST_CHANGE);
+            resetMarkRow(row, MOVED_CONNECTION_ID);
+            row = addMarkRow(call, version3);
+            marks.putInt(row, NEWEST_CHANGE, newestChange);
+        }
+        marks.putInt(row, HIGHEST_EVICTED_CALL_ID, call.getCallId());
     }
 
     /** Notes a client's change, and returns how often its call id has wrapped. */
@@ -162,7 +196,7 @@ public final class RetryCache {
         // Most clients never get this far, and need no row before their first eviction.
         if (sequenceNumber > MAX_CALL_AGE && sequenceNumber > getNewestChange(row)) {
             long mark = getMark(row);
-            row = row == 0 ? addMarkRow(call) : row;
+            row = row == 0 ? addMarkRow(call, isVersion3(call)) : row;
             marks.putInt(row, NEWEST_CHANGE, (int) (sequenceNumber >>> NEWEST_CHANGE_SHIFT));
             if (mark < getNewestChange(row) - MAX_CALL_AGE) {
                 marks.putInt(row, HIGHEST_EVICTED_CALL_ID, NO_MARK);
@@ -171,12 +205,20 @@ public final class RetryCache {
         return (int) (sequenceNumber >>> CALL_ID_BITS);
     }
 
-    private int addMarkRow(CallIdentity call) {
-        int row = markRing.addRow(outcomes.getInt(0, CAPACITY), call.getClientIdHigh(), call.getClientIdLow(), 0);
-        markRing.setOrigin(row, 0, call.getConnectionId());
+    private int addMarkRow(CallIdentity call, boolean version3) {
+        int evictedRow = markRing.getEvictionCandidate(getCapacity());
+        if (version3 && getMark(evictedRow) != NO_MARK) {
+            evictedClients.addClient(getCapacity(), markRing.getIdentity(evictedRow));
+        }
+        int row = markRing.addRow(getCapacity(), call.getClientIdHigh(), call.getClientIdLow(), 0);
+        resetMarkRow(row, call.getConnectionId());
+        return row;
+    }
+
+    private void resetMarkRow(int row, int connectionId) {
+        markRing.setOrigin(row, 0, connectionId);
         marks.putInt(row, HIGHEST_EVICTED_CALL_ID, NO_MARK);
         marks.putInt(row, NEWEST_CHANGE, 0);
-        return row;
     }
 
     private boolean isFromEarlierWrap(int outcomeRow, int markRow) {

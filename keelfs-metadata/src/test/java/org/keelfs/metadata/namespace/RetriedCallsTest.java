@@ -289,15 +289,52 @@ class RetriedCallsTest extends NamespaceFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "With Hadoop 3.3's hedging provider, a change runs twice if a failover separates its copies",
-            withExceptions = AssertionError.class)
     void runsOneOfTheHedgedCopiesAcrossAFailover() {
         Object first = simulation.awaitResult(submit(createRoutedContext(7, 1), createRequest("/f", true)));
         failOver();
         simulation.awaitResult(submit(createRoutedContext(7, 2), createRequest("/f", true)));
 
         assertThat(getStatus("/f").fileId()).isEqualTo(((FileStatus) first).fileId());
+    }
+
+    @Test
+    void keepsThePairingOfHedgedCopiesInACheckpoint() {
+        Rename rename = new Rename("/f", "/g");
+        writeFile("/f", 1);
+        call(createRoutedContext(7, 1), rename);
+        CallContext copy = createRoutedContext(7, 2);
+        assertFails(RETRIABLE, submit(copy, rename));
+        failOver(StateImage.replay(records).copyThroughCheckpoint());
+
+        assertThat((Exception) simulation.awaitResult(submit(copy, rename)))
+                .hasMessageStartingWith("The call may still take effect");
+        assertFails(RETRIABLE, submit(createRoutedContext(7, 3), rename));
+        assertThat(call(createRoutedContext(7, 2), rename)).isFalse();
+    }
+
+    @Test
+    void runsOneOfTheHedgedCopiesBeforeVersion3() {
+        featureVersion = new FeatureVersion();
+        featureVersion.raiseTo(FeatureVersion.V2);
+
+        runsOneOfTheCopiesThatAHedgingClientSendsUnderDifferentCallIds();
+
+        assertThat(image.getContents()).containsEntry("retry-copies", ByteString.EMPTY);
+    }
+
+    @Test
+    void failsEveryRetryAfterItsClientsMarkWasEvicted() {
+        CallContext context = createRoutedContext(7, 1);
+        FileStatus status = call(context, createRequest("/f", true));
+        for (int clientId = 1; clientId <= 2 * RETRY_CACHE_CAPACITY; clientId++) {
+            call(new CallContext(user, 9, clientId, 0, 0, "host-1").withOrigin(context.origin()), new Delete("/g", false));
+        }
+        failOver(StateImage.replay(records).copyThroughCheckpoint());
+
+        assertFails(IO, submit(createRetry(context), createRequest("/f", true)));
+        assertFails(IO, submit(createRetry(createRetry(context)), createRequest("/f", true)));
+        assertThat(getStatus("/f").fileId()).isEqualTo(status.fileId());
+        assertThat(call(new Delete("/f", false))).isTrue();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.retry;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -111,16 +112,40 @@ class RetryCacheTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A retry runs again once its outcome and its client's mark have both been evicted",
-            withExceptions = AssertionError.class)
     void recognizesRetryAfterItsClientsMarkWasEvicted() {
-        cache.setCapacity(10);
-        for (int clientId = 0; clientId <= 20; clientId++) {
-            cache.putOutcome(createIdentity(1, clientId, 0), OUTCOME);
-        }
+        cache.setCapacity(500);
+        IntStream.range(0, 30_000).forEach(clientId -> cache.putOutcome(createHashedIdentity(clientId, 0), OUTCOME));
 
-        assertThat(cache.mayBeEvicted(createIdentity(1, 0, 0))).isTrue();
+        assertThat(IntStream.range(21_500, 29_000)).allMatch(clientId -> cache.mayHaveEvictedMark(createHashedIdentity(clientId, 0)));
+        assertThat(IntStream.range(100_000, 200_000).filter(clientId -> cache.mayHaveEvictedMark(createHashedIdentity(clientId, 0))))
+                .as("false positives with every segment in use")
+                .hasSizeLessThan(10);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A retry runs again if 68 million other clients have made changes since its first attempt",
+            withExceptions = AssertionError.class)
+    void recognizesRetryAfterAnyNumberOfOtherClients() {
+        cache.setCapacity(10);
+        IntStream.range(0, 200).forEach(clientId -> cache.putOutcome(createHashedIdentity(clientId, 0), OUTCOME));
+
+        assertThat(cache.mayHaveEvictedMark(createHashedIdentity(0, 0))).isTrue();
+    }
+
+    @Test
+    void keepsTheMarkOfAClientThatKeepsMakingChanges() {
+        cache.setCapacity(10);
+        for (int callId = 0; callId < 100; callId++) {
+            cache.putOutcome(createHashedIdentity(0, callId), OUTCOME);
+            cache.putOutcome(createHashedIdentity(callId + 1, 0), OUTCOME);
+
+            assertThat(cache.mayBeEvicted(createHashedIdentity(0, 0))).isEqualTo(callId >= 5);
+        }
+    }
+
+    private static CallIdentity createHashedIdentity(int clientId, int callId) {
+        return createIdentity(1, clientId, callId).toBuilder().setRequestHash(7).build();
     }
 
     private static CallIdentity createIdentity(long clientIdHigh, long clientIdLow, int callId) {

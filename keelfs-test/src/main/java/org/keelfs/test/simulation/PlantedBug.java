@@ -99,12 +99,12 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "A call is not fenced after its first attempt",
                     "metadata.namespace.call.CallAttempts",
-                    "appendFence(call, getRetryCount(call));",
-                    "if (getRetryCount(call) != 0) { appendFence(call, getRetryCount(call)); }"),
+                    "appendFence(call, identity, getRetryCount(call));",
+                    "if (getRetryCount(call) != 0) { appendFence(call, identity, getRetryCount(call)); }"),
             new PlantedBug(
                     "A call is not fenced after a refusal",
                     "metadata.namespace.call.CallAttempts",
-                    "appendFence(call, retryCount - 1);",
+                    "appendFence(call, identity, retryCount - 1);",
                     ""),
             new PlantedBug(
                     "Safe mode allows changes",

@@ -35,6 +35,8 @@ final class RecordFormatChecker {
                 || record.getNamespace().getSetAttributes().getAccessTime() < 0
                 || record.getNamespace().getAppend().hasFileLength()
                 || record.getCall().getRequestHash() != 0
+                || record.getCall().getRouterId() != 0
+                || record.getCall().getOriginalCallIdOffset() != 0
                 || record.getCall().getConnectionId() != 0;
     }
 

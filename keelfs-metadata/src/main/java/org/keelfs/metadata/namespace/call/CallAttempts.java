@@ -1,5 +1,8 @@
 package org.keelfs.metadata.namespace.call;
 
+import org.keelfs.metadata.table.HeapTableMemory;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.BinaryOperator;
@@ -25,6 +28,8 @@ import org.keelfs.metadata.retry.RetryCache;
  */
 public final class CallAttempts {
     private static final int MAX_REFUSAL_COUNT = 1 << 15;
+    private static final int UNRECORDED_CALL_CAPACITY = 1 << 15;
+    private static final int UNRECORDED_TABLE_BYTES = 2 << 20;
 
     /**
      * The last attempt of a call that got a retryable error. All earlier ones are fenced or have ended.
@@ -40,11 +45,17 @@ public final class CallAttempts {
 
     private final RetryCache cache;
     private final EditWriter edits;
-    private final HedgedCopies hedgedCopies = new HedgedCopies();
     private final SequencedMap<CallIdentity, Refusal> refusals = new LinkedHashMap<>();
 
     /** The retry counts of the fences that are journaled after the start-up safe mode. */
     private final SequencedMap<CallIdentity, Integer> deferredFences = new LinkedHashMap<>();
+
+    /** Before feature version 3, records name no router, so hedged copies are paired in this cache of evaluated calls. */
+    private final Supplier<RetryCache> unrecordedCalls = Suppliers.memoize(() -> {
+        RetryCache calls = new RetryCache(new HeapTableMemory(UNRECORDED_TABLE_BYTES));
+        calls.setCapacity(UNRECORDED_CALL_CAPACITY);
+        return calls;
+    });
 
     public CallAttempts(RetryCache cache, EditWriter edits) {
         this.cache = cache;
@@ -59,7 +70,7 @@ public final class CallAttempts {
         CallOutcome outcome = cache.findOutcome(identity);
         boolean sentBefore = AttemptNumbers.mayHaveDuplicate(context.retryCount());
         if (outcome == null) {
-            if (cache.mayBeEvicted(identity) || (sentBefore && cache.hasOutcomeBeforeWrap(identity))) {
+            if (mayHaveLostOutcome(context, identity)) {
                 throw new ClientException(
                         ErrorKind.IO,
                         "Call " + context.callId() + " is older than the retry cache, and may have taken effect");
@@ -85,19 +96,36 @@ public final class CallAttempts {
         return outcome;
     }
 
-    /** Fences a presumed {@link HedgedCopies copy}, and refuses it if its answer could contradict the original's. */
+    private boolean mayHaveLostOutcome(CallContext context, CallIdentity identity) {
+        return cache.mayBeEvicted(identity)
+                || (AttemptNumbers.mayHaveDuplicate(context.retryCount())
+                        && (cache.hasOutcomeBeforeWrap(identity) || cache.mayHaveEvictedMark(identity)));
+    }
+
+    /** Fences a presumed copy of a hedged call, and refuses it if its answer could contradict the original's. */
     public void fenceHedgedCopy(Call call) throws ClientException {
         CallContext context = call.getContext();
-        int originalCallId = hedgedCopies.findOriginalCallId(context);
-        if (originalCallId == context.callId()) {
+        if (context.origin().routerId() == 0 || getRetryCount(call) != 0) {
             return;
         }
-        fenceAnswer(call);
-        CallOutcome original = cache.findOutcome(edits.createIdentity(context).toBuilder()
-                .setCallId(originalCallId)
-                .build());
-        if (original != null && !isFence(original) && !(call.getRequest() instanceof ClientRequest.Mkdirs)) {
-            throw createFencedError(call);
+        CallIdentity routed = context.createRoutedIdentity();
+        int offset = (edits.isVersion3() ? cache : unrecordedCalls.get()).findOriginalOffset(routed);
+        CallIdentity paired = routed.toBuilder().setOriginalCallIdOffset(offset).build();
+        if (!edits.isVersion3()) {
+            unrecordedCalls.get().putOutcome(paired, new CallOutcome(0, 0, 0, 0));
+        }
+        if (offset == 0) {
+            return;
+        }
+        CallIdentity identity = edits.createIdentity(context);
+        appendFence(call, edits.isVersion3() ? paired : identity, 0);
+        CallOutcome original = cache.findOutcome(identity.toBuilder().setCallId(context.callId() + offset).build());
+        if (original != null && !isFence(original)) {
+            // The copy can also be the retry of an original whose answer was lost.
+            call.setOutcomeUnknown(true);
+            if (!(call.getRequest() instanceof ClientRequest.Mkdirs)) {
+                throw createFencedError(call);
+            }
         }
     }
 
@@ -123,7 +151,8 @@ public final class CallAttempts {
 
     /** Called before a change gets a result, or an error that is not retryable. */
     public void fenceAnswer(Call call) {
-        appendFence(call, getRetryCount(call));
+        CallIdentity identity = edits.createRoutedIdentity(call.getContext());
+        appendFence(call, identity, getRetryCount(call));
     }
 
     /**
@@ -146,21 +175,22 @@ public final class CallAttempts {
                 refusals.pollFirstEntry();
             }
             if (retryCount > 0 && (!consecutive || deferred)) {
-                appendFence(call, retryCount - 1);
+                appendFence(call, identity, retryCount - 1);
             }
             call.setOutcomeUnknown(deferred && !earlierAttemptsEnded);
         } else if (retryCount < 0 && context.origin().connectionId() == 0) {
             // Another router may have sent its first attempt before it redirected the client.
-            appendFence(call, 0);
+            appendFence(call, edits.createIdentity(context), 0);
             call.setOutcomeUnknown(deferred);
         }
     }
 
-    private void appendFence(Call call, int retryCount) {
-        if (!call.getContext().hasCallIdentity()) {
+    private void appendFence(Call call, CallIdentity identity, int retryCount) {
+        CallContext context = call.getContext();
+        // A fence in place of a lost outcome would let the next retry run.
+        if (!context.hasCallIdentity() || (cache.findOutcome(identity) == null && mayHaveLostOutcome(context, identity))) {
             return;
         }
-        CallIdentity identity = edits.createIdentity(call.getContext());
         if (edits.isStartupComplete()) {
             appendFenceIfNeeded(identity, retryCount);
             return;

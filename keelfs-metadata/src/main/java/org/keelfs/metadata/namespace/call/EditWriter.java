@@ -57,7 +57,7 @@ public final class EditWriter {
         CallContext context = call.getContext();
         EditRecord.Builder record = EditRecord.newBuilder().setNamespace(edit);
         if (context.hasCallIdentity()) {
-            record.setCall(createIdentity(context));
+            record.setCall(createRoutedIdentity(context));
         }
         return appendRecord(record, edit);
     }
@@ -75,6 +75,11 @@ public final class EditWriter {
     /** Returns the key of a call in records and in the retry cache. */
     CallIdentity createIdentity(CallContext context) {
         return (isVersion3() ? context : context.withOrigin(CallOrigin.UNKNOWN)).createIdentity();
+    }
+
+    /** Returns the identity for the record of a call's effect or answer. */
+    CallIdentity createRoutedIdentity(CallContext context) {
+        return isVersion3() ? context.createRoutedIdentity() : createIdentity(context);
     }
 
     void appendFence(CallIdentity identity, int retryCount) {

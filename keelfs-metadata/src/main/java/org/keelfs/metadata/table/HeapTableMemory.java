@@ -2,7 +2,7 @@ package org.keelfs.metadata.table;
 
 import java.lang.foreign.MemorySegment;
 
-/** Small tables on the Java heap, with small chunks, for tests. */
+/** Small tables on the Java heap, with small chunks. */
 public record HeapTableMemory(int maxBytesPerTable) implements TableMemory {
     @Override
     public MemorySegment reserve(long maxBytes) {
