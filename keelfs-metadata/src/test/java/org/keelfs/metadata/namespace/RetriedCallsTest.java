@@ -298,6 +298,17 @@ class RetriedCallsTest extends NamespaceFixture {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Hadoop 3.3's hedging provider runs a change twice if it retries through a router that has restarted",
+            withExceptions = AssertionError.class)
+    void recognizesHedgedRetryThroughARestartedRouter() {
+        Object first = simulation.awaitResult(submit(createRoutedContext(7, 1), createRequest("/f", true)));
+        simulation.awaitResult(submit(createContext().withOrigin(new CallOrigin(7, 0, 2, 1)), createRequest("/f", true)));
+
+        assertThat(getStatus("/f").fileId()).isEqualTo(((FileStatus) first).fileId());
+    }
+
+    @Test
     void keepsThePairingOfHedgedCopiesInACheckpoint() {
         Rename rename = new Rename("/f", "/g");
         writeFile("/f", 1);

@@ -1,5 +1,8 @@
 package org.keelfs.metadata.namespace;
 
+import java.util.Locale;
+import java.text.SimpleDateFormat;
+import java.text.ParseException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -72,6 +75,21 @@ class TrashEmptierTest extends NamespaceFixture {
         cluster.safeMode = false;
         service.setQuorumReached(true);
 
+        assertExpiresAfterTenToFourteenMinutes();
+    }
+
+    /** Hadoop's shell parses the name in this way. */
+    @Test
+    @SuppressWarnings("JavaUtilDate")
+    void namesACheckpointSoThatAPlainExpungeKeepsIt() throws ParseException {
+        writeFile("/user/alice/.Trash/Current/f", 1);
+        long removalMillis = getStatus("/user/alice/.Trash/Current/f").modificationTime();
+        simulation.runFor(Duration.ofMinutes(2));
+
+        String name = listDirectory("/user/alice/.Trash").getFirst().name().toStringUtf8();
+
+        assertThat(new SimpleDateFormat("yyMMddHHmmss", Locale.ROOT).parse(name).getTime())
+                .isGreaterThan(removalMillis + Duration.ofDays(60 * 365).toMillis());
         assertExpiresAfterTenToFourteenMinutes();
     }
 

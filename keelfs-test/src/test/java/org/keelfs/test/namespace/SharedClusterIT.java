@@ -71,14 +71,26 @@ class SharedClusterIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A client without fs.trash.interval deletes every trash checkpoint with a plain -expunge",
-            withExceptions = AssertionError.class)
     void expungeKeepsACheckpointWithHadoopsDefaultInterval() throws IOException {
         var configuration = cluster.createClientConfiguration();
         configuration.unset("fs.trash.interval");
 
-        assertThat(survivesExpunge(configuration)).isTrue();
+        try (FileSystem fileSystem = FileSystem.newInstance(configuration)) {
+            var file = new org.apache.hadoop.fs.Path("/expunged");
+            var pattern = new org.apache.hadoop.fs.Path(fileSystem.getHomeDirectory(), ".Trash/[0-9]*/expunged");
+            Trash trash = new Trash(fileSystem, configuration);
+            for (int count = 0; count < 3; count++) {
+                fileSystem.create(file).close();
+                assertThat(Trash.moveToAppropriateTrash(fileSystem, file, configuration)).isTrue();
+                trash.expunge();
+                trash.checkpoint();
+            }
+            trash.expunge();
+            assertThat(fileSystem.globStatus(pattern)).hasSize(3);
+
+            trash.expungeImmediately();
+            assertThat(fileSystem.globStatus(pattern)).isEmpty();
+        }
     }
 
     @Test

@@ -37,8 +37,10 @@ public final class RenameCalls {
     private final NewPaths newPaths;
     private final SubtreeChecks subtreeChecks;
     private final EditWriter edits;
+    private final TrashCheckpoints trashCheckpoints;
 
     public RenameCalls(CallSupport support, SubtreeChecks subtreeChecks) {
+        trashCheckpoints = new TrashCheckpoints(support);
         this.tree = support.state().getTree();
         this.inodes = support.state().getInodes();
         this.resolver = support.resolver();
@@ -107,6 +109,7 @@ public final class RenameCalls {
         }
         NewPaths.checkParentExists(target);
         moveInode(call, inode, target);
+        trashCheckpoints.protectClientCheckpoint(request, inode);
         return Done.INSTANCE;
     }
 

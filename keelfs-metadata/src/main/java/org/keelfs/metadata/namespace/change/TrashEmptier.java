@@ -43,11 +43,6 @@ public final class TrashEmptier {
     private static final Logger LOG = LoggerFactory.getLogger(TrashEmptier.class);
     private static final String CURRENT_NAME = "Current";
 
-    /** Hadoop's {@code -expunge} reads and writes these names too, in its local time zone. */
-    private static final DateTimeFormatter CHECKPOINT_FORMAT =
-            DateTimeFormatter.ofPattern("yyMMddHHmmss", Locale.ROOT).withZone(ZoneId.systemDefault());
-
-    private static final Pattern CHECKPOINT_NAME = Pattern.compile("([0-9]{12})(-[0-9]+)?");
     private static final Pattern HOME_PATH = Pattern.compile("/" + HOME_PARENT_NAME + "/[^/]+");
     private static final Pattern TRASH_PATH =
             Pattern.compile(HOME_PATH + "/" + Pattern.quote(TRASH_NAME) + "(/.*)?", Pattern.DOTALL);
@@ -75,6 +70,7 @@ public final class TrashEmptier {
     private final DirectoryTree tree;
     private final InodeTable inodes;
     private final EditWriter edits;
+    private final TrashCheckpoints checkpoints;
     private final Clock clock;
     private final long retentionMillis;
     private final long checkpointIntervalMillis;
@@ -105,6 +101,7 @@ public final class TrashEmptier {
         this.inodes = tree.getInodes();
         this.edits = support.edits();
         this.clock = clock;
+        checkpoints = new TrashCheckpoints(support);
         retentionMillis =
                 support.configuration().get(NamespaceSettings.TRASH_RETENTION).toMillis();
         checkpointIntervalMillis = Math.max(1000, retentionMillis / CHECKPOINTS_PER_RETENTION);
@@ -187,7 +184,7 @@ public final class TrashEmptier {
 
     /** Advances the age of each checkpoint among {@code entries}, deletes those above the retention, and returns their number. */
     private int expireCheckpoints(IntList entries) {
-        entries.removeIf(entry -> !isCheckpoint(entry));
+        entries.removeIf(entry -> !checkpoints.isCheckpoint(entry));
         int deleteCount = 0;
         for (int checkpoint : entries) {
             long oldAgeMillis = getAgeSign() * inodes.getAccessTime(checkpoint);
@@ -221,29 +218,9 @@ public final class TrashEmptier {
 
     private void createCheckpoint(int trash, long timeMillis) {
         int current = findDirectory(trash, CURRENT_NAME);
-        // Rounds up to a second, so that the name is no earlier than any removal.
-        byte[] name =
-                CHECKPOINT_FORMAT.format(Instant.ofEpochMilli(timeMillis + 999)).getBytes(UTF_8);
-        if (current != 0 && tree.findChild(trash, name, 0, name.length) == 0) {
-            edits.appendServerEdit(NamespaceEdit.newBuilder()
-                    .setRename(RenameEdit.newBuilder()
-                            .setInode(current)
-                            .setNewParent(trash)
-                            .setNewName(ByteString.copyFrom(name))));
+        if (current != 0) {
+            checkpoints.createCheckpoint(current, timeMillis);
             setAge(current, INITIAL_AGE_MILLIS);
-        }
-    }
-
-    private boolean isCheckpoint(int inode) {
-        Matcher matcher = CHECKPOINT_NAME.matcher(new String(inodes.getName(inode), UTF_8));
-        if (!inodes.isDirectory(inode) || !matcher.matches()) {
-            return false;
-        }
-        try {
-            var _ = CHECKPOINT_FORMAT.parse(matcher.group(1));
-            return true;
-        } catch (DateTimeException notADate) {
-            return false;
         }
     }
 

@@ -1,0 +1,100 @@
+package org.keelfs.metadata.namespace.change;
+
+import org.keelfs.metadata.api.ClientRequest.Rename2;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.keelfs.core.runtime.Clock;
+import org.keelfs.metadata.namespace.NamespaceSettings;
+import org.keelfs.metadata.namespace.call.CallSupport;
+import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.proto.DeleteEdit;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.proto.RenameEdit;
+import org.keelfs.metadata.namespace.proto.SetAttributesEdit;
+import org.keelfs.metadata.namespace.tree.DirectoryTree;
+import org.keelfs.metadata.namespace.tree.InodeTable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Names the checkpoints of a trash. */
+final class TrashCheckpoints {
+    /** Hadoop's {@code -expunge} reads and writes these names too, in its local time zone. */
+    private static final DateTimeFormatter CHECKPOINT_FORMAT =
+            DateTimeFormatter.ofPattern("yyMMddHHmmss", Locale.ROOT).withZone(ZoneId.systemDefault());
+
+    /**
+     * A plain {@code -expunge} deletes a checkpoint whose name is older than the client's {@code fs.trash.interval}, by default 0.
+     * It parses these digits as part of the seconds, which then exceed a long and count as 68 years. {@code -immediate} deletes
+     * every name that it can parse.
+     */
+    private static final String SUFFIX = "9".repeat(19);
+
+    private static final Pattern CHECKPOINT_NAME = Pattern.compile("([0-9]{12})(" + SUFFIX + ")?(-[0-9]+)?");
+    private static final Pattern CURRENT_PATH = Pattern.compile("(/user/[^/]+/\\.Trash/)Current");
+
+    private final DirectoryTree tree;
+    private final InodeTable inodes;
+    private final EditWriter edits;
+    private final boolean expiryEnabled;
+
+    TrashCheckpoints(CallSupport support) {
+        tree = support.state().getTree();
+        inodes = tree.getInodes();
+        edits = support.edits();
+        expiryEnabled = !support.configuration().get(NamespaceSettings.TRASH_RETENTION).isZero();
+    }
+
+    boolean isCheckpoint(int inode) {
+        Matcher matcher = CHECKPOINT_NAME.matcher(new String(inodes.getName(inode), UTF_8));
+        if (!inodes.isDirectory(inode) || !matcher.matches()) {
+            return false;
+        }
+        try {
+            var _ = CHECKPOINT_FORMAT.parse(matcher.group(1));
+            return true;
+        } catch (DateTimeException notADate) {
+            return false;
+        }
+    }
+
+    void createCheckpoint(int current, long timeMillis) {
+        // Rounds up to a second, so that the name is no earlier than any removal.
+        renameDirectory(current, CHECKPOINT_FORMAT.format(Instant.ofEpochMilli(timeMillis + 999)));
+    }
+
+    /** Adds the suffix to {@code inode} if {@code request}, which has just moved it, is how {@code -expunge} makes a checkpoint. */
+    void protectClientCheckpoint(Rename2 request, int inode) {
+        Matcher source = CURRENT_PATH.matcher(request.sourcePath());
+        if (expiryEnabled && edits.isVersion3() && source.matches() && request.targetPath().startsWith(source.group(1))) {
+            Matcher name = CHECKPOINT_NAME.matcher(request.targetPath().substring(source.end(1)));
+            if (name.matches() && name.group(2) == null && isCheckpoint(inode)) {
+                renameDirectory(inode, name.group(1));
+            }
+        }
+    }
+
+    private void renameDirectory(int directory, String timestamp) {
+        int trash = inodes.getParent(directory);
+        String baseName = timestamp + (edits.isVersion3() ? SUFFIX : "");
+        byte[] name = baseName.getBytes(UTF_8);
+        for (int number = 1; tree.findChild(trash, name, 0, name.length) != 0; number++) {
+            name = (baseName + "-" + number).getBytes(UTF_8);
+        }
+        edits.appendServerEdit(NamespaceEdit.newBuilder()
+                .setRename(RenameEdit.newBuilder()
+                        .setInode(directory)
+                        .setNewParent(trash)
+                        .setNewName(ByteString.copyFrom(name))));
+    }
+}
