@@ -69,7 +69,8 @@ final class CallForwarder {
     private static final int MAX_REPEATS_PER_CHECK = 64;
 
     private static final String STOPPING_MESSAGE = "This router is stopping";
-    private static final String UNRESOLVED_MESSAGE = RpcCall.UNKNOWN_OUTCOME + "This client has sent the same request under another call id, whose outcome it does not know";
+    private static final String UNRESOLVED_MESSAGE = RpcCall.UNKNOWN_OUTCOME
+            + "This client has sent the same request under another call id, whose outcome it does not know";
 
     private final LongSupplier nanoClock;
     private final Servers servers;
@@ -90,7 +91,12 @@ final class CallForwarder {
     private long drainStartNanos;
 
     /** {@code ownServerIndex} is the server at whose address the router listens, or {@link ServerSelector#NONE}. */
-    CallForwarder(LongSupplier nanoClock, Servers servers, ServerSelector selector, int ownServerIndex, UnresolvedChanges unresolvedChanges) {
+    CallForwarder(
+            LongSupplier nanoClock,
+            Servers servers,
+            ServerSelector selector,
+            int ownServerIndex,
+            UnresolvedChanges unresolvedChanges) {
         this.unresolvedChanges = unresolvedChanges;
         this.nanoClock = nanoClock;
         this.servers = servers;

@@ -69,7 +69,8 @@ public final class Router implements AutoCloseable {
         for (var executor : eventLoops) {
             int index = threadsByEventLoop.size();
             EventLoop eventLoop = (EventLoop) executor;
-            threadsByEventLoop.put(eventLoop, new RouterThread(eventLoop, spec, index, serverThreadOffset + index, unresolvedChanges));
+            threadsByEventLoop.put(
+                    eventLoop, new RouterThread(eventLoop, spec, index, serverThreadOffset + index, unresolvedChanges));
         }
         listener = Sockets.listen(listenerEventLoops, eventLoops, spec.address(), this::acceptConnection);
         // A client that reconnects while a dead process's listener closes can lose its SYN, and then waits for a

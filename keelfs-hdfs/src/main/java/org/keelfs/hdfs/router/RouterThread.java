@@ -58,7 +58,12 @@ final class RouterThread implements CallForwarder.Servers {
     private long nextSessionId;
     private boolean hadClientWithoutRetryCount;
 
-    RouterThread(EventLoop eventLoop, RouterSpec spec, int index, int serverThreadIndex, UnresolvedChanges unresolvedChanges) {
+    RouterThread(
+            EventLoop eventLoop,
+            RouterSpec spec,
+            int index,
+            int serverThreadIndex,
+            UnresolvedChanges unresolvedChanges) {
         this.eventLoop = eventLoop;
         // All threads see the same events, and a warm-up's ephemeral router sees no real server.
         loggingLinks = index == 0 && spec.address().getPort() != 0;

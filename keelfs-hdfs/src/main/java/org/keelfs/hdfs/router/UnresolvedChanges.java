@@ -20,7 +20,9 @@ final class UnresolvedChanges {
 
     private static final class Entry {
         final IntLinkedOpenHashSet callIds = new IntLinkedOpenHashSet(1);
-        @Nullable Long firstRefusalNanos;
+
+        @Nullable
+        Long firstRefusalNanos;
     }
 
     private final Long2ObjectLinkedOpenHashMap<Entry> entriesByRequestKey = new Long2ObjectLinkedOpenHashMap<>();

@@ -388,8 +388,11 @@ class CallForwarderTest {
         Session next = session;
         switch (cause) {
             case "ping" -> forwarder.handlePing(session);
-            case "fenced copy" -> forwarder.handleRefusal(
-                    first, ErrorKind.RETRIABLE, AttemptNumbers.UNKNOWN_OUTCOME_PREFIX + AttemptNumbers.FENCED_MESSAGE_PREFIX);
+            case "fenced copy" ->
+                forwarder.handleRefusal(
+                        first,
+                        ErrorKind.RETRIABLE,
+                        AttemptNumbers.UNKNOWN_OUTCOME_PREFIX + AttemptNumbers.FENCED_MESSAGE_PREFIX);
             default -> {
                 forwarder.removeSession(session);
                 next = new Session(2, session.identity, recorder, budget.openAccount("ana"));

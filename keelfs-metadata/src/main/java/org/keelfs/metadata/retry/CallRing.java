@@ -47,17 +47,15 @@ final class CallRing {
     /** Returns the first row with the client id of {@code call} and {@code callId} that passes {@code filter}, or 0. */
     int findRow(CallIdentity call, int callId, IntPredicate filter) {
         int row = index.getFirstCandidate(hashKey(call.getClientIdHigh(), call.getClientIdLow(), callId));
-        while (row != 0
-                && (rows.getInt(row, CALL_ID) != callId
-|| !hasClientId(row, call)
-                        || !filter.test(row))) {
+        while (row != 0 && (rows.getInt(row, CALL_ID) != callId || !hasClientId(row, call) || !filter.test(row))) {
             row = index.getNextCandidate(row);
         }
         return row;
     }
 
     boolean hasClientId(int row, CallIdentity call) {
-        return rows.getLong(row, CLIENT_ID_HIGH) == call.getClientIdHigh() && rows.getLong(row, CLIENT_ID_LOW) == call.getClientIdLow();
+        return rows.getLong(row, CLIENT_ID_HIGH) == call.getClientIdHigh()
+                && rows.getLong(row, CLIENT_ID_LOW) == call.getClientIdLow();
     }
 
     /** Returns how many rows have been added after {@code row}. */

@@ -1,7 +1,7 @@
 package org.keelfs.metadata.retry;
 
-import java.util.stream.LongStream;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.stream.LongStream;
 import org.keelfs.metadata.proto.CallIdentity;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableMemory;
@@ -21,7 +21,10 @@ final class EvictedClients {
 
     EvictedClients(TableMemory memory) {
         rows = new RowTable(
-                memory, "retry-evicted-clients", Long.BYTES, 1L + (long) SEGMENT_COUNT * getSegmentSize(RetryCache.MAX_CAPACITY));
+                memory,
+                "retry-evicted-clients",
+                Long.BYTES,
+                1L + (long) SEGMENT_COUNT * getSegmentSize(RetryCache.MAX_CAPACITY));
     }
 
     RowTable getTable() {
@@ -66,7 +69,8 @@ final class EvictedClients {
     private static long[] getBitIndexes(int capacity, CallIdentity call) {
         long hash = CallRing.hashKeyToLong(call.getClientIdHigh(), call.getClientIdLow(), call.getConnectionId());
         return LongStream.range(0, HASH_COUNT)
-                .map(index -> Math.floorMod(HashCommon.murmurHash3(hash + index), (long) getSegmentSize(capacity) * Long.SIZE))
+                .map(index -> Math.floorMod(
+                        HashCommon.murmurHash3(hash + index), (long) getSegmentSize(capacity) * Long.SIZE))
                 .toArray();
     }
 }

@@ -31,7 +31,8 @@ final class HedgedCopies {
 
     HedgedCopies(TableMemory memory, CallRing outcomes) {
         this.outcomes = outcomes;
-        rows = new RowTable(memory, "retry-copies", ROW_BYTES, outcomes.getRows().getRowCapacity());
+        rows = new RowTable(
+                memory, "retry-copies", ROW_BYTES, outcomes.getRows().getRowCapacity());
         index = new HashIndex(memory, rows, NEXT, row -> rows.getInt(row, KEY_HASH));
     }
 
@@ -50,7 +51,8 @@ final class HedgedCopies {
             rows.putInt(row, ORIGINAL_CALL_ID_OFFSET, offset);
         }
         if (offset != 0) {
-            int originalRow = outcomes.findRow(call, call.getCallId() + offset, candidate -> lacksCopy(candidate, call));
+            int originalRow =
+                    outcomes.findRow(call, call.getCallId() + offset, candidate -> lacksCopy(candidate, call));
             if (originalRow != 0) {
                 rows.putInt(originalRow, ROUTER_MASK, rows.getInt(originalRow, ROUTER_MASK) | getRouterBit(call));
             }

@@ -64,12 +64,17 @@ public final class RetryCache {
         markRing = new CallRing(memory, "retry-marks", Long.BYTES);
         outcomes = outcomeRing.getRows();
         marks = markRing.getRows();
- hedgedCopies = new HedgedCopies(memory, outcomeRing);
- evictedClients = new EvictedClients(memory);
+        hedgedCopies = new HedgedCopies(memory, outcomeRing);
+        evictedClients = new EvictedClients(memory);
     }
 
     public List<RowTable> getTables() {
-        return Stream.of(outcomeRing.getTables(), markRing.getTables(), hedgedCopies.getTables(), List.of(evictedClients.getTable())).flatMap(List::stream)
+        return Stream.of(
+                        outcomeRing.getTables(),
+                        markRing.getTables(),
+                        hedgedCopies.getTables(),
+                        List.of(evictedClients.getTable()))
+                .flatMap(List::stream)
                 .toList();
     }
 

@@ -254,6 +254,10 @@ class RetriedCallsTest extends NamespaceFixture {
 
     @Test
     void runsOneOfTheCopiesThatAHedgingClientSendsUnderDifferentCallIds() {
+        assertOneHedgedCopyRuns();
+    }
+
+    private void assertOneHedgedCopyRuns() {
         Rename rename = new Rename("/f", "/g");
         FileStatus status = call(createRoutedContext(7, 1), createRequest("/f", true));
         assertFails(RETRIABLE, submit(createRoutedContext(7, 2), createRequest("/f", true)));
@@ -299,11 +303,13 @@ class RetriedCallsTest extends NamespaceFixture {
 
     @Test
     @ExpectedToFail(
-            value = "Hadoop 3.3's hedging provider runs a change twice if it retries through a router that has restarted",
+            value =
+                    "Hadoop 3.3's hedging provider runs a change twice if it retries through a router that has restarted",
             withExceptions = AssertionError.class)
     void recognizesHedgedRetryThroughARestartedRouter() {
         Object first = simulation.awaitResult(submit(createRoutedContext(7, 1), createRequest("/f", true)));
-        simulation.awaitResult(submit(createContext().withOrigin(new CallOrigin(7, 0, 2, 1)), createRequest("/f", true)));
+        simulation.awaitResult(
+                submit(createContext().withOrigin(new CallOrigin(7, 0, 2, 1)), createRequest("/f", true)));
 
         assertThat(getStatus("/f").fileId()).isEqualTo(((FileStatus) first).fileId());
     }
@@ -328,7 +334,7 @@ class RetriedCallsTest extends NamespaceFixture {
         featureVersion = new FeatureVersion();
         featureVersion.raiseTo(FeatureVersion.V2);
 
-        runsOneOfTheCopiesThatAHedgingClientSendsUnderDifferentCallIds();
+        assertOneHedgedCopyRuns();
 
         assertThat(image.getContents()).containsEntry("retry-copies", ByteString.EMPTY);
     }
@@ -338,7 +344,9 @@ class RetriedCallsTest extends NamespaceFixture {
         CallContext context = createRoutedContext(7, 1);
         FileStatus status = call(context, createRequest("/f", true));
         for (int clientId = 1; clientId <= 2 * RETRY_CACHE_CAPACITY; clientId++) {
-            call(new CallContext(user, 9, clientId, 0, 0, "host-1").withOrigin(context.origin()), new Delete("/g", false));
+            call(
+                    new CallContext(user, 9, clientId, 0, 0, "host-1").withOrigin(context.origin()),
+                    new Delete("/g", false));
         }
         failOver(StateImage.replay(records).copyThroughCheckpoint());
 

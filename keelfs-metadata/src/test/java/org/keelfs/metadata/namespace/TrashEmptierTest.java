@@ -1,12 +1,12 @@
 package org.keelfs.metadata.namespace;
 
-import java.util.Locale;
-import java.text.SimpleDateFormat;
-import java.text.ParseException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.text.ParseException;
+import java.text.SimpleDateFormat;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,11 +1,11 @@
 package org.keelfs.metadata.retry;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -116,8 +116,10 @@ class RetryCacheTest {
         cache.setCapacity(500);
         IntStream.range(0, 30_000).forEach(clientId -> cache.putOutcome(createHashedIdentity(clientId, 0), OUTCOME));
 
-        assertThat(IntStream.range(21_500, 29_000)).allMatch(clientId -> cache.mayHaveEvictedMark(createHashedIdentity(clientId, 0)));
-        assertThat(IntStream.range(100_000, 200_000).filter(clientId -> cache.mayHaveEvictedMark(createHashedIdentity(clientId, 0))))
+        assertThat(IntStream.range(21_500, 29_000))
+                .allMatch(clientId -> cache.mayHaveEvictedMark(createHashedIdentity(clientId, 0)));
+        assertThat(IntStream.range(100_000, 200_000)
+                        .filter(clientId -> cache.mayHaveEvictedMark(createHashedIdentity(clientId, 0))))
                 .as("false positives with every segment in use")
                 .hasSizeLessThan(10);
     }

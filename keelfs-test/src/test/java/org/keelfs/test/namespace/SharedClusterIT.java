@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 
@@ -81,7 +80,8 @@ class SharedClusterIT {
             Trash trash = new Trash(fileSystem, configuration);
             for (int count = 0; count < 3; count++) {
                 fileSystem.create(file).close();
-                assertThat(Trash.moveToAppropriateTrash(fileSystem, file, configuration)).isTrue();
+                assertThat(Trash.moveToAppropriateTrash(fileSystem, file, configuration))
+                        .isTrue();
                 trash.expunge();
                 trash.checkpoint();
             }

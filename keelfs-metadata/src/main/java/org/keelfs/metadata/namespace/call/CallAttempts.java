@@ -1,11 +1,10 @@
 package org.keelfs.metadata.namespace.call;
 
-import org.keelfs.metadata.table.HeapTableMemory;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.CallContext;
@@ -16,6 +15,7 @@ import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.proto.CallIdentity;
 import org.keelfs.metadata.retry.CallOutcome;
 import org.keelfs.metadata.retry.RetryCache;
+import org.keelfs.metadata.table.HeapTableMemory;
 
 /**
  * Lets one attempt of a change take effect at most (I4), and none after the client has had its answer.
@@ -119,7 +119,8 @@ public final class CallAttempts {
         }
         CallIdentity identity = edits.createIdentity(context);
         appendFence(call, edits.isVersion3() ? paired : identity, 0);
-        CallOutcome original = cache.findOutcome(identity.toBuilder().setCallId(context.callId() + offset).build());
+        CallOutcome original = cache.findOutcome(
+                identity.toBuilder().setCallId(context.callId() + offset).build());
         if (original != null && !isFence(original)) {
             // The copy can also be the retry of an original whose answer was lost.
             call.setOutcomeUnknown(true);
@@ -188,7 +189,8 @@ public final class CallAttempts {
     private void appendFence(Call call, CallIdentity identity, int retryCount) {
         CallContext context = call.getContext();
         // A fence in place of a lost outcome would let the next retry run.
-        if (!context.hasCallIdentity() || (cache.findOutcome(identity) == null && mayHaveLostOutcome(context, identity))) {
+        if (!context.hasCallIdentity()
+                || (cache.findOutcome(identity) == null && mayHaveLostOutcome(context, identity))) {
             return;
         }
         if (edits.isStartupComplete()) {

@@ -1,31 +1,23 @@
 package org.keelfs.metadata.namespace.change;
 
-import org.keelfs.metadata.api.ClientRequest.Rename2;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
-import com.google.protobuf.TextFormat;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.DateTimeException;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
-import org.keelfs.core.runtime.Clock;
+import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
-import org.keelfs.metadata.namespace.proto.DeleteEdit;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.RenameEdit;
-import org.keelfs.metadata.namespace.proto.SetAttributesEdit;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Names the checkpoints of a trash. */
 final class TrashCheckpoints {
@@ -52,7 +44,8 @@ final class TrashCheckpoints {
         tree = support.state().getTree();
         inodes = tree.getInodes();
         edits = support.edits();
-        expiryEnabled = !support.configuration().get(NamespaceSettings.TRASH_RETENTION).isZero();
+        expiryEnabled =
+                !support.configuration().get(NamespaceSettings.TRASH_RETENTION).isZero();
     }
 
     boolean isCheckpoint(int inode) {
@@ -76,7 +69,10 @@ final class TrashCheckpoints {
     /** Adds the suffix to {@code inode} if {@code request}, which has just moved it, is how {@code -expunge} makes a checkpoint. */
     void protectClientCheckpoint(Rename2 request, int inode) {
         Matcher source = CURRENT_PATH.matcher(request.sourcePath());
-        if (expiryEnabled && edits.isVersion3() && source.matches() && request.targetPath().startsWith(source.group(1))) {
+        if (expiryEnabled
+                && edits.isVersion3()
+                && source.matches()
+                && request.targetPath().startsWith(source.group(1))) {
             Matcher name = CHECKPOINT_NAME.matcher(request.targetPath().substring(source.end(1)));
             if (name.matches() && name.group(2) == null && isCheckpoint(inode)) {
                 renameDirectory(inode, name.group(1));
