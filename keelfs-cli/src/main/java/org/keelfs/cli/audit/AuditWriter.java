@@ -27,13 +27,17 @@ final class AuditWriter {
     private static final int BATCH_CHARACTERS = 256 << 10;
     private static final int FILE_COUNT = 8;
 
+    /** An entry, and the number of entries that were dropped directly before it. */
+    private record QueuedEntry(long gapCount, AuditEntry entry) {}
+
     private final Path file;
     private final long maxBytes;
-    private final Queue<AuditEntry> entries = new ConcurrentLinkedQueue<>();
+    private final Queue<QueuedEntry> entries = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicLong droppedCount = new AtomicLong();
     private ByteBuffer unwrittenLines = ByteBuffer.allocate(0);
     private boolean failing;
+    private volatile boolean closed;
 
     AuditWriter(Path file, long maxBytes) {
         this.file = file;
@@ -44,10 +48,20 @@ final class AuditWriter {
     void addEntry(AuditEntry entry) {
         if (queuedBytes.get() <= MAX_QUEUED_BYTES) {
             queuedBytes.addAndGet(estimateBytes(entry));
-            entries.add(entry);
+            entries.add(new QueuedEntry(droppedCount.getAndSet(0), entry));
         } else if (droppedCount.getAndIncrement() == 0) {
             LOG.error("Dropping entries of {}, because {} bytes wait for its disk", file, MAX_QUEUED_BYTES);
         }
+    }
+
+    /** Writes every entry after whose addition {@link #isClosed} was still false. */
+    void close() {
+        closed = true;
+        writeEntries();
+    }
+
+    boolean isClosed() {
+        return closed;
     }
 
     /** After an error, the next call continues with the first unwritten byte. */
@@ -68,18 +82,25 @@ final class AuditWriter {
     /** Returns whether there is anything to write. */
     private boolean encodeBatch() {
         StringBuilder lines = new StringBuilder();
-        long gapCount = droppedCount.getAndSet(0);
-        if (gapCount > 0) {
-            LOG.error("{} lacks {} entries, because its disk was too slow or failed", file, gapCount);
-            AuditEntry.appendGapLine(lines, System.currentTimeMillis(), gapCount);
-        }
         while (lines.length() <= BATCH_CHARACTERS && !entries.isEmpty()) {
-            AuditEntry entry = entries.remove();
+            QueuedEntry queued = entries.remove();
+            AuditEntry entry = queued.entry();
             queuedBytes.addAndGet(-estimateBytes(entry));
+            reportGap(lines, entry.timeMillis(), queued.gapCount());
             entry.appendLine(lines);
+        }
+        if (entries.isEmpty()) {
+            reportGap(lines, System.currentTimeMillis(), droppedCount.getAndSet(0));
         }
         unwrittenLines = ByteBuffer.wrap(lines.toString().getBytes(UTF_8));
         return unwrittenLines.hasRemaining();
+    }
+
+    private void reportGap(StringBuilder lines, long timeMillis, long gapCount) {
+        if (gapCount > 0) {
+            LOG.error("{} lacks {} entries, because its disk was too slow or failed", file, gapCount);
+            AuditEntry.appendGapLine(lines, timeMillis, gapCount);
+        }
     }
 
     private void appendLines() throws IOException {

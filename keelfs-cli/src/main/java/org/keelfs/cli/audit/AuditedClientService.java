@@ -1,5 +1,6 @@
 package org.keelfs.cli.audit;
 
+import org.keelfs.metadata.api.ForwardingReply;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,7 @@ public final class AuditedClientService implements ClientService {
                 .scheduleWithFixedDelay(writer::writeEntries, 0, WRITE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(
-                        () -> CompletableFuture.runAsync(writer::writeEntries)
+                        () -> CompletableFuture.runAsync(writer::close)
                                 .completeOnTimeout(null, EXIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                                 .join(),
                         "audit-flush"));
@@ -61,15 +62,14 @@ public final class AuditedClientService implements ClientService {
                 System.currentTimeMillis(), false, context, new AuditEntry.Action(command, "null", null)));
     }
 
-    private final class AuditedReply<R> implements Reply<R> {
+    private final class AuditedReply<R> extends ForwardingReply<R> {
         private final CallContext context;
         private final ClientRequest<R> request;
-        private final Reply<R> reply;
 
         AuditedReply(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+            super(reply);
             this.context = context;
             this.request = request;
-            this.reply = reply;
         }
 
         @Override
@@ -77,48 +77,35 @@ public final class AuditedClientService implements ClientService {
             // A delete or rename that returns false has changed nothing, but a lease recovery has begun.
             boolean effective = !Boolean.FALSE.equals(result) || request instanceof ClientRequest.RecoverLease;
             if (effective && (auditsReads || request instanceof ClientRequest.Change)) {
-                addEntry(true);
+                auditAndSend(true, () -> delegate.succeed(result));
+            } else {
+                delegate.succeed(result);
             }
-            reply.succeed(result);
         }
 
         @Override
         public Runnable prepare(R result) {
-            Runnable sender = reply.prepare(result);
+            Runnable sender = delegate.prepare(result);
             return !auditsReads
                     ? sender
-                    : () -> {
-                        addEntry(true);
-                        sender.run();
-                    };
+                    : () -> auditAndSend(true, sender);
         }
 
         @Override
         public void fail(ClientException error) {
             if (error.getKind() == ErrorKind.ACCESS_DENIED) {
-                addEntry(false);
+                auditAndSend(false, () -> delegate.fail(error));
+            } else {
+                delegate.fail(error);
             }
-            reply.fail(error);
         }
 
-        @Override
-        public boolean isAbandoned() {
-            return reply.isAbandoned();
-        }
-
-        @Override
-        public @Nullable Executor findCallerThread() {
-            return reply.findCallerThread();
-        }
-
-        @Override
-        public boolean isBackpressured() {
-            return reply.isBackpressured();
-        }
-
-        @Override
-        public void runWhenWritable(Runnable task) {
-            reply.runWhenWritable(task);
+        /** Sends nothing after the final flush: the process is exiting, and the client repeats the call elsewhere. */
+        private void auditAndSend(boolean allowed, Runnable sender) {
+            addEntry(allowed);
+            if (!writer.isClosed()) {
+                sender.run();
+            }
         }
 
         private void addEntry(boolean allowed) {

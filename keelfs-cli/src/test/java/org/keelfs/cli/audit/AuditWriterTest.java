@@ -1,5 +1,9 @@
 package org.keelfs.cli.audit;
 
+import org.keelfs.metadata.admin.CallbackReply;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.Reply;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -56,7 +60,30 @@ class AuditWriterTest {
 
         writer.writeEntries();
 
-        assertThat(Files.readAllLines(file)).hasSize(65).first().asString().endsWith("dropped=6");
+        assertThat(Files.readAllLines(file)).hasSize(65).last().matches(line -> line.endsWith("dropped=6"));
+    }
+
+    @Test
+    void sendsNoReplyAfterTheFinalFlush() {
+        Path file = directory.resolve("log");
+        AuditWriter writer = new AuditWriter(file, 1 << 20);
+        ClientService delegate = new ClientService() {
+            @Override
+            @SuppressWarnings("unchecked")
+            public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+                reply.succeed((R) Boolean.valueOf(true));
+            }
+        };
+        ClientService service = new AuditedClientService(delegate, writer, false);
+        List<Object> answers = new ArrayList<>();
+        Reply<Boolean> reply = new CallbackReply<>(answers::add, answers::add);
+
+        service.submit(CONTEXT, new ClientRequest.Delete("/before", true), reply);
+        writer.close();
+        service.submit(CONTEXT, new ClientRequest.Delete("/after", true), reply);
+
+        assertThat(file).content().hasLineCount(1).contains("src=/before");
+        assertThat(answers).containsExactly(true);
     }
 
     @Test
