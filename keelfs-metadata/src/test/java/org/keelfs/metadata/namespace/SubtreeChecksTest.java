@@ -1,5 +1,10 @@
 package org.keelfs.metadata.namespace;
 
+import org.keelfs.metadata.api.ClientRequest.SetOwner;
+import org.keelfs.metadata.api.ClientRequest.Delete;
+import org.keelfs.metadata.api.ClientRequest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -23,6 +28,7 @@ class SubtreeChecksTest extends NamespaceFixture {
     private static final int CALL_COUNT = 300;
 
     private static final GetContentSummary SUMMARY = new GetContentSummary("/runs");
+    private static final Delete DELETE = new Delete("/runs", true);
 
     @BeforeEach
     void createTree() {
@@ -99,6 +105,49 @@ class SubtreeChecksTest extends NamespaceFixture {
         assertThat(countSlices(expiredContext)).isEqualTo(fullSliceCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, true", "64, false"})
+    void discardsSuspendedChecksThatMultiplyTheCostOfChanges(int suspendedCount, boolean expectedResumed) {
+        List<CallContext> contexts = IntStream.range(0, suspendedCount).mapToObj(_ -> createContext()).toList();
+        contexts.forEach(this::abandonSummary);
+        user = "alice";
+        for (int index = 0; index < 3000; index++) {
+            call(new SetPermission("/runs/large-0/0", 0755));
+        }
+        user = "bob";
+
+        assertThat(countSlices(contexts.getFirst()) < countSlices(createContext())).isEqualTo(expectedResumed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"alice, 01777", "bob, 01777", "bob, 0777"})
+    void deletesAStickyDirectoryDuringRepeatedModeChanges(String owner, int alternateMode) {
+        makeLargeDirectorySticky(owner);
+
+        assertThat(callDuring(DELETE, SUPERUSER,
+                        index -> submit(new SetPermission("/runs/large-0", index % 2 == 0 ? alternateMode : 01777))))
+                .isEqualTo(true);
+    }
+
+    @Test
+    void seesAnOwnerThatChangedWhileTheStickyBitWasClear() {
+        makeLargeDirectorySticky("bob");
+        CompletableFuture<Object> deletion = submit(DELETE);
+        user = SUPERUSER;
+        var _ = submit(new SetPermission("/runs/large-0", 0777));
+        var _ = submit(new SetOwner("/runs/large-0/0", "bob", null));
+        var _ = submit(new SetPermission("/runs/large-0", 01777));
+
+        assertFails(ErrorKind.ACCESS_DENIED, deletion);
+    }
+
+    private void makeLargeDirectorySticky(String owner) {
+        user = SUPERUSER;
+        call(new SetOwner("/runs/large-0", owner, null));
+        call(new SetPermission("/runs/large-0", 01777));
+        user = "alice";
+    }
+
     /** Returns how many retries of the call with {@code context}, of one slice each, finish the summary. */
     private int countSlices(CallContext context) {
         CallContext retry = createRetry(context);
@@ -126,16 +175,20 @@ class SubtreeChecksTest extends NamespaceFixture {
         assertFails(ErrorKind.STANDBY, answer);
     }
 
-    /** Runs {@code change} between all slices, each of which is started by a retry, and returns the summary's answer. */
     private Object summarizeDuring(IntFunction<CompletableFuture<Object>> change) {
+        return callDuring(SUMMARY, "alice", change);
+    }
+
+    /** Runs {@code change} between all slices of {@code request}, each of which is started by a retry, and returns its answer. */
+    private Object callDuring(ClientRequest<?> request, String changingUser, IntFunction<CompletableFuture<Object>> change) {
         CallContext context = createContext();
-        CompletableFuture<Object> summary = submit(context, SUMMARY);
-        user = "alice";
-        for (int index = 0; index < 500 && !summary.isDone(); index++) {
+        CompletableFuture<Object> answer = submit(context, request);
+        user = changingUser;
+        for (int index = 0; index < 500 && !answer.isDone(); index++) {
             assertThat(change.apply(index).resultNow()).isNotEqualTo(false).isNotInstanceOf(ClientException.class);
             context = createRetry(context);
-            summary = submit(context, SUMMARY);
+            answer = submit(context, request);
         }
-        return summary.getNow("no answer");
+        return answer.getNow("no answer");
     }
 }

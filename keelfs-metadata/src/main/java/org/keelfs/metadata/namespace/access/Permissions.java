@@ -105,7 +105,7 @@ public final class Permissions {
         return hasUserEntry || (!hasGroupEntry && (permission & access) == access);
     }
 
-    private boolean isOwner(User user, int inode) {
+    public boolean isOwner(User user, int inode) {
         return user.superuser() || user.hasName(state.getOwnership(inode).owner());
     }
 

@@ -61,6 +61,9 @@ public final class SubtreeCheck {
     /** Renamed directories whose descendants are all checked or queued, so that another rename needs no further scan. */
     private final LongSet rescannedIds = new LongOpenHashSet();
 
+    /** Large directories whose children are all the user's or queued, so that a sticky bit needs no further scan. */
+    private final LongSet stickyScannedIds = new LongOpenHashSet();
+
     private long totalCheckedCount;
     private long maxSubtreeSize;
 
@@ -88,7 +91,7 @@ public final class SubtreeCheck {
     void noteAccessChange(int inode, int oldParent) {
         boolean hasChildren = inodes.isDirectory(inode) && inodes.getChildCount(inode) > 0;
         boolean recursive = hasChildren && oldParent != 0 && registerRename(inode, oldParent);
-        if (recursive || (hasChildren && hasStickyCheck(inode)) || !isPassing(inode)) {
+        if (recursive || (hasChildren && needsStickyScan(inode)) || !isPassing(inode)) {
             changes.add(new Change(inodes.getFileId(inode), recursive));
             if (changes.size() > MAX_CHANGE_COUNT) {
                 restartScan();
@@ -128,6 +131,7 @@ public final class SubtreeCheck {
         cursors.clear();
         changes.clear();
         rescannedIds.clear();
+        stickyScannedIds.clear();
         changes.add(new Change(rootId, true));
     }
 
@@ -138,6 +142,7 @@ public final class SubtreeCheck {
                 || getLevel(inodes.getParent(directory)) > getLevel(oldParent)
                 || rescannedIds.size() > MAX_CHANGE_COUNT) {
             rescannedIds.clear();
+            stickyScannedIds.clear();
         }
         return rescannedIds.add(inodes.getFileId(directory));
     }
@@ -200,13 +205,20 @@ public final class SubtreeCheck {
         int directoryCount = inodes.getUsageBelow(inode).directoryCount();
         boolean descendantCanFail =
                 directoryCount >= maxHeight - level || (purpose != Purpose.MOVE && directoryCount > 0);
-        if ((recursive && descendantCanFail) || hasStickyCheck(inode)) {
+        boolean stickyScan = needsStickyScan(inode);
+        if (stickyScan && inodes.getChildCount(inode) > PAGE_SIZE) {
+            stickyScannedIds.add(inodes.getFileId(inode));
+        }
+        if ((recursive && descendantCanFail) || stickyScan) {
             cursors.push(new Cursor(inodes.getFileId(inode), new byte[0], recursive));
         }
     }
 
-    private boolean hasStickyCheck(int directory) {
-        return purpose == Purpose.DELETE && permissions.isSticky(directory);
+    private boolean needsStickyScan(int directory) {
+        return purpose == Purpose.DELETE
+                && permissions.isSticky(directory)
+                && !permissions.isOwner(user, directory)
+                && !stickyScannedIds.contains(inodes.getFileId(directory));
     }
 
     private void checkDirectory(int directory) throws ClientException {
@@ -218,7 +230,8 @@ public final class SubtreeCheck {
     }
 
     private void checkRemovable(int inode) throws ClientException {
-        if (purpose == Purpose.DELETE) {
+        if (purpose == Purpose.DELETE && !permissions.isOwner(user, inode)) {
+            stickyScannedIds.remove(inodes.getFileId(inodes.getParent(inode)));
             permissions.checkStickyBit(user, inodes.getParent(inode), inode);
         }
     }

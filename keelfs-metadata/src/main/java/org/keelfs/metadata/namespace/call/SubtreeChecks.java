@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace.call;
 
+import java.util.List;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.time.Duration;
@@ -32,13 +33,27 @@ public final class SubtreeChecks {
     /** How long such a check is kept. Each one adds work to every change below its root. */
     private static final Duration SUSPENSION_TIMEOUT = Duration.ofSeconds(30);
 
+    /** Such a check is discarded once the changes that it has examined, times the number of the others, exceed this. */
+    private static final int SUSPENDED_CHANGE_BUDGET = 1 << 17;
+
+    private static final class Suspension {
+        final CallKey key;
+        final Cancellable timer;
+        int remainingBudget = SUSPENDED_CHANGE_BUDGET;
+
+        Suspension(CallKey key, Cancellable timer) {
+            this.key = key;
+            this.timer = timer;
+        }
+    }
+
     private final NamespaceState state;
     private final Permissions permissions;
     private final SliceScheduler scheduler;
     private final EventLoop loop;
     private final Map<CallKey, RunningCheck> runningChecks = new LinkedHashMap<>();
     private final SetMultimap<Long, SubtreeCheck> checksByRootId = LinkedHashMultimap.create();
-    private final SequencedMap<CallKey, Cancellable> suspensionTimers = new LinkedHashMap<>();
+    private final SequencedMap<SubtreeCheck, Suspension> suspensions = new LinkedHashMap<>();
 
     public SubtreeChecks(NamespaceState state, Permissions permissions, SliceScheduler scheduler, EventLoop loop) {
         this.loop = loop;
@@ -88,7 +103,20 @@ public final class SubtreeChecks {
         for (int ancestor = inode; ancestor != 0; ancestor = state.getInodes().getParent(ancestor)) {
             long fileId = state.getInodes().getFileId(ancestor);
             if (checksByRootId.containsKey(fileId)) {
-                checksByRootId.get(fileId).forEach(check -> check.noteAccessChange(inode, oldParent));
+                for (SubtreeCheck check : List.copyOf(checksByRootId.get(fileId))) {
+                    check.noteAccessChange(inode, oldParent);
+                    chargeSuspension(check);
+                }
+            }
+        }
+    }
+
+    private void chargeSuspension(SubtreeCheck check) {
+        Suspension suspension = suspensions.get(check);
+        if (suspension != null) {
+            suspension.remainingBudget -= suspensions.size() - 1;
+            if (suspension.remainingBudget < 0) {
+                removeCheck(suspension.key);
             }
         }
     }
@@ -100,10 +128,10 @@ public final class SubtreeChecks {
         }
         if (!call.isAbandoned()) {
             removeCheck(key);
-        } else if (!suspensionTimers.containsKey(key)) {
-            suspensionTimers.put(key, loop.schedule(SUSPENSION_TIMEOUT, () -> removeCheck(key)));
-            if (suspensionTimers.size() > MAX_SUSPENDED_COUNT) {
-                removeCheck(suspensionTimers.firstEntry().getKey());
+        } else if (!suspensions.containsKey(running.check())) {
+            suspensions.put(running.check(), new Suspension(key, loop.schedule(SUSPENSION_TIMEOUT, () -> removeCheck(key))));
+            if (suspensions.size() > MAX_SUSPENDED_COUNT) {
+                removeCheck(suspensions.firstEntry().getValue().key);
             }
         }
     }
@@ -111,9 +139,9 @@ public final class SubtreeChecks {
     private @Nullable RunningCheck removeCheck(CallKey key) {
         RunningCheck running = runningChecks.remove(key);
         if (running != null) {
-            Cancellable timer = suspensionTimers.remove(key);
-            if (timer != null) {
-                timer.cancel();
+            Suspension suspension = suspensions.remove(running.check());
+            if (suspension != null) {
+                suspension.timer.cancel();
             }
             checksByRootId.remove(running.check().getRootId(), running.check());
         }

@@ -1,5 +1,7 @@
 package org.keelfs.metadata.namespace.tree;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -39,9 +41,11 @@ class DirectoryTreeTest {
         int directory = recreateDirectory(tree, 50_000, false);
 
         assertThat(tree.countChildrenAfter(directory, new byte[] {'!'}, true)).isEqualTo(50_000);
-        tree.unlinkInode(addChild(tree, directory, new byte[] {'!'}, false));
-        tree.unlinkInode(tree.listChildren(directory, new byte[0], 1).getInt(0));
+        deleteSubtree(tree, addChild(tree, directory, new byte[] {'!'}, false), true);
+        deleteSubtree(tree, tree.listChildren(directory, new byte[0], 1).getInt(0), true);
         assertThat(tree.listChildren(directory, new byte[0], 50_000).size()).isEqualTo(49_999);
+        deleteSubtree(tree, directory, true);
+        assertThat(tree.getInodes().getInodeCount()).isEqualTo(1);
     }
 
     private static int recreateDirectory(DirectoryTree tree, int childCount, boolean inNameOrder) {
@@ -94,7 +98,7 @@ class DirectoryTreeTest {
             } else {
                 assertThat(tree.getInodes().getName(inode)).isEqualTo(name);
                 expected.remove(name);
-                deleteSubtree(tree, inode);
+                deleteSubtree(tree, inode, false);
             }
             assertThat(List.copyOf(tree.listChildren(ROOT, name, 5)))
                     .isEqualTo(expected.tailMap(name, false).values().stream()
@@ -125,8 +129,9 @@ class DirectoryTreeTest {
         }
     }
 
-    @Test
-    void neverReissuesFileIdOfReclaimedInode() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neverReissuesFileIdOfReclaimedInode(boolean inNameOrder) {
         DirectoryTree tree = createTree(new HeapTableMemory(1 << 16));
         int directory = addChild(tree, ROOT, new byte[] {'d'}, true);
         int file = addChild(tree, directory, new byte[] {'f'}, false);
@@ -136,7 +141,7 @@ class DirectoryTreeTest {
         tree.linkInode(directory, ROOT, new byte[] {'e'});
         assertThat(tree.getPath(tree.findLinkedInode(fileId))).isEqualTo("/e/f");
 
-        deleteSubtree(tree, directory);
+        deleteSubtree(tree, directory, inNameOrder);
         int newDirectory = addChild(tree, ROOT, new byte[] {'d'}, true);
 
         assertThat(tree.findChild(newDirectory, new byte[] {'f'}, 0, 1)).isZero();
@@ -156,11 +161,11 @@ class DirectoryTreeTest {
         return inode;
     }
 
-    private static void deleteSubtree(DirectoryTree tree, int inode) {
+    private static void deleteSubtree(DirectoryTree tree, int inode, boolean inNameOrder) {
         tree.unlinkInode(inode);
         tree.discardInode(inode);
         while (tree.getNextDiscarded() != 0) {
-            tree.reclaimNextDiscarded(false);
+            tree.reclaimNextDiscarded(inNameOrder);
         }
     }
 }
