@@ -1,5 +1,6 @@
 package org.keelfs.metadata.checkpoint;
 
+import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -152,22 +153,22 @@ public final class CheckpointLayout {
     }
 
     /** Captures the sections now. The result serializes them as {@link CheckpointSections}, once and on any thread. */
-    Supplier<ByteString> captureSections() {
-        List<Supplier<ByteString>> contents =
-                components.stream().map(DurableState::captureSection).toList();
+    Supplier<ByteSource> captureSections() {
+        List<Supplier<ByteSource>> contents =
+                components.stream().map(DurableState::captureSectionSource).toList();
         return () -> {
-            ByteString sections = ByteString.EMPTY;
+            List<ByteSource> sections = new ArrayList<>();
             for (int index = 0; index < components.size(); index++) {
-                ByteString section = CheckpointSections.Section.newBuilder()
+                byte[] name = CheckpointSections.Section.newBuilder()
                         .setName(components.get(index).getName())
                         .build()
-                        .toByteString()
-                        .concat(FieldCodec.encodeBytes(
+                        .toByteArray();
+                ByteSource section = ByteSource.concat(ByteSource.wrap(name), FieldCodec.encodeBytes(
                                 CheckpointSections.Section.CONTENTS_FIELD_NUMBER,
                                 contents.get(index).get()));
-                sections = sections.concat(FieldCodec.encodeBytes(CheckpointSections.SECTIONS_FIELD_NUMBER, section));
+                sections.add(FieldCodec.encodeBytes(CheckpointSections.SECTIONS_FIELD_NUMBER, section));
             }
-            return sections;
+            return ByteSource.concat(sections);
         };
     }
 

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.checkpoint;
 
+import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
@@ -38,6 +39,15 @@ public interface DurableState {
     default Supplier<ByteString> captureSection() {
         ByteString section = saveSection();
         return () -> section;
+    }
+
+    /**
+     * Like {@link #captureSection}. A component whose section can take hundreds of megabytes overrides this method instead, and
+     * encodes it while it is read: garbage collections that copy a whole section outlast the election timeout.
+     */
+    default Supplier<ByteSource> captureSectionSource() {
+        Supplier<ByteString> section = captureSection();
+        return () -> FieldCodec.wrapBytes(section.get());
     }
 
     /**

@@ -1,5 +1,9 @@
 package org.keelfs.metadata.checkpoint;
 
+import java.util.function.Supplier;
+import java.io.InputStream;
+import com.google.common.collect.Iterators;
+import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -15,41 +19,81 @@ import java.util.stream.Stream;
 
 /** Encodes and finds length-delimited protobuf fields of up to 2 GiB, which a generated message would copy whole. */
 public final class FieldCodec {
-    private static final int PIECE_BYTES = 1 << 20;
+    private static final int PIECE_MESSAGE_COUNT = 256;
 
     private FieldCodec() {}
 
-    /** Encodes a repeated field one message at a time. Holding them all would lengthen a garbage collection pause. */
-    public static ByteString encodeMessages(int fieldNumber, Stream<? extends MessageLite> messages) {
-        ByteString encoded = ByteString.EMPTY;
-        ByteString.Output piece = ByteString.newOutput();
-        CodedOutputStream output = CodedOutputStream.newInstance(piece);
-        try {
-            for (Iterator<? extends MessageLite> iterator = messages.iterator(); iterator.hasNext(); ) {
-                output.writeMessage(fieldNumber, iterator.next());
-                if (piece.size() >= PIECE_BYTES) {
-                    encoded = encoded.concat(piece.toByteString());
-                    piece.reset();
-                }
+    /** Returns a repeated field that is encoded while it is read. Each read, and each query of its size, calls {@code messages}. */
+    public static ByteSource encodeMessages(int fieldNumber, Supplier<Stream<? extends MessageLite>> messages) {
+        return new ByteSource() {
+            @Override
+            public InputStream openStream() throws IOException {
+                Iterable<ByteSource> pieces = () -> Iterators.transform(
+                        Iterators.partition(messages.get().iterator(), PIECE_MESSAGE_COUNT),
+                        piece -> encodePiece(fieldNumber, piece));
+                return ByteSource.concat(pieces).openStream();
             }
-            output.flush();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return encoded.concat(piece.toByteString());
+
+            @Override
+            public long size() {
+                return computeSize(fieldNumber, messages.get());
+            }
+        };
     }
 
-    /** Encodes a field that shares the memory of {@code value}. */
-    static ByteString encodeBytes(int fieldNumber, ByteString value) {
-        byte[] header = new byte[CodedOutputStream.computeUInt32Size(fieldNumber, value.size())];
-        CodedOutputStream output = CodedOutputStream.newInstance(header);
-        try {
-            output.writeTag(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-            output.writeUInt32NoTag(value.size());
+    /** Returns a source that shares the memory of {@code bytes}. */
+    public static ByteSource wrapBytes(ByteString bytes) {
+        return new ByteSource() {
+            @Override
+            public InputStream openStream() {
+                return bytes.newInput();
+            }
+
+            @Override
+            public long size() {
+                return bytes.size();
+            }
+        };
+    }
+
+    /** Returns all of {@code source}, which does no I/O. */
+    public static ByteString readBytes(ByteSource source) {
+        try (InputStream input = source.openStream()) {
+            return ByteString.readFrom(input);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return ByteString.copyFrom(header).concat(value);
+    }
+
+    /** Encodes a field without reading {@code value}. */
+    static ByteSource encodeBytes(int fieldNumber, ByteSource value) {
+        try {
+            int size = Math.toIntExact(value.size());
+            byte[] header = new byte[CodedOutputStream.computeUInt32Size(fieldNumber, size)];
+            CodedOutputStream output = CodedOutputStream.newInstance(header);
+            output.writeTag(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+            output.writeUInt32NoTag(size);
+            return ByteSource.concat(ByteSource.wrap(header), value);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static ByteSource encodePiece(int fieldNumber, List<? extends MessageLite> messages) {
+        byte[] piece = new byte[Math.toIntExact(computeSize(fieldNumber, messages.stream()))];
+        CodedOutputStream output = CodedOutputStream.newInstance(piece);
+        try {
+            for (MessageLite message : messages) {
+                output.writeMessage(fieldNumber, message);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return ByteSource.wrap(piece);
+    }
+
+    private static long computeSize(int fieldNumber, Stream<? extends MessageLite> messages) {
+        return messages.mapToLong(message -> CodedOutputStream.computeMessageSize(fieldNumber, message)).sum();
     }
 
     /** Returns the values of a field, which share the memory of {@code message}. */

@@ -1,5 +1,7 @@
 package org.keelfs.metadata.checkpoint;
 
+import java.io.InputStream;
+import com.google.common.io.ByteSource;
 import static org.keelfs.metadata.table.RowTable.LINE_BYTES;
 
 import com.google.protobuf.ByteString;
@@ -31,7 +33,7 @@ final class StateSnapshot {
     private final CheckpointLayout layout;
     private final ChunkCache cache;
     private final CheckpointImage previous;
-    private final Supplier<ByteString> sections;
+    private final Supplier<ByteSource> sections;
     private final List<TableSnapshot> tableSnapshots;
     private final List<List<BaseChunk>> chunksByTable = new ArrayList<>();
     private final List<String> layerKeys = new ArrayList<>();
@@ -77,13 +79,11 @@ final class StateSnapshot {
             }
         }
         flushLayerEntries();
-        ByteString serialized = sections.get();
-        for (int position = 0; position < serialized.size(); position += layout.getChunkBytes()) {
-            int endPosition = Math.min(serialized.size(), position + layout.getChunkBytes());
-            sectionKeys.add(writeChunk(
-                    ChunkKeys.NO_TABLE,
-                    false,
-                    serialized.substring(position, endPosition).asReadOnlyByteBuffer()));
+        try (InputStream input = sections.get().openStream()) {
+            int length;
+            while ((length = input.readNBytes(chunkContents, 0, chunkContents.length)) > 0) {
+                sectionKeys.add(writeChunk(ChunkKeys.NO_TABLE, false, ByteBuffer.wrap(chunkContents, 0, length)));
+            }
         }
         return false;
     }

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -138,10 +139,10 @@ public final class AclTable {
     }
 
     /** Copies two arrays. Any thread can consume the result, which encodes the lists as they are now. */
-    Stream<SharedAcl> captureAcls() {
+    Supplier<Stream<SharedAcl>> captureAcls() {
         @Nullable SharedList[] lists = listsById.clone();
         int[] referenceCounts = referenceCountsById.clone();
-        return IntStream.range(1, lists.length)
+        return () -> IntStream.range(1, lists.length)
                 .filter(aclId -> lists[aclId] != null)
                 .mapToObj(aclId -> {
                     SharedList list = requireNonNull(lists[aclId]);

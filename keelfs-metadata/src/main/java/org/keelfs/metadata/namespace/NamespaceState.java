@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace;
 
+import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -120,31 +121,31 @@ public final class NamespaceState implements DurableState {
 
     @Override
     public ByteString saveSection() {
-        return captureSection().get();
+        return FieldCodec.readBytes(captureSectionSource().get());
     }
 
     @Override
-    public Supplier<ByteString> captureSection() {
+    public Supplier<ByteSource> captureSectionSource() {
         NamespaceSection.Builder section = NamespaceSection.newBuilder()
                 .setFirstFeatureVersion(firstFeatureVersion)
                 .setFileIdOffset(getInodes().getFileIdOffset());
-        Stream<StoredOwnership> capturedOwnerships = new ArrayList<>(ownerships.getOwnerships())
-                .stream()
-                        .map(ownership -> StoredOwnership.newBuilder()
-                                .setOwner(ownership.owner())
-                                .setGroup(ownership.group())
-                                .build());
-        Stream<SharedAcl> capturedAcls = acls.captureAcls();
-        Stream<DirectoryQuota> capturedQuotas = quotas.captureQuotas();
+        List<Ownership> capturedOwnerships = new ArrayList<>(ownerships.getOwnerships());
+        Supplier<Stream<SharedAcl>> capturedAcls = acls.captureAcls();
+        Supplier<Stream<DirectoryQuota>> capturedQuotas = quotas.captureQuotas();
         section.addAllReservedBlockIds(fileBlocks.getReservedBlocks());
         List<Lease> capturedLeases = leases.getLeases();
         return () -> {
             capturedLeases.sort(Comparator.comparingInt(Lease::getInode));
-            return FieldCodec.encodeMessages(NamespaceSection.LEASES_FIELD_NUMBER, capturedLeases.stream())
-                    .concat(section.build().toByteString())
-                    .concat(FieldCodec.encodeMessages(NamespaceSection.OWNERSHIPS_FIELD_NUMBER, capturedOwnerships))
-                    .concat(FieldCodec.encodeMessages(NamespaceSection.ACLS_FIELD_NUMBER, capturedAcls))
-                    .concat(FieldCodec.encodeMessages(NamespaceSection.QUOTAS_FIELD_NUMBER, capturedQuotas));
+            return ByteSource.concat(
+                    FieldCodec.encodeMessages(NamespaceSection.LEASES_FIELD_NUMBER, () -> capturedLeases.stream()),
+                    ByteSource.wrap(section.build().toByteArray()),
+                    FieldCodec.encodeMessages(NamespaceSection.OWNERSHIPS_FIELD_NUMBER, () -> capturedOwnerships.stream()
+                        .map(ownership -> StoredOwnership.newBuilder()
+                                .setOwner(ownership.owner())
+                                .setGroup(ownership.group())
+                                .build())),
+                    FieldCodec.encodeMessages(NamespaceSection.ACLS_FIELD_NUMBER, capturedAcls::get),
+                    FieldCodec.encodeMessages(NamespaceSection.QUOTAS_FIELD_NUMBER, capturedQuotas::get));
         };
     }
 

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace;
 
+import java.util.function.Supplier;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
@@ -103,9 +104,9 @@ public final class QuotaTable {
     }
 
     /** Copies the map. Any thread can consume the result, which encodes the quotas as they are now. */
-    Stream<DirectoryQuota> captureQuotas() {
+    Supplier<Stream<DirectoryQuota>> captureQuotas() {
         Int2ObjectMap<Quota> quotas = quotasByDirectory.clone();
-        return quotas.keySet()
+        return () -> quotas.keySet()
                 .intStream()
                 .sorted()
                 .mapToObj(directory -> DirectoryQuota.newBuilder()

@@ -1,5 +1,10 @@
 package org.keelfs.metadata.checkpoint;
 
+import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.namespace.NamespaceState;
+import java.io.OutputStream;
+import com.google.common.io.ByteSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -42,14 +47,35 @@ class LargeSectionTest {
         }
     }
 
+    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+    @Test
+    void encodesLeasesOnlyAsTheirChunkIsRead() throws IOException {
+        HeapTableMemory memory = new HeapTableMemory(1 << 20);
+        NamespaceState state = new NamespaceState(memory, new BlockTable(memory));
+        Lease.Builder lease = Lease.newBuilder().setClientName("x".repeat(255));
+        for (int inode = 1; inode <= 200_000; inode++) {
+            state.getLeases().putLease(lease.setInode(inode).build());
+        }
+        CheckpointLayout layout = new CheckpointLayout(List.of(state));
+        long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+        ByteSource sections = layout.captureSections().get();
+        byte[] firstChunk = sections.slice(0, layout.getChunkBytes()).read();
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(sections.size() / 2);
+        assertThat(firstChunk).hasSize(layout.getChunkBytes());
+    }
+
     @Test
     void savesAndLoadsASectionWithoutCopyingIt() throws IOException {
         LargeState state = new LargeState();
         CheckpointLayout layout = new CheckpointLayout(List.of(state));
-        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        ByteString sections = FieldCodec.readBytes(layout.captureSections().get());
         long initialBytes = threads.getCurrentThreadAllocatedBytes();
 
-        CheckpointLayout.loadSection(state, layout.captureSections().get());
+        assertThat(layout.captureSections().get().copyTo(OutputStream.nullOutputStream())).isEqualTo(sections.size());
+        CheckpointLayout.loadSection(state, sections);
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(SECTION.size());
         assertThat(state.loadedSection).isEqualTo(SECTION);

@@ -1,5 +1,7 @@
 package org.keelfs.metadata.namespace;
 
+import org.keelfs.metadata.checkpoint.FieldCodec;
+import com.google.common.io.ByteSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -56,7 +58,7 @@ class AclLimitTest extends NamespaceFixture {
         call(createAclChange("/deleted", 2));
         writeFile("/shared/first", 0);
         ByteString expected = image.namespace().saveSection();
-        Supplier<ByteString> captured = image.namespace().captureSection();
+        Supplier<ByteSource> captured = image.namespace().captureSectionSource();
 
         call(new Delete("/deleted", true));
         call(new SetQuota("/shared", 20, SetQuota.UNCHANGED));
@@ -64,7 +66,7 @@ class AclLimitTest extends NamespaceFixture {
         writeFile("/shared/second", 0);
         makeDirectory("/shared/alice", 0755);
 
-        assertThat(captured.get()).isEqualTo(expected);
+        assertThat(FieldCodec.readBytes(captured.get())).isEqualTo(expected);
     }
 
     @Test
