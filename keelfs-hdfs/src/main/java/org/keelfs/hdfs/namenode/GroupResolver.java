@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.namenode;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +44,7 @@ public final class GroupResolver {
     private final UserDirectory users;
     private final boolean enabled;
     private final GroupSource source;
+    private final @Nullable MembershipVerifier verifier;
     private final Executor lookupThreads = Executors.newFixedThreadPool(
             LOOKUP_THREAD_COUNT,
             Thread.ofPlatform().daemon().name("group-lookup-", 0).factory());
@@ -56,6 +58,8 @@ public final class GroupResolver {
         enabled = !configuration.get(NamespaceSettings.GROUP_SOURCE).equals("none");
         source = createSource(configuration);
         Duration interval = configuration.get(NamespaceSettings.GROUP_REFRESH_INTERVAL);
+        verifier = source instanceof VerifyingGroupSource verifying
+                ? new MembershipVerifier(verifying, users, lookupThreads, interval) : null;
         CacheLoader<String, Set<String>> loader = new CacheLoader<>() {
             @Override
             public Set<String> load(String user) throws IOException, InterruptedException {
@@ -85,19 +89,20 @@ public final class GroupResolver {
         if (!enabled) {
             return service;
         }
+        ClientService delegate = verifier == null ? service : verifier.wrapService(service);
         return new ClientService() {
             @Override
             public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
                 Set<String> groups = groupsByUser.getIfPresent(context.user());
                 if (groups != null) {
-                    service.submit(context.withGroups(groups), request, reply);
+                    delegate.submit(context.withGroups(groups), request, reply);
                     return;
                 }
                 resolveUser(
                         context.user(),
                         error -> reply.fail(markUnknownOutcome(context, request, error)),
                         user -> reply.runWhenWritable(
-                                () -> service.submit(context.withGroups(user.groups()), request, reply)));
+                                () -> delegate.submit(context.withGroups(user.groups()), request, reply)));
             }
         };
     }
@@ -137,6 +142,9 @@ public final class GroupResolver {
         // A running lookup would store its result in the old cache even after invalidateAll.
         groupsByUser = cacheFactory.get();
         errorsByUser.invalidateAll();
+        if (verifier != null) {
+            verifier.invalidateMemberships();
+        }
     }
 
     private static GroupSource createSource(Configuration configuration) {

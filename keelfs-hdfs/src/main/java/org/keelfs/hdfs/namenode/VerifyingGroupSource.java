@@ -47,4 +47,16 @@ final class VerifyingGroupSource implements GroupSource {
         Sets.difference(possibleGroups, groups).forEach(group -> result.add(User.UNCONFIRMED_GROUP_PREFIX + group));
         return Set.copyOf(result);
     }
+
+    /** Returns {@code group} if the user has it, and otherwise its name as an excluded or unconfirmed group. */
+    String readMembership(String user, String group) throws IOException, InterruptedException {
+        if (!lookup.isKnownGroup(group)) {
+            return User.UNCONFIRMED_GROUP_PREFIX + group;
+        }
+        if (source.readGroups(user).contains(group)) {
+            return group;
+        }
+        // An outage may have begun between the two lookups.
+        return (lookup.isKnownGroup(group) ? User.EXCLUDED_GROUP_PREFIX : User.UNCONFIRMED_GROUP_PREFIX) + group;
+    }
 }

@@ -1,5 +1,19 @@
 package org.keelfs.hdfs.namenode;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.metadata.namespace.access.UserDirectory;
+import org.keelfs.metadata.admin.CallbackReply;
+import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.GroupLookupRequiredException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
@@ -9,7 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class VerifyingGroupSourceTest {
     private boolean reachable = true;
     private boolean member = true;
-    private final GroupSource source = new VerifyingGroupSource(
+    private final VerifyingGroupSource source = new VerifyingGroupSource(
             _ -> reachable && member ? Set.of("local", "remote") : Set.of("local"), _ -> reachable);
 
     @Test
@@ -31,13 +45,37 @@ class VerifyingGroupSourceTest {
         assertThat(GroupSource.isSystemGroup("--help")).isFalse();
     }
 
-    @Test
-    @ExpectedToFail(
-            value =
-                    "A server whose first lookup of a user is during an outage ignores the entries that deny its remote groups",
-            withExceptions = AssertionError.class)
-    void detectsAnOutageAtTheFirstLookup() throws Exception {
-        reachable = false;
-        assertThat(source.readGroups("alice")).contains("unconfirmed:remote");
+    @ParameterizedTest
+    @CsvSource({
+        "false, true, remote, unconfirmed:remote",
+        "true, true, remote, remote",
+        "true, false, remote, excluded:remote",
+        "false, true, supergroup, excluded:supergroup",
+        "false, true, lab, excluded:lab"
+    })
+    void verifiesADenyingGroupAtTheFirstLookup(boolean isReachable, boolean isMember, String group, String expectedGroup) {
+        reachable = isReachable;
+        member = isMember;
+        UserDirectory users = new UserDirectory(Configuration.of(Map.of("security.group-memberships", "bob:lab")));
+        List<Set<String>> submittedGroups = new ArrayList<>();
+        List<Object> answers = new ArrayList<>();
+        ClientService service = new MembershipVerifier(source, users, Runnable::run, Duration.ofDays(1))
+                .wrapService(new ClientService() {
+                    @Override
+                    public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+                        submittedGroups.add(context.groups());
+                        if (submittedGroups.size() == 1) {
+                            reply.fail(new GroupLookupRequiredException(group));
+                        }
+                    }
+                });
+
+        service.submit(
+                new CallContext("alice", 1, 2, 0, 0, "host").withGroups(Set.of("local")),
+                new ClientRequest.CheckAccess("/", 4),
+                new CallbackReply<>(answers::add, answers::add));
+
+        assertThat(submittedGroups).containsExactly(Set.of("local", "incomplete:"), Set.of("local", "incomplete:", expectedGroup));
+        assertThat(answers).isEmpty();
     }
 }

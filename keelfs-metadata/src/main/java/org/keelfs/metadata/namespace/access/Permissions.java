@@ -1,5 +1,9 @@
 package org.keelfs.metadata.namespace.access;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.ArrayList;
+import org.keelfs.metadata.api.GroupLookupRequiredException;
 import java.util.List;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.ClientException;
@@ -26,6 +30,11 @@ public final class Permissions {
     }
 
     boolean hasAccess(User user, int inode, int access) {
+        return hasAccess(user, inode, access, user::mayHaveHiddenGroup);
+    }
+
+    /** {@code mayBeMember} is asked about each group that the user is not known to have, and that lacks {@code access}. */
+    private boolean hasAccess(User user, int inode, int access, Predicate<String> mayBeMember) {
         if (user.superuser() || inode == 0) {
             return true;
         }
@@ -37,19 +46,28 @@ public final class Permissions {
         }
         Ownership ownership = state.getOwnership(inode);
         if (hasAccessEntries && !user.hasName(ownership.owner())) {
-            return isGrantedByAcl(user, ownership.group(), permission, acl, access);
+            return isGrantedByAcl(user, ownership.group(), permission, acl, access, mayBeMember);
         }
         int shift = user.hasName(ownership.owner()) ? 6 : user.groups().contains(ownership.group()) ? 3 : 0;
-        if (shift == 0 && ((permission >> 3) & access) != access && user.hasUnconfirmedGroup(ownership.group())) {
+        if (shift == 0 && ((permission >> 3) & access) != access && mayBeMember.test(ownership.group())) {
             return false;
         }
         return ((permission >> shift) & access) == access;
     }
 
     public void checkAccess(User user, int inode, int access) throws ClientException {
-        if (!hasAccess(user, inode, access)) {
-            throw createDenial(user, "needs " + formatAccess(access) + " access to", inode);
+        if (hasAccess(user, inode, access)) {
+            return;
         }
+        String problem = "needs " + formatAccess(access) + " access to";
+        String group = findDecidingHiddenGroup(user, inode, access);
+        if (group == null) {
+            throw createDenial(user, problem, inode);
+        }
+        if (!user.hasUnconfirmedGroup(group)) {
+            throw new GroupLookupRequiredException(group);
+        }
+        throw createDenial(user, "may belong to group " + group + ", which the name service does not return, and " + problem, inode);
     }
 
     public void checkOwner(User user, int inode) throws ClientException {
@@ -75,9 +93,19 @@ public final class Permissions {
         checkAccess(user, path.getParent(), WRITE);
     }
 
+    /** Returns a group that the user may have and that denies {@code access}, or null if it is denied without any such group. */
+    private @Nullable String findDecidingHiddenGroup(User user, int inode, int access) {
+        List<String> denyingGroups = new ArrayList<>();
+        boolean granted = hasAccess(user, inode, access, group -> {
+            denyingGroups.add(group);
+            return false;
+        });
+        return granted ? denyingGroups.stream().filter(user::mayHaveHiddenGroup).findFirst().orElse(null) : null;
+    }
+
     /** The entries for the user decide; otherwise any of its groups' entries grants; without one, the other bits decide. */
     private static boolean isGrantedByAcl(
-            User user, String owningGroup, int permission, List<AclEntry> acl, int access) {
+            User user, String owningGroup, int permission, List<AclEntry> acl, int access, Predicate<String> mayBeMember) {
         boolean hasUserEntry = false;
         boolean hasGroupEntry = false;
         for (AclEntry entry : acl) {
@@ -98,7 +126,7 @@ public final class Permissions {
                     return true;
                 }
                 hasGroupEntry = true;
-            } else if (!granted && user.hasUnconfirmedGroup(name)) {
+            } else if (!granted && mayBeMember.test(name)) {
                 hasGroupEntry = true;
             }
         }

@@ -18,6 +18,12 @@ public record User(String name, String statedName, Set<String> groups, boolean s
     /** Precedes the name of a group to which the user may belong. Such a group can deny access, and grants none. */
     public static final String UNCONFIRMED_GROUP_PREFIX = "unconfirmed:";
 
+    /** Among {@code groups}, it states that the user may belong to any group that is not excluded. */
+    public static final String INCOMPLETE_GROUPS_MARKER = "incomplete:";
+
+    /** Precedes the name of a group to which the user does not belong. */
+    public static final String EXCLUDED_GROUP_PREFIX = "excluded:";
+
     public User(String statedName, Set<String> groups, boolean superuser) {
         this(getShortName(statedName), statedName, groups, superuser);
     }
@@ -37,6 +43,11 @@ public record User(String name, String statedName, Set<String> groups, boolean s
 
     boolean hasUnconfirmedGroup(String group) {
         return groups.contains(UNCONFIRMED_GROUP_PREFIX + group);
+    }
+
+    boolean mayHaveHiddenGroup(String group) {
+        return hasUnconfirmedGroup(group)
+                || (groups.contains(INCOMPLETE_GROUPS_MARKER) && !groups.contains(EXCLUDED_GROUP_PREFIX + group));
     }
 
     public boolean hasName(String otherName) {

@@ -38,6 +38,10 @@ public final class UserDirectory {
                 name.equals(superuser) || shortName.equals(superuser) || groups.contains(supergroup));
     }
 
+    public boolean isConfiguredGroup(String group) {
+        return group.equals(supergroup) || groupsByUser.values().stream().anyMatch(groups -> groups.contains(group));
+    }
+
     public Ownership getRootOwnership() {
         return new Ownership(superuser, supergroup);
     }

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace.service;
 
+import org.keelfs.metadata.api.GroupLookupRequiredException;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -253,6 +254,8 @@ public final class NamespaceService implements AutoCloseable {
                 case Query<?> query -> runQuery(call, query);
                 case Change<?> change -> runChange(call, change);
             }
+        } catch (GroupLookupRequiredException required) {
+            call.fail(required);
         } catch (ClientException error) {
             fenceOtherAttempts(call, error.getKind() == ErrorKind.RETRIABLE);
             call.fail(error);
