@@ -34,6 +34,9 @@ public final class AclTable {
     /** A user with fewer bytes may add inherited lists even when nothing remains free. */
     private static final long MIN_INHERITED_SHARE_BYTES = 1 << 20;
 
+    /** A user with fewer bytes may add any list, until all lists take three times {@link #MAX_HEAP_BYTES}. */
+    private static final long MIN_SHARE_BYTES = 32 << 10;
+
     private static final int ENTRY_HEAP_BYTES = 96;
 
     /** By their stored numbers. */
@@ -227,7 +230,8 @@ public final class AclTable {
     private boolean hasSpace(String user, boolean inherited) {
         long shareBytes = SHARE_FACTOR * (MAX_HEAP_BYTES - heapBytes);
         long limitBytes = inherited ? Math.max(2 * shareBytes, MIN_INHERITED_SHARE_BYTES) : shareBytes;
-        return heapBytes < 2 * MAX_HEAP_BYTES && heapBytesByUser.getLong(user) < limitBytes;
+        long userBytes = heapBytesByUser.getLong(user);
+        return userBytes < MIN_SHARE_BYTES ? heapBytes < 3 * MAX_HEAP_BYTES : heapBytes < 2 * MAX_HEAP_BYTES && userBytes < limitBytes;
     }
 
     private static long estimateHeapBytes(List<AclEntry> acl) {

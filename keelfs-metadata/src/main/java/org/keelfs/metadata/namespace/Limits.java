@@ -13,6 +13,12 @@ public final class Limits {
 
     static final int MAX_OWNERSHIP_COUNT = 100_000;
 
+    /** Further pairs of owner and group, for owners with few. Every id must fit in the 18 bits of {@link CreatedFile}. */
+    static final int RESERVED_OWNERSHIP_COUNT = 100_000;
+
+    /** An owner with fewer pairs may take a reserved one. */
+    static final int MIN_OWNERSHIP_SHARE = 32;
+
     /** A user may have four times as many open files as remain below this total: a million, if no other has any. */
     private static final int OPEN_FILE_CAPACITY = 1_250_000;
 

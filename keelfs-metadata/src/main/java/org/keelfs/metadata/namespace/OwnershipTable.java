@@ -1,5 +1,7 @@
 package org.keelfs.metadata.namespace;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,6 +23,7 @@ public final class OwnershipTable {
 
     private final List<Ownership> ownerships = new ArrayList<>();
     private final Object2IntOpenHashMap<Ownership> idsByOwnership = new Object2IntOpenHashMap<>();
+    private final Multiset<String> pairCountsByOwner = HashMultiset.create();
     private final UndoLog undoLog;
 
     OwnershipTable(UndoLog undoLog) {
@@ -88,9 +91,11 @@ public final class OwnershipTable {
         Ownership oldOwnership = ownerships.set(ownershipId, ownership);
         undoLog.addAction(() -> replaceOwnership(ownershipId, oldOwnership));
         idsByOwnership.removeInt(oldOwnership);
+        pairCountsByOwner.remove(oldOwnership.owner());
         freeIds.set(ownershipId, ownership.equals(FREE));
         if (!ownership.equals(FREE)) {
             idsByOwnership.put(ownership, ownershipId);
+            pairCountsByOwner.add(ownership.owner());
         }
     }
 
@@ -98,11 +103,13 @@ public final class OwnershipTable {
     public void checkStorable(Ownership ownership) throws ClientException {
         Limits.checkPrincipal("The length of an owner name", ownership.owner());
         Limits.checkPrincipal("The length of a group name", ownership.group());
-        if (idsByOwnership.size() >= Limits.MAX_OWNERSHIP_COUNT && !idsByOwnership.containsKey(ownership)) {
+        int ownerPairCount = pairCountsByOwner.count(ownership.owner());
+        int maxCount = Limits.MAX_OWNERSHIP_COUNT + (ownerPairCount < Limits.MIN_OWNERSHIP_SHARE ? Limits.RESERVED_OWNERSHIP_COUNT : 0);
+        if (idsByOwnership.size() >= maxCount && !idsByOwnership.containsKey(ownership)) {
             throw new ClientException(
                     ErrorKind.IO,
                     "Cannot use " + ownership.owner() + ":" + ownership.group() + ": the limit of "
-                            + Limits.MAX_OWNERSHIP_COUNT + " distinct pairs of owner and group is reached");
+                            + maxCount + " distinct pairs of owner and group is reached, and this owner has " + ownerPairCount);
         }
     }
 }

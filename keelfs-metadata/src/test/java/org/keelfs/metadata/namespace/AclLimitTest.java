@@ -70,9 +70,6 @@ class AclLimitTest extends NamespaceFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Several users together fill the ACL table, and another user's first ACL is refused",
-            withExceptions = AssertionError.class)
     void leavesSpaceForOtherUsersWhenSeveralReachTheirLimits() {
         makeDirectory("/shared", 0777);
         int aclCount = 0;

@@ -1,5 +1,11 @@
 package org.keelfs.metadata.namespace;
 
+import com.google.common.collect.ForwardingSet;
+import java.util.ArrayList;
+import java.util.Set;
+import org.keelfs.metadata.api.ClientRequest.SetPermission;
+import org.keelfs.metadata.api.ClientRequest.SetOwner;
+import org.keelfs.metadata.api.CallContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -19,6 +25,35 @@ class ConcatCallsTest extends NamespaceFixture {
         String root = "/.reserved/.inodes/" + getStatus("/").fileId();
         assertRefused(ErrorKind.IO, new Concat("/target", List.of(root + "/source")));
         assertRefused(ErrorKind.IO, new Concat(root + "/target", List.of("/source")));
+    }
+
+    @Test
+    void checksAccessToTheAncestorsOnceForAllSources() {
+        makeDirectory("/ancestor/d", 0777);
+        user = "dave";
+        List<String> paths = IntStream.range(0, 10).mapToObj(index -> "/ancestor/d/" + index).toList();
+        paths.forEach(path -> writeFile(path, 1));
+        CallContext context = createContext();
+        user = SUPERUSER;
+        call(new SetOwner("/ancestor", null, "team"));
+        call(new SetPermission("/ancestor", 0750));
+        List<Object> checkedGroups = new ArrayList<>();
+        Set<String> groups = new ForwardingSet<>() {
+            @Override
+            protected Set<String> delegate() {
+                return Set.of("team");
+            }
+
+            @Override
+            public boolean contains(Object group) {
+                checkedGroups.add(group);
+                return super.contains(group);
+            }
+        };
+
+        call(context.withGroups(groups), new Concat(paths.getFirst(), paths.subList(1, paths.size())));
+
+        assertThat(checkedGroups).containsOnlyOnce("team");
     }
 
     /** Updating the ancestors for each source writes more words than the undo log holds. */

@@ -1,5 +1,7 @@
 package org.keelfs.metadata.namespace;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -14,7 +16,7 @@ import org.keelfs.metadata.api.ClientRequest.SetOwner;
 import org.keelfs.metadata.api.ErrorKind;
 
 class OwnershipLimitTest extends NamespaceFixture {
-    private static final SetOwner NEW_PAIR = new SetOwner("/d", "new-user", null);
+    private static final SetOwner NEW_PAIR = new SetOwner("/d", "new-user", "new-group");
 
     @Test
     void freesThePairsOfNoInodeAndNoCachedOutcome() {
@@ -68,9 +70,6 @@ class OwnershipLimitTest extends NamespaceFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "While files use all 100,000 pairs of owner and group, a new user cannot create a file",
-            withExceptions = AssertionError.class)
     void acceptsANewUserWhileOtherUsersHoldEveryPair() {
         makeDirectory("/shared", 0777);
         failOver(StateImage.replay(records, 16 << 20));
@@ -88,12 +87,51 @@ class OwnershipLimitTest extends NamespaceFixture {
                 .isNotInstanceOf(ClientException.class);
     }
 
+    @Test
+    void boundsTheReservedPairsForEachOwnerAndInTotal() {
+        fillTable();
+        for (int index = 0; index < Limits.MIN_OWNERSHIP_SHARE; index++) {
+            call(new SetOwner("/d", "bob", "group-" + index));
+        }
+        failOver(image.copyThroughCheckpoint());
+        assertRefused(ErrorKind.IO, new SetOwner("/d", "bob", "new-group"));
+        for (int index = Limits.MIN_OWNERSHIP_SHARE; index < Limits.RESERVED_OWNERSHIP_COUNT - 1; index++) {
+            call(new SetOwner("/d", "user-" + index, null));
+            discardRecords();
+        }
+        makeDirectory("/shared", 0777);
+        user = "alice";
+        assertThat(call(createRequest("/shared/first", false)).owner()).isEqualTo("alice");
+        user = "dave";
+        assertRefused(ErrorKind.IO, createRequest("/shared/second", false));
+    }
+
+    /** The pass starts after a minute, and then runs a slice every 4 ms. */
+    @ParameterizedTest
+    @CsvSource({"2, false", "2, true", "10, false", "10, true"})
+    void keepsPairsThatAreAssignedDuringAPass(int elapsedMillis, boolean failsOver) {
+        makeDirectory("/other", 0755);
+        fillTable();
+        simulation.runFor(Duration.ofMinutes(1).plusMillis(elapsedMillis));
+        call(new SetOwner("/d", "new-user", "group-90000"));
+        call(new SetOwner("/other", "bob", "lab"));
+        if (failsOver) {
+            failOver(image.copyThroughCheckpoint());
+        }
+        simulation.runFor(Duration.ofMinutes(2));
+
+        assertThat(getStatus("/d").group()).isEqualTo("group-90000");
+        assertThat(getStatus("/other").owner()).isEqualTo("bob");
+        assertThat(image.namespace().getOwnerships().isHalfFull()).isFalse();
+        assertThat(StateImage.replay(records).getContents()).isEqualTo(image.getContents());
+    }
+
     private void fillTable() {
         makeDirectory("/d", 0755);
         for (int index = image.namespace().getOwnerships().getOwnerships().size();
                 index < Limits.MAX_OWNERSHIP_COUNT;
                 index++) {
-            call(new SetOwner("/d", "user-" + index, null));
+            call(new SetOwner("/d", "new-user", "group-" + index));
         }
     }
 }
