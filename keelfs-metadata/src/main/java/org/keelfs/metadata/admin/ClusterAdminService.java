@@ -26,6 +26,9 @@ public final class ClusterAdminService implements AdminService {
     private static final Duration ROLE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
+    /** What each block and inode adds to the timeout of a path's check. It takes about 6 µs, and eight can run at once. */
+    private static final Duration PATH_CHECK_TIMEOUT_PER_ROW = Duration.ofNanos(100_000);
+
     private final NodeRuntime runtime;
     private final EventLoop eventLoop;
     private final List<NodeAddress> servers;
@@ -50,17 +53,19 @@ public final class ClusterAdminService implements AdminService {
     @Override
     public <Q extends Message, R extends Message> void submit(
             Operator operator, AdminOperation<Q, R> operation, Q request, Reply<R> reply) {
-        eventLoop.execute(new Search<>(
+        eventLoop.execute(new Search<>(operation,
                 reply, (server, serverReply) -> server.submit(operator, operation, request, serverReply))::findActive);
     }
 
     /** The attempts of one call. Runs on the event loop. */
     private final class Search<R> {
         private final long deadlineNanos = runtime.getClock().nowNanos() + searchTimeout.toNanos();
+        private final AdminOperation<?, ?> operation;
         private final Reply<R> reply;
         private final BiConsumer<AdminService, Reply<R>> sender;
 
-        Search(Reply<R> reply, BiConsumer<AdminService, Reply<R>> sender) {
+        Search(AdminOperation<?, ?> operation, Reply<R> reply, BiConsumer<AdminService, Reply<R>> sender) {
+            this.operation = operation;
             this.reply = reply;
             this.sender = sender;
         }
@@ -81,7 +86,7 @@ public final class ClusterAdminService implements AdminService {
                     if (status.getRole() != ServerStatus.Role.ACTIVE) {
                         onFailure.accept("is " + status.getRole().name().toLowerCase(Locale.ROOT));
                     } else if (found.compareAndSet(false, true)) {
-                        sendCall(address);
+                        sendCall(address, status);
                     }
                 };
                 new RemoteAdminService(runtime, address, ROLE_TIMEOUT)
@@ -94,9 +99,11 @@ public final class ClusterAdminService implements AdminService {
             }
         }
 
-        private void sendCall(NodeAddress address) {
+        private void sendCall(NodeAddress address, ServerStatus status) {
+            long rowCount = operation.equals(RepairOperations.FSCK_PATH) ? status.getBlockCount() + status.getInodeCount() : 0;
+            Duration timeout = callTimeout.plus(PATH_CHECK_TIMEOUT_PER_ROW.multipliedBy(rowCount));
             sender.accept(
-                    new RemoteAdminService(runtime, address, callTimeout),
+                    new RemoteAdminService(runtime, address, timeout),
                     new CallbackReply<>(reply::succeed, error -> {
                         if (error.getKind() == ErrorKind.STANDBY || error.getKind() == ErrorKind.RETRIABLE) {
                             retry(String.valueOf(error.getMessage()));

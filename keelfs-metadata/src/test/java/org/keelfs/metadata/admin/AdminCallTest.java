@@ -1,5 +1,7 @@
 package org.keelfs.metadata.admin;
 
+import org.keelfs.metadata.admin.proto.FsckRequest;
+import org.keelfs.metadata.admin.proto.FsckReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -47,7 +49,7 @@ class AdminCallTest {
                             .add(
                                     AdminOperation.STATUS,
                                     (operator, request, reply) -> reply.succeed(ServerStatus.newBuilder()
-                                            .setRole(active ? ServerStatus.Role.ACTIVE : ServerStatus.Role.STANDBY)
+                                            .setRole(active ? ServerStatus.Role.ACTIVE : ServerStatus.Role.STANDBY).setBlockCount(95_000_000)
                                             .build())));
             AdminListener.listen(runtime, address, dispatcher);
         }
@@ -119,6 +121,20 @@ class AdminCallTest {
 
         assertThat(awaitOutcome(submitAction("why"))).isEqualTo("why");
         assertThat(servers.get(1).actionCount).isEqualTo(1);
+    }
+
+    @Test
+    void extendsTheTimeoutOfAPathCheckByTheSizeOfTheFileSystem() {
+        Server server = servers.get(0);
+        server.active = true;
+        server.dispatcher.activate(server, new AdminHandlers().add(RepairOperations.FSCK_PATH, (_, _, reply) ->
+                server.applyLoop.schedule(Duration.ofMinutes(30), () -> reply.succeed(FsckReport.getDefaultInstance()))));
+        CompletableFuture<Object> outcome = new CompletableFuture<>();
+
+        client.submit(Operator.OBSERVER, RepairOperations.FSCK_PATH, FsckRequest.getDefaultInstance(),
+                new CallbackReply<>(outcome::complete, outcome::complete));
+
+        assertThat(simulation.awaitResult(outcome)).isInstanceOf(FsckReport.class);
     }
 
     @Test
