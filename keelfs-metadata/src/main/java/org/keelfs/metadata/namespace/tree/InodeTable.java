@@ -128,9 +128,9 @@ public final class InodeTable {
         fileIdOffset = offset;
     }
 
-    /** Returns the ids that the next {@code inodeCount} new inodes would get. */
+    /** Returns ids for the next {@code inodeCount} new inodes, to be passed to {@link #selectNextFileId}. */
     public List<Long> peekFileIds(int inodeCount) {
-        return Arrays.stream(allocator.peekRows(inodeCount))
+        return Arrays.stream(allocator.chooseRows(inodeCount))
                 .mapToObj(this::getNextFileId)
                 .toList();
     }

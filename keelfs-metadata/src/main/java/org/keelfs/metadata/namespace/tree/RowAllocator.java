@@ -1,5 +1,7 @@
 package org.keelfs.metadata.namespace.tree;
 
+import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.HashCommon;
 import org.keelfs.metadata.table.RowTable;
 
 /**
@@ -12,6 +14,11 @@ final class RowAllocator {
     private static final int FREE_HEAD = 4;
     private static final int USED_COUNT = 8;
     private static final int NEXT_FREE = 0;
+
+    /** One row in 2,048 has at least this hash, and ends a segment of {@link #chooseRows}. */
+    private static final int MIN_SEGMENT_END_HASH = Integer.MAX_VALUE - (1 << 21);
+
+    private static final int MIN_SHUFFLED_RUN_LENGTH = 8;
 
     private final RowTable rows;
 
@@ -32,7 +39,7 @@ final class RowAllocator {
     }
 
     /** Returns the rows that the next {@code rowCount} allocations return. */
-    int[] peekRows(int rowCount) {
+    private int[] peekRows(int rowCount) {
         int[] nextRows = new int[rowCount];
         int freeRow = rows.getInt(0, FREE_HEAD);
         int highestRow = getHighestRow();
@@ -43,7 +50,30 @@ final class RowAllocator {
         return nextRows;
     }
 
-    /** Makes the next allocation return {@code row}, which must be free. It is fast for a row from {@link #peekRows}. */
+    /**
+     * Returns {@code rowCount} free rows for {@link #selectNextRow}. A reclaim before feature version 3 leaves the free rows in
+     * ascending order of treap priority, in which sequential names would form a chain. So such a run is used in a
+     * pseudorandom order, one segment at a time.
+     */
+    int[] chooseRows(int rowCount) {
+        int chosenRow = rows.getInt(0, FREE_HEAD);
+        int runLength = 1;
+        for (int row = chosenRow; row != 0 && HashCommon.mix(row) < MIN_SEGMENT_END_HASH; runLength++) {
+            int nextRow = rows.getInt(row, NEXT_FREE);
+            if (nextRow == 0 || ChildOrder.getPriority(nextRow) < ChildOrder.getPriority(row)) {
+                break;
+            }
+            row = nextRow;
+            chosenRow = HashCommon.mix(row) < HashCommon.mix(chosenRow) ? row : chosenRow;
+        }
+        int[] nextRows = peekRows(rowCount);
+        if (runLength >= MIN_SHUFFLED_RUN_LENGTH && !Ints.contains(nextRows, chosenRow)) {
+            nextRows[0] = chosenRow;
+        }
+        return nextRows;
+    }
+
+    /** Makes the next allocation return {@code row}, which must be free. It is fast for a row from {@link #chooseRows}. */
     void selectNextRow(int row) {
         if (row <= 0 || row >= rows.getRowCapacity()) {
             throw new IllegalArgumentException("table " + rows.getName() + " has no row " + row);

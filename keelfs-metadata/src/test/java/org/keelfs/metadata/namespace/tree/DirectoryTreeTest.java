@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace.tree;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -46,6 +47,32 @@ class DirectoryTreeTest {
         assertThat(tree.listChildren(directory, new byte[0], 50_000).size()).isEqualTo(49_999);
         deleteSubtree(tree, directory, true);
         assertThat(tree.getInodes().getInodeCount()).isEqualTo(1);
+    }
+
+    @Test
+    void chosenFileIdsBreakTheChainAfterAReclaimInPriorityOrder() {
+        DirectoryTree tree = createTree(new HeapTableMemory(1 << 23));
+        InodeTable inodes = tree.getInodes();
+        deleteSubtree(tree, createSequentialChildren(tree, 30_000), false);
+
+        for (int index = 0; index < 30_000; index++) {
+            inodes.selectNextFileId(inodes.peekFileIds(1).getFirst());
+            addChild(tree, ROOT, "%06d".formatted(index).getBytes(UTF_8), false);
+        }
+
+        assertThat(getHeight(inodes, inodes.getChildRoot(ROOT))).isLessThan(400);
+        assertThat(inodes.getHighestInode()).isEqualTo(30_002);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "At feature version 1, whose records state no file ids, a refilled directory is slow",
+            withExceptions = AssertionError.class)
+    void recreatedDirectoryIsBalancedWithoutChosenFileIds() {
+        DirectoryTree tree = createTree(new HeapTableMemory(1 << 20));
+        int root = tree.getInodes().getChildRoot(recreateDirectory(tree, 1000, false));
+
+        assertThat(getHeight(tree.getInodes(), root)).isLessThan(40);
     }
 
     private static int recreateDirectory(DirectoryTree tree, int childCount, boolean inNameOrder) {
