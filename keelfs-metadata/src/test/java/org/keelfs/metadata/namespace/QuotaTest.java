@@ -1,5 +1,7 @@
 package org.keelfs.metadata.namespace;
 
+import org.keelfs.metadata.api.ClientRequest.Complete;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.metadata.api.ErrorKind.NAME_QUOTA_EXCEEDED;
 import static org.keelfs.metadata.api.ErrorKind.SPACE_QUOTA_EXCEEDED;
@@ -61,6 +63,31 @@ class QuotaTest extends NamespaceFixture {
         writeFile("/q/f", 2 * BLOCK_SIZE);
 
         assertThat(call(new GetContentSummary("/q")).spaceConsumed()).isEqualTo(3 * 2 * BLOCK_SIZE);
+    }
+
+    @Test
+    void countsAnOversizedBlockOnceItIsClosed() {
+        closeOversizedBlock();
+
+        assertThat(call(new GetContentSummary("/q")).spaceConsumed()).isEqualTo(3 * 5 * BLOCK_SIZE);
+        call(createRequest("/q/g", false));
+        assertRefused(SPACE_QUOTA_EXCEEDED, new AddBlock("/q/g", 0, WRITER, null, List.of()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A block that grows beyond its file's block size takes its directory over the space quota",
+            withExceptions = AssertionError.class)
+    void keepsAnOversizedBlockWithinTheSpaceQuota() {
+        closeOversizedBlock();
+
+        assertThat(call(new GetContentSummary("/q")).spaceConsumed()).isLessThanOrEqualTo(3 * 2 * BLOCK_SIZE);
+    }
+
+    private void closeOversizedBlock() {
+        makeDirectory("/q", 0755);
+        call(new SetQuota("/q", SetQuota.UNCHANGED, 3 * 2 * BLOCK_SIZE));
+        call(new Complete("/q/f", 0, WRITER, withLength(startFile("/q/f"), 5 * BLOCK_SIZE)));
     }
 
     @Test
