@@ -1,20 +1,18 @@
 package org.keelfs.cli.audit;
 
-import org.keelfs.metadata.api.ForwardingReply;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.lang3.StringUtils;
-import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.ForwardingReply;
 import org.keelfs.metadata.api.Reply;
 
 /** Records the calls that succeed or are denied, as their replies leave. None of it runs on the apply thread. */
@@ -86,9 +84,7 @@ public final class AuditedClientService implements ClientService {
         @Override
         public Runnable prepare(R result) {
             Runnable sender = delegate.prepare(result);
-            return !auditsReads
-                    ? sender
-                    : () -> auditAndSend(true, sender);
+            return !auditsReads ? sender : () -> auditAndSend(true, sender);
         }
 
         @Override

@@ -1,19 +1,19 @@
 package org.keelfs.cli.audit;
 
-import org.keelfs.metadata.admin.CallbackReply;
-import org.keelfs.metadata.api.ClientService;
-import org.keelfs.metadata.api.Reply;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.keelfs.metadata.admin.CallbackReply;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.Reply;
 
 class AuditWriterTest {
     private static final CallContext CONTEXT = new CallContext("ana", 1, 2, 3, 0, "10.1.2.3");

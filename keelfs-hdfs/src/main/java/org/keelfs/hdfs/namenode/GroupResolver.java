@@ -1,6 +1,5 @@
 package org.keelfs.hdfs.namenode;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import org.apache.hadoop.thirdparty.com.google.common.cache.Cache;
 import org.apache.hadoop.thirdparty.com.google.common.cache.CacheBuilder;
 import org.apache.hadoop.thirdparty.com.google.common.cache.CacheLoader;
 import org.apache.hadoop.thirdparty.com.google.common.cache.LoadingCache;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.hdfs.rpc.RpcCall;
@@ -59,7 +59,8 @@ public final class GroupResolver {
         source = createSource(configuration);
         Duration interval = configuration.get(NamespaceSettings.GROUP_REFRESH_INTERVAL);
         verifier = source instanceof VerifyingGroupSource verifying
-                ? new MembershipVerifier(verifying, users, lookupThreads, interval) : null;
+                ? new MembershipVerifier(verifying, users, lookupThreads, interval)
+                : null;
         CacheLoader<String, Set<String>> loader = new CacheLoader<>() {
             @Override
             public Set<String> load(String user) throws IOException, InterruptedException {

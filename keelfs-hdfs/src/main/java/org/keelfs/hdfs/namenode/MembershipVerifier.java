@@ -6,11 +6,11 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -39,7 +39,8 @@ final class MembershipVerifier {
         this.source = source;
         this.users = users;
         this.lookupThreads = lookupThreads;
-        membershipsByUser = CacheBuilder.newBuilder().expireAfterWrite(maxAge).build(CacheLoader.from(Memberships::new));
+        membershipsByUser =
+                CacheBuilder.newBuilder().expireAfterWrite(maxAge).build(CacheLoader.from(Memberships::new));
     }
 
     ClientService wrapService(ClientService service) {
@@ -68,27 +69,29 @@ final class MembershipVerifier {
         }
 
         <R> void submitCall(ClientService service, CallContext context, ClientRequest<R> request, Reply<R> reply) {
-            service.submit(context.withGroups(Sets.union(context.groups(), results)), request, new ForwardingReply<>(reply) {
-                @Override
-                public void succeed(R result) {
-                    delegate.succeed(result);
-                }
+            service.submit(
+                    context.withGroups(Sets.union(context.groups(), results)), request, new ForwardingReply<>(reply) {
+                        @Override
+                        public void succeed(R result) {
+                            delegate.succeed(result);
+                        }
 
-                @Override
-                public Runnable prepare(R result) {
-                    return delegate.prepare(result);
-                }
+                        @Override
+                        public Runnable prepare(R result) {
+                            return delegate.prepare(result);
+                        }
 
-                @Override
-                public void fail(ClientException error) {
-                    if (error instanceof GroupLookupRequiredException required) {
-                        var _ = startLookup(required.getGroup())
-                                .thenRun(() -> runWhenWritable(() -> submitCall(service, context, request, reply)));
-                    } else {
-                        delegate.fail(error);
-                    }
-                }
-            });
+                        @Override
+                        public void fail(ClientException error) {
+                            if (error instanceof GroupLookupRequiredException required) {
+                                var _ = startLookup(required.getGroup())
+                                        .thenRun(() ->
+                                                runWhenWritable(() -> submitCall(service, context, request, reply)));
+                            } else {
+                                delegate.fail(error);
+                            }
+                        }
+                    });
         }
 
         private CompletableFuture<Void> startLookup(String group) {
@@ -98,7 +101,9 @@ final class MembershipVerifier {
 
         private String readMembership(String group) {
             try {
-                return users.isConfiguredGroup(group) ? User.EXCLUDED_GROUP_PREFIX + group : source.readMembership(user, group);
+                return users.isConfiguredGroup(group)
+                        ? User.EXCLUDED_GROUP_PREFIX + group
+                        : source.readMembership(user, group);
             } catch (IOException | InterruptedException e) {
                 LOG.warn("A group lookup failed, so the group denies access: {}", e.toString());
                 return User.UNCONFIRMED_GROUP_PREFIX + group;

@@ -1,24 +1,23 @@
 package org.keelfs.hdfs.namenode;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.keelfs.core.config.Configuration;
-import org.keelfs.metadata.namespace.access.UserDirectory;
-import org.keelfs.metadata.admin.CallbackReply;
-import org.keelfs.metadata.api.Reply;
-import org.keelfs.metadata.api.ClientService;
-import org.keelfs.metadata.api.ClientRequest;
-import org.keelfs.metadata.api.CallContext;
-import org.keelfs.metadata.api.GroupLookupRequiredException;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.metadata.admin.CallbackReply;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.GroupLookupRequiredException;
+import org.keelfs.metadata.api.Reply;
+import org.keelfs.metadata.namespace.access.UserDirectory;
 
 class VerifyingGroupSourceTest {
     private boolean reachable = true;
@@ -53,7 +52,8 @@ class VerifyingGroupSourceTest {
         "false, true, supergroup, excluded:supergroup",
         "false, true, lab, excluded:lab"
     })
-    void verifiesADenyingGroupAtTheFirstLookup(boolean isReachable, boolean isMember, String group, String expectedGroup) {
+    void verifiesADenyingGroupAtTheFirstLookup(
+            boolean isReachable, boolean isMember, String group, String expectedGroup) {
         reachable = isReachable;
         member = isMember;
         UserDirectory users = new UserDirectory(Configuration.of(Map.of("security.group-memberships", "bob:lab")));
@@ -75,7 +75,8 @@ class VerifyingGroupSourceTest {
                 new ClientRequest.CheckAccess("/", 4),
                 new CallbackReply<>(answers::add, answers::add));
 
-        assertThat(submittedGroups).containsExactly(Set.of("local", "incomplete:"), Set.of("local", "incomplete:", expectedGroup));
+        assertThat(submittedGroups)
+                .containsExactly(Set.of("local", "incomplete:"), Set.of("local", "incomplete:", expectedGroup));
         assertThat(answers).isEmpty();
     }
 }

@@ -53,8 +53,11 @@ public final class ClusterAdminService implements AdminService {
     @Override
     public <Q extends Message, R extends Message> void submit(
             Operator operator, AdminOperation<Q, R> operation, Q request, Reply<R> reply) {
-        eventLoop.execute(new Search<>(operation,
-                reply, (server, serverReply) -> server.submit(operator, operation, request, serverReply))::findActive);
+        eventLoop.execute(
+                new Search<>(
+                        operation,
+                        reply,
+                        (server, serverReply) -> server.submit(operator, operation, request, serverReply))::findActive);
     }
 
     /** The attempts of one call. Runs on the event loop. */
@@ -100,11 +103,11 @@ public final class ClusterAdminService implements AdminService {
         }
 
         private void sendCall(NodeAddress address, ServerStatus status) {
-            long rowCount = operation.equals(RepairOperations.FSCK_PATH) ? status.getBlockCount() + status.getInodeCount() : 0;
+            long rowCount =
+                    operation.equals(RepairOperations.FSCK_PATH) ? status.getBlockCount() + status.getInodeCount() : 0;
             Duration timeout = callTimeout.plus(PATH_CHECK_TIMEOUT_PER_ROW.multipliedBy(rowCount));
             sender.accept(
-                    new RemoteAdminService(runtime, address, timeout),
-                    new CallbackReply<>(reply::succeed, error -> {
+                    new RemoteAdminService(runtime, address, timeout), new CallbackReply<>(reply::succeed, error -> {
                         if (error.getKind() == ErrorKind.STANDBY || error.getKind() == ErrorKind.RETRIABLE) {
                             retry(String.valueOf(error.getMessage()));
                         } else {

@@ -163,7 +163,9 @@ public final class CheckpointLayout {
                         .setName(components.get(index).getName())
                         .build()
                         .toByteArray();
-                ByteSource section = ByteSource.concat(ByteSource.wrap(name), FieldCodec.encodeBytes(
+                ByteSource section = ByteSource.concat(
+                        ByteSource.wrap(name),
+                        FieldCodec.encodeBytes(
                                 CheckpointSections.Section.CONTENTS_FIELD_NUMBER,
                                 contents.get(index).get()));
                 sections.add(FieldCodec.encodeBytes(CheckpointSections.SECTIONS_FIELD_NUMBER, section));

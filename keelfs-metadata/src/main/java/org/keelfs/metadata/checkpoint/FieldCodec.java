@@ -1,7 +1,5 @@
 package org.keelfs.metadata.checkpoint;
 
-import java.util.function.Supplier;
-import java.io.InputStream;
 import com.google.common.collect.Iterators;
 import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
@@ -11,10 +9,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Encodes and finds length-delimited protobuf fields of up to 2 GiB, which a generated message would copy whole. */
@@ -93,7 +92,8 @@ public final class FieldCodec {
     }
 
     private static long computeSize(int fieldNumber, Stream<? extends MessageLite> messages) {
-        return messages.mapToLong(message -> CodedOutputStream.computeMessageSize(fieldNumber, message)).sum();
+        return messages.mapToLong(message -> CodedOutputStream.computeMessageSize(fieldNumber, message))
+                .sum();
     }
 
     /** Returns the values of a field, which share the memory of {@code message}. */

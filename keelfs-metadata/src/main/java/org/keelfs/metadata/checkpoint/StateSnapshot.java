@@ -1,11 +1,10 @@
 package org.keelfs.metadata.checkpoint;
 
-import java.io.InputStream;
-import com.google.common.io.ByteSource;
 import static org.keelfs.metadata.table.RowTable.LINE_BYTES;
 
-import com.google.protobuf.ByteString;
+import com.google.common.io.ByteSource;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.namespace;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -231,7 +231,9 @@ public final class AclTable {
         long shareBytes = SHARE_FACTOR * (MAX_HEAP_BYTES - heapBytes);
         long limitBytes = inherited ? Math.max(2 * shareBytes, MIN_INHERITED_SHARE_BYTES) : shareBytes;
         long userBytes = heapBytesByUser.getLong(user);
-        return userBytes < MIN_SHARE_BYTES ? heapBytes < 3 * MAX_HEAP_BYTES : heapBytes < 2 * MAX_HEAP_BYTES && userBytes < limitBytes;
+        return userBytes < MIN_SHARE_BYTES
+                ? heapBytes < 3 * MAX_HEAP_BYTES
+                : heapBytes < 2 * MAX_HEAP_BYTES && userBytes < limitBytes;
     }
 
     private static long estimateHeapBytes(List<AclEntry> acl) {

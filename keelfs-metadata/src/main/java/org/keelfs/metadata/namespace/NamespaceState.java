@@ -139,11 +139,13 @@ public final class NamespaceState implements DurableState {
             return ByteSource.concat(
                     FieldCodec.encodeMessages(NamespaceSection.LEASES_FIELD_NUMBER, () -> capturedLeases.stream()),
                     ByteSource.wrap(section.build().toByteArray()),
-                    FieldCodec.encodeMessages(NamespaceSection.OWNERSHIPS_FIELD_NUMBER, () -> capturedOwnerships.stream()
-                        .map(ownership -> StoredOwnership.newBuilder()
-                                .setOwner(ownership.owner())
-                                .setGroup(ownership.group())
-                                .build())),
+                    FieldCodec.encodeMessages(
+                            NamespaceSection.OWNERSHIPS_FIELD_NUMBER,
+                            () -> capturedOwnerships.stream()
+                                    .map(ownership -> StoredOwnership.newBuilder()
+                                            .setOwner(ownership.owner())
+                                            .setGroup(ownership.group())
+                                            .build())),
                     FieldCodec.encodeMessages(NamespaceSection.ACLS_FIELD_NUMBER, capturedAcls::get),
                     FieldCodec.encodeMessages(NamespaceSection.QUOTAS_FIELD_NUMBER, capturedQuotas::get));
         };

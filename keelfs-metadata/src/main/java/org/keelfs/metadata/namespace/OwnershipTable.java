@@ -104,12 +104,13 @@ public final class OwnershipTable {
         Limits.checkPrincipal("The length of an owner name", ownership.owner());
         Limits.checkPrincipal("The length of a group name", ownership.group());
         int ownerPairCount = pairCountsByOwner.count(ownership.owner());
-        int maxCount = Limits.MAX_OWNERSHIP_COUNT + (ownerPairCount < Limits.MIN_OWNERSHIP_SHARE ? Limits.RESERVED_OWNERSHIP_COUNT : 0);
+        int maxCount = Limits.MAX_OWNERSHIP_COUNT
+                + (ownerPairCount < Limits.MIN_OWNERSHIP_SHARE ? Limits.RESERVED_OWNERSHIP_COUNT : 0);
         if (idsByOwnership.size() >= maxCount && !idsByOwnership.containsKey(ownership)) {
             throw new ClientException(
                     ErrorKind.IO,
-                    "Cannot use " + ownership.owner() + ":" + ownership.group() + ": the limit of "
-                            + maxCount + " distinct pairs of owner and group is reached, and this owner has " + ownerPairCount);
+                    "Cannot use " + ownership.owner() + ":" + ownership.group() + ": the limit of " + maxCount
+                            + " distinct pairs of owner and group is reached, and this owner has " + ownerPairCount);
         }
     }
 }

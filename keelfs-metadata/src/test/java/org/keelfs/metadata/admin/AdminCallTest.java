@@ -1,7 +1,5 @@
 package org.keelfs.metadata.admin;
 
-import org.keelfs.metadata.admin.proto.FsckRequest;
-import org.keelfs.metadata.admin.proto.FsckReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -17,6 +15,8 @@ import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.FailoverRequest;
+import org.keelfs.metadata.admin.proto.FsckReport;
+import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.StatusRequest;
 import org.keelfs.metadata.editlog.EditLog;
@@ -49,7 +49,8 @@ class AdminCallTest {
                             .add(
                                     AdminOperation.STATUS,
                                     (operator, request, reply) -> reply.succeed(ServerStatus.newBuilder()
-                                            .setRole(active ? ServerStatus.Role.ACTIVE : ServerStatus.Role.STANDBY).setBlockCount(95_000_000)
+                                            .setRole(active ? ServerStatus.Role.ACTIVE : ServerStatus.Role.STANDBY)
+                                            .setBlockCount(95_000_000)
                                             .build())));
             AdminListener.listen(runtime, address, dispatcher);
         }
@@ -127,12 +128,21 @@ class AdminCallTest {
     void extendsTheTimeoutOfAPathCheckByTheSizeOfTheFileSystem() {
         Server server = servers.get(0);
         server.active = true;
-        server.dispatcher.activate(server, new AdminHandlers().add(RepairOperations.FSCK_PATH, (_, _, reply) ->
-                server.applyLoop.schedule(Duration.ofMinutes(30), () -> reply.succeed(FsckReport.getDefaultInstance()))));
+        server.dispatcher.activate(
+                server,
+                new AdminHandlers()
+                        .add(
+                                RepairOperations.FSCK_PATH,
+                                (_, _, reply) -> server.applyLoop.schedule(
+                                        Duration.ofMinutes(30), () -> reply.succeed(FsckReport.getDefaultInstance()))));
         CompletableFuture<Object> outcome = new CompletableFuture<>();
 
-        client.submit(Operator.OBSERVER, RepairOperations.FSCK_PATH, FsckRequest.getDefaultInstance(),
+        client.submit(
+                Operator.OBSERVER,
+                RepairOperations.FSCK_PATH,
+                FsckRequest.getDefaultInstance(),
                 new CallbackReply<>(outcome::complete, outcome::complete));
+        simulation.runFor(Duration.ofMinutes(30));
 
         assertThat(simulation.awaitResult(outcome)).isInstanceOf(FsckReport.class);
     }

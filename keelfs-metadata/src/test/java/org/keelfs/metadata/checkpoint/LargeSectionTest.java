@@ -1,19 +1,19 @@
 package org.keelfs.metadata.checkpoint;
 
-import org.keelfs.metadata.lease.proto.Lease;
-import org.keelfs.metadata.block.BlockTable;
-import org.keelfs.metadata.namespace.NamespaceState;
-import java.io.OutputStream;
-import com.google.common.io.ByteSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.lease.proto.Lease;
+import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.table.HeapTableMemory;
 import org.keelfs.metadata.table.RowTable;
 
@@ -74,7 +74,8 @@ class LargeSectionTest {
         ByteString sections = FieldCodec.readBytes(layout.captureSections().get());
         long initialBytes = threads.getCurrentThreadAllocatedBytes();
 
-        assertThat(layout.captureSections().get().copyTo(OutputStream.nullOutputStream())).isEqualTo(sections.size());
+        assertThat(layout.captureSections().get().copyTo(OutputStream.nullOutputStream()))
+                .isEqualTo(sections.size());
         CheckpointLayout.loadSection(state, sections);
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes).isLessThan(SECTION.size());

@@ -1,9 +1,8 @@
 package org.keelfs.metadata.namespace;
 
-import org.keelfs.metadata.checkpoint.FieldCodec;
-import com.google.common.io.ByteSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Supplier;
@@ -11,13 +10,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.ChangeAcl;
 import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.SetQuota;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.checkpoint.FieldCodec;
 
 class AclLimitTest extends NamespaceFixture {
     @ParameterizedTest

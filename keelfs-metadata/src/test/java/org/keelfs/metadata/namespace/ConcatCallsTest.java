@@ -1,18 +1,18 @@
 package org.keelfs.metadata.namespace;
 
-import com.google.common.collect.ForwardingSet;
-import java.util.ArrayList;
-import java.util.Set;
-import org.keelfs.metadata.api.ClientRequest.SetPermission;
-import org.keelfs.metadata.api.ClientRequest.SetOwner;
-import org.keelfs.metadata.api.CallContext;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ForwardingSet;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
+import org.keelfs.metadata.api.ClientRequest.SetOwner;
+import org.keelfs.metadata.api.ClientRequest.SetPermission;
 import org.keelfs.metadata.api.ContentSummary;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Quota;
@@ -31,7 +31,8 @@ class ConcatCallsTest extends NamespaceFixture {
     void checksAccessToTheAncestorsOnceForAllSources() {
         makeDirectory("/ancestor/d", 0777);
         user = "dave";
-        List<String> paths = IntStream.range(0, 10).mapToObj(index -> "/ancestor/d/" + index).toList();
+        List<String> paths =
+                IntStream.range(0, 10).mapToObj(index -> "/ancestor/d/" + index).toList();
         paths.forEach(path -> writeFile(path, 1));
         CallContext context = createContext();
         user = SUPERUSER;

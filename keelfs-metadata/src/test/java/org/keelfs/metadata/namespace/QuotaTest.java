@@ -1,18 +1,18 @@
 package org.keelfs.metadata.namespace;
 
-import org.keelfs.metadata.api.ClientRequest.Complete;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.metadata.api.ErrorKind.NAME_QUOTA_EXCEEDED;
 import static org.keelfs.metadata.api.ErrorKind.SPACE_QUOTA_EXCEEDED;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.ClientRequest.AddBlock;
 import org.keelfs.metadata.api.ClientRequest.Append;
 import org.keelfs.metadata.api.ClientRequest.ChangeAcl;
+import org.keelfs.metadata.api.ClientRequest.Complete;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
 import org.keelfs.metadata.api.ClientRequest.Mkdirs;

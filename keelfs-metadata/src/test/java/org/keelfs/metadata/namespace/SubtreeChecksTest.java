@@ -1,10 +1,5 @@
 package org.keelfs.metadata.namespace;
 
-import org.keelfs.metadata.api.ClientRequest.SetOwner;
-import org.keelfs.metadata.api.ClientRequest.Delete;
-import org.keelfs.metadata.api.ClientRequest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -14,10 +9,15 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
 import org.keelfs.metadata.api.ClientRequest.Rename;
+import org.keelfs.metadata.api.ClientRequest.SetOwner;
 import org.keelfs.metadata.api.ClientRequest.SetPermission;
 import org.keelfs.metadata.api.ContentSummary;
 import org.keelfs.metadata.api.ErrorKind;
@@ -108,7 +108,9 @@ class SubtreeChecksTest extends NamespaceFixture {
     @ParameterizedTest
     @CsvSource({"1, true", "64, false"})
     void discardsSuspendedChecksThatMultiplyTheCostOfChanges(int suspendedCount, boolean expectedResumed) {
-        List<CallContext> contexts = IntStream.range(0, suspendedCount).mapToObj(_ -> createContext()).toList();
+        List<CallContext> contexts = IntStream.range(0, suspendedCount)
+                .mapToObj(_ -> createContext())
+                .toList();
         contexts.forEach(this::abandonSummary);
         user = "alice";
         for (int index = 0; index < 3000; index++) {
@@ -116,7 +118,8 @@ class SubtreeChecksTest extends NamespaceFixture {
         }
         user = "bob";
 
-        assertThat(countSlices(contexts.getFirst()) < countSlices(createContext())).isEqualTo(expectedResumed);
+        assertThat(countSlices(contexts.getFirst()) < countSlices(createContext()))
+                .isEqualTo(expectedResumed);
     }
 
     @ParameterizedTest
@@ -124,7 +127,9 @@ class SubtreeChecksTest extends NamespaceFixture {
     void deletesAStickyDirectoryDuringRepeatedModeChanges(String owner, int alternateMode) {
         makeLargeDirectorySticky(owner);
 
-        assertThat(callDuring(DELETE, SUPERUSER,
+        assertThat(callDuring(
+                        DELETE,
+                        SUPERUSER,
                         index -> submit(new SetPermission("/runs/large-0", index % 2 == 0 ? alternateMode : 01777))))
                 .isEqualTo(true);
     }
@@ -180,7 +185,8 @@ class SubtreeChecksTest extends NamespaceFixture {
     }
 
     /** Runs {@code change} between all slices of {@code request}, each of which is started by a retry, and returns its answer. */
-    private Object callDuring(ClientRequest<?> request, String changingUser, IntFunction<CompletableFuture<Object>> change) {
+    private Object callDuring(
+            ClientRequest<?> request, String changingUser, IntFunction<CompletableFuture<Object>> change) {
         CallContext context = createContext();
         CompletableFuture<Object> answer = submit(context, request);
         user = changingUser;

@@ -1,7 +1,5 @@
 package org.keelfs.metadata.namespace;
 
-import org.keelfs.metadata.api.ClientRequest.Mkdirs;
-import org.keelfs.metadata.api.GroupLookupRequiredException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -14,9 +12,11 @@ import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.ChangeAcl;
 import org.keelfs.metadata.api.ClientRequest.GetListing;
+import org.keelfs.metadata.api.ClientRequest.Mkdirs;
 import org.keelfs.metadata.api.ClientRequest.SetOwner;
 import org.keelfs.metadata.api.ClientRequest.SetPermission;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.GroupLookupRequiredException;
 
 class UnconfirmedGroupTest extends NamespaceFixture {
     @Test
@@ -45,12 +45,17 @@ class UnconfirmedGroupTest extends NamespaceFixture {
         makeDirectory("/d", 0707);
         call(new SetOwner("/d", null, "first"));
         makeDirectory("/d/e", 0777);
-        call(new ChangeAcl("/d/e", ChangeAcl.Operation.MODIFY_ENTRIES, List.of(
-                new AclEntry(false, AclEntry.Type.GROUP, "granting", 7), new AclEntry(false, AclEntry.Type.GROUP, "second", 5))));
+        call(new ChangeAcl(
+                "/d/e",
+                ChangeAcl.Operation.MODIFY_ENTRIES,
+                List.of(
+                        new AclEntry(false, AclEntry.Type.GROUP, "granting", 7),
+                        new AclEntry(false, AclEntry.Type.GROUP, "second", 5))));
 
         assertLookupRequired("first", submitMkdirs("incomplete:"));
         assertLookupRequired("second", submitMkdirs("incomplete:", "excluded:first"));
-        assertThat(simulation.awaitResult(submitMkdirs("incomplete:", "excluded:first", "excluded:second"))).isEqualTo(true);
+        assertThat(simulation.awaitResult(submitMkdirs("incomplete:", "excluded:first", "excluded:second")))
+                .isEqualTo(true);
     }
 
     @Test
@@ -61,12 +66,16 @@ class UnconfirmedGroupTest extends NamespaceFixture {
     }
 
     private void assertLookupRequired(String expectedGroup, CompletableFuture<Object> answer) {
-        assertThat(simulation.awaitResult(answer)).isInstanceOfSatisfying(
-                GroupLookupRequiredException.class, error -> assertThat(error.getGroup()).isEqualTo(expectedGroup));
+        assertThat(simulation.awaitResult(answer))
+                .isInstanceOfSatisfying(
+                        GroupLookupRequiredException.class,
+                        error -> assertThat(error.getGroup()).isEqualTo(expectedGroup));
     }
 
     private CompletableFuture<Object> submitMkdirs(String... groups) {
-        return submit(new CallContext("dave", 1, 3, 0, 0, "host-1").withGroups(Set.of(groups)), new Mkdirs("/d/e/f", 0755, true));
+        return submit(
+                new CallContext("dave", 1, 3, 0, 0, "host-1").withGroups(Set.of(groups)),
+                new Mkdirs("/d/e/f", 0755, true));
     }
 
     private CompletableFuture<Object> submitListing() {

@@ -1,13 +1,13 @@
 package org.keelfs.metadata.namespace.access;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import java.util.ArrayList;
-import org.keelfs.metadata.api.GroupLookupRequiredException;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.GroupLookupRequiredException;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.Ownership;
 import org.keelfs.metadata.namespace.tree.InodeTable;
@@ -67,7 +67,10 @@ public final class Permissions {
         if (!user.hasUnconfirmedGroup(group)) {
             throw new GroupLookupRequiredException(group);
         }
-        throw createDenial(user, "may belong to group " + group + ", which the name service does not return, and " + problem, inode);
+        throw createDenial(
+                user,
+                "may belong to group " + group + ", which the name service does not return, and " + problem,
+                inode);
     }
 
     public void checkOwner(User user, int inode) throws ClientException {
@@ -100,12 +103,22 @@ public final class Permissions {
             denyingGroups.add(group);
             return false;
         });
-        return granted ? denyingGroups.stream().filter(user::mayHaveHiddenGroup).findFirst().orElse(null) : null;
+        return granted
+                ? denyingGroups.stream()
+                        .filter(user::mayHaveHiddenGroup)
+                        .findFirst()
+                        .orElse(null)
+                : null;
     }
 
     /** The entries for the user decide; otherwise any of its groups' entries grants; without one, the other bits decide. */
     private static boolean isGrantedByAcl(
-            User user, String owningGroup, int permission, List<AclEntry> acl, int access, Predicate<String> mayBeMember) {
+            User user,
+            String owningGroup,
+            int permission,
+            List<AclEntry> acl,
+            int access,
+            Predicate<String> mayBeMember) {
         boolean hasUserEntry = false;
         boolean hasGroupEntry = false;
         for (AclEntry entry : acl) {

@@ -1,10 +1,10 @@
 package org.keelfs.metadata.namespace.call;
 
-import java.util.List;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -129,7 +129,8 @@ public final class SubtreeChecks {
         if (!call.isAbandoned()) {
             removeCheck(key);
         } else if (!suspensions.containsKey(running.check())) {
-            suspensions.put(running.check(), new Suspension(key, loop.schedule(SUSPENSION_TIMEOUT, () -> removeCheck(key))));
+            suspensions.put(
+                    running.check(), new Suspension(key, loop.schedule(SUSPENSION_TIMEOUT, () -> removeCheck(key))));
             if (suspensions.size() > MAX_SUSPENDED_COUNT) {
                 removeCheck(suspensions.firstEntry().getValue().key);
             }

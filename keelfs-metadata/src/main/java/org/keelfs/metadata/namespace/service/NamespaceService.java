@@ -1,6 +1,5 @@
 package org.keelfs.metadata.namespace.service;
 
-import org.keelfs.metadata.api.GroupLookupRequiredException;
 import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +55,7 @@ import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
 import org.keelfs.metadata.api.ClientRequest.VoidChange;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.GroupLookupRequiredException;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.AccessChangeListener;
