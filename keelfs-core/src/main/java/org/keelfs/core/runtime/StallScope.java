@@ -1,5 +1,7 @@
 package org.keelfs.core.runtime;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,27 @@ public final class StallScope implements AutoCloseable {
         StallScope scope = new StallScope(handler);
         INNERMOST.set(scope);
         return scope;
+    }
+
+    /**
+     * Runs {@code task}, and calls {@code callback} once: with {@code stallResult} as soon as the task stalls, or else with
+     * the task's result. {@code callback} runs on any thread, and must not block.
+     */
+    public static <T> void runTask(Supplier<T> task, T stallResult, Consumer<T> callback) {
+        StallScope scope = open(() -> callback.accept(stallResult));
+        T result;
+        try (scope) {
+            result = task.get();
+        }
+        if (!scope.isStalled()) {
+            callback.accept(result);
+        }
+    }
+
+    /** Returns whether the calling thread's innermost open scope has stalled. */
+    public static boolean isInnermostStalled() {
+        StallScope scope = findInnermost();
+        return scope != null && scope.isStalled();
     }
 
     /** Returns the calling thread's innermost open scope, or null. */

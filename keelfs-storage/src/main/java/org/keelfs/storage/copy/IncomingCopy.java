@@ -25,6 +25,9 @@ import org.keelfs.storage.replica.VolumeStatus;
  * the control loop, with at most one write at a time on a worker.
  */
 final class IncomingCopy {
+    private static final OrderResult VOLUME_TIMED_OUT =
+            OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "the target volume has timed out");
+
     private final ThrottledIo context;
     private final PieceBuffers buffers;
     private final ReplicaVersion version;
@@ -141,12 +144,14 @@ final class IncomingCopy {
         if (result != null) {
             OrderResult failure = result;
             workerBusy = true;
-            context.runOnWorker(() -> closeWriter(failure), this::finishCopy);
+            context.runOnWorker(() -> closeWriter(failure), failure, this::finishCopy);
         } else if (!pieces.isEmpty()) {
             Piece piece = pieces.remove();
             workerBusy = true;
             context.runOnWorker(
-                    () -> writePiece(piece).map(this::closeWriter), finalResult -> finishPiece(piece, finalResult));
+                    () -> writePiece(piece).map(this::closeWriter),
+                    Optional.of(VOLUME_TIMED_OUT),
+                    finalResult -> finishPiece(piece, finalResult));
         }
     }
 
@@ -190,7 +195,10 @@ final class IncomingCopy {
     }
 
     private void finishPiece(Piece piece, Optional<OrderResult> finalResult) {
-        buffers.releasePiece(piece);
+        // A stalled worker may still read the piece.
+        if (!finalResult.equals(Optional.of(VOLUME_TIMED_OUT))) {
+            buffers.releasePiece(piece);
+        }
         if (finalResult.isPresent()) {
             finishCopy(finalResult.get());
         } else {

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.keelfs.core.order.proto.ReplicaVersion;
-import org.keelfs.core.runtime.StallScope;
 import org.keelfs.storage.copy.FinalizedReplicas;
 import org.keelfs.storage.copy.ThrottledIo;
 import org.keelfs.storage.replica.ReplicaReader;
@@ -62,20 +61,8 @@ public final class ThrottledVerifier {
 
     /** A step on a hung volume fails when the volume times out, so that the other volumes are still verified. */
     private void startStep(ReplicaVersion version, long offset, Consumer<StepResult> callback) {
-        Consumer<StepResult> loopCallback = result -> context.loop().execute(() -> callback.accept(result));
-        context.workers().execute(() -> {
-            StallScope scope = StallScope.open(() -> loopCallback.accept(new StepResult(
-                    0,
-                    Optional.of(
-                            new IOException("the volume of block " + version.getBlockId() + " is out of service")))));
-            StepResult result;
-            try (scope) {
-                result = verifyStep(version, offset);
-            }
-            if (!scope.isStalled()) {
-                loopCallback.accept(result);
-            }
-        });
+        IOException timeout = new IOException("the volume of block " + version.getBlockId() + " is out of service");
+        context.runOnWorker(() -> verifyStep(version, offset), new StepResult(0, Optional.of(timeout)), callback);
     }
 
     /** Opens the replica for each step, so that a slow verification never keeps a deleted one's space in use. */

@@ -79,6 +79,17 @@ class CopyTest {
     }
 
     @Test
+    void failsWhenTheTargetVolumeStalls() {
+        client.runOrder(client.createOrder(1).setCancelCopy(CancelCopyOrder.getDefaultInstance()));
+        target.stallDiskChanges();
+
+        assertThat(simulation.awaitResult(startCopy(replica)).getOutcome()).isEqualTo(Outcome.OUTCOME_FAILED);
+
+        target.machine.getDisk().setChangeListener(_ -> {});
+        assertThat(simulation.awaitResult(startCopy(replica)).getOutcome()).isEqualTo(Outcome.OUTCOME_DONE);
+    }
+
+    @Test
     void failsWhenTheSourceFallsSilent() {
         CompletableFuture<OrderResult> copy = startCopy(replica);
         simulation.runFor(Duration.ofMillis(500));

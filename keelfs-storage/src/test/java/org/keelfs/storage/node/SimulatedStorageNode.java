@@ -6,12 +6,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.runtime.StallScope;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
@@ -94,5 +96,12 @@ final class SimulatedStorageNode {
 
     boolean isReadable(long blockId) {
         return node.getReadGate().test(store.findReplica(blockId));
+    }
+
+    /** A simulated disk call cannot block, so each change reports the stall from within, as the watchdog would. */
+    void stallDiskChanges() {
+        machine.getDisk()
+                .setChangeListener(
+                        _ -> Optional.ofNullable(StallScope.findInnermost()).ifPresent(StallScope::reportStall));
     }
 }
