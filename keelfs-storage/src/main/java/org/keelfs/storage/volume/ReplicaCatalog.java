@@ -1,5 +1,7 @@
 package org.keelfs.storage.volume;
 
+import java.nio.file.FileSystemException;
+import java.util.Set;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -32,6 +34,9 @@ final class ReplicaCatalog {
 
     /** Evicting a fence is as safe as a restart: the recovery that set it fails and is repeated. */
     private static final int MAX_FENCE_COUNT = 4096;
+
+    /** The messages of EIO, EUCLEAN and EBADMSG. Java gives no error number, and EMFILE is no damage. */
+    private static final Set<String> DAMAGE_REASONS = Set.of("Input/output error", "Structure needs cleaning", "Bad message");
 
     private final Inventory inventory;
     private final List<Volume> volumes;
@@ -176,13 +181,26 @@ final class ReplicaCatalog {
         Volume volume = getVolume(replica);
         try {
             return volume.runChecked(() -> volume.openFile(getName(replica), mode));
-        } catch (NoSuchFileException e) {
+        } catch (FileSystemException e) {
+            if (!(e instanceof NoSuchFileException) && !isInodeDamaged(volume, getName(replica))) {
+                throw e;
+            }
             detectedMissingFile = true;
-            LOG.error("The file of {} has disappeared", replica);
+            LOG.error("The file of {} has disappeared: {}", replica, e.toString());
             ReplicaName name = getName(replica);
             unlistReplica(replica);
             volume.getSuspects().addSuspect(replica, name);
             throw e;
+        }
+    }
+
+    /** Opens the file again, because the first error may have been transient. */
+    private static boolean isInodeDamaged(Volume volume, ReplicaName name) {
+        try {
+            volume.openFile(name, Disk.OpenMode.READ).close();
+            return false;
+        } catch (IOException e) {
+            return e instanceof FileSystemException error && DAMAGE_REASONS.contains(String.valueOf(error.getReason()));
         }
     }
 
@@ -192,12 +210,28 @@ final class ReplicaCatalog {
         if (open != null) {
             return open.getCurrentHeader();
         }
-        ReplicaHeader header = ReplicaHeader.findFinalized(
-                getVolume(replica).runChecked(() -> ReplicaHeader.readSlots(file, replica.blockId())), replica);
+        ReplicaHeader header = ReplicaHeader.findFinalized(readHeaderSlots(replica, file), replica);
         if (header == null) {
             throw markCorrupt(replica, "its header is damaged");
         }
         return header;
+    }
+
+    /** Marks the replica corrupt if the read fails twice on a volume that stays in service. */
+    private List<ReplicaHeader> readHeaderSlots(Replica replica, DiskFile file) throws IOException {
+        Volume volume = getVolume(replica);
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return volume.runChecked(() -> ReplicaHeader.readSlots(file, replica.blockId()));
+            } catch (IOException e) {
+                if (!volume.isServing()) {
+                    throw e;
+                }
+                if (attempt == 2) {
+                    throw markCorrupt(replica, "its header is unreadable: " + e);
+                }
+            }
+        }
     }
 
     /** Lists the current state of {@code replica}, which may be finalized. */

@@ -32,6 +32,7 @@ import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException.Reason;
 import org.keelfs.storage.replica.ReplicaReader;
+import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaWriter;
 
 final class VolumeFaultTest {
@@ -102,6 +103,28 @@ final class VolumeFaultTest {
 
             assertRefused(Reason.CORRUPT, () -> reader.transferData(0, 512, closedSocket));
         }
+    }
+
+    @Test
+    void marksReplicaCorruptIfItsHeaderIsUnreadable() {
+        fixture.disk.addBadSector(fixture.findFiles(1).getFirst(), 0);
+
+        assertRefused(Reason.CORRUPT, () -> fixture.readBlock(1));
+
+        assertThat(fixture.store.findReplica(1).state()).isEqualTo(ReplicaState.CORRUPT);
+        assertThat(fixture.getVolumeStates()).containsOnly(HEALTHY);
+    }
+
+    @Test
+    void unlistsReplicaUntilItsInodeIsReadable() throws IOException {
+        fixture.disk.failOperations(fixture.findFiles(1).getFirst());
+        assertThatIOException().isThrownBy(() -> fixture.readBlock(1));
+        assertThat(fixture.store.findReplica(1)).isNull();
+        assertThat(fixture.getVolumeStates()).containsOnly(HEALTHY);
+
+        fixture.disk.clearFaults();
+        fixture.simulation.runFor(Duration.ofMinutes(1));
+        assertThat(fixture.readBlock(1)).isEqualTo(CONTENTS);
     }
 
     @Test
