@@ -106,7 +106,7 @@ final class BlockExplainer {
         }
         long reachableCount = block.getCountedNodes()
                 .intStream()
-                .filter(nodeIndex -> ReplicaTrimmer.canSurvive(cluster, nodeIndex))
+                .filter(nodeIndex -> ReplicaTrimmer.canSurvive(cluster, block, nodeIndex))
                 .count();
         return reachableCount < block.getTarget()
                 ? subject + "are kept, because only " + reachableCount + " of " + block.getTarget()

@@ -77,16 +77,20 @@ final class ReplicaTrimmer {
         return trimmedBlockIds.contains(blockId);
     }
 
-    /** Returns whether a trim may rely on the node's replica. A node in maintenance is about to be stopped. */
-    static boolean canSurvive(ClusterView cluster, int nodeIndex) {
-        return cluster.liveness().isResponsive(nodeIndex)
+    /**
+     * Returns whether a trim may rely on the node's replica of {@code block}, or else delete it as excess. A node in
+     * maintenance is about to be stopped.
+     */
+    static boolean canSurvive(ClusterView cluster, BlockAssessment block, int nodeIndex) {
+        return block.getPresentNodes().contains(nodeIndex)
+                && cluster.liveness().isResponsive(nodeIndex)
                 && cluster.roster().getNode(nodeIndex).serviceState() == ServiceState.IN_SERVICE;
     }
 
     /** Starts a trim of an assessed block that has at least its target. */
     Attempt startTrim(BlockAssessment block) {
         IntList survivors = new IntArrayList(block.getCountedNodes());
-        survivors.removeIf(nodeIndex -> !canSurvive(cluster, nodeIndex));
+        survivors.removeIf(nodeIndex -> !canSurvive(cluster, block, nodeIndex));
         // A restarted server would not wait for a lost volume, and would copy the block again if that held a survivor.
         if (isTrimming(block.getBlockId()) || block.hasReplicaOnLostVolume() || survivors.size() < block.getTarget()) {
             return Attempt.IMPOSSIBLE;

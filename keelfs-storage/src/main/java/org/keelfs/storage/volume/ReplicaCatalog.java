@@ -1,16 +1,16 @@
 package org.keelfs.storage.volume;
 
-import java.nio.file.FileSystemException;
-import java.util.Set;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.disk.Disk;
@@ -36,7 +36,8 @@ final class ReplicaCatalog {
     private static final int MAX_FENCE_COUNT = 4096;
 
     /** The messages of EIO, EUCLEAN and EBADMSG. Java gives no error number, and EMFILE is no damage. */
-    private static final Set<String> DAMAGE_REASONS = Set.of("Input/output error", "Structure needs cleaning", "Bad message");
+    private static final Set<String> DAMAGE_REASONS =
+            Set.of("Input/output error", "Structure needs cleaning", "Bad message");
 
     private final Inventory inventory;
     private final List<Volume> volumes;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedNode;
@@ -53,6 +54,22 @@ class VolumeOutageTest {
 
         cluster.assertReplicas(blockId, 3, ScriptedCluster.BLOCK_LENGTH);
         cluster.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void trimsABlockWithAReplicaOnAnAbsentVolumeOnceItReturns() throws IOException {
+        hangVolume();
+        cluster.runSeconds(15);
+        cluster.call(new ClientRequest.SetReplication("/file", 2));
+        cluster.runSeconds(60);
+        assertThat(cluster.getOrders(Order.KindCase.CONFIRM)).isEmpty();
+        cluster.assertOrderCounts(0, 0);
+
+        node.getDisk().clearFaults();
+        cluster.runSeconds(3 * 60);
+
+        cluster.assertReplicas(blockId, 2, ScriptedCluster.BLOCK_LENGTH);
+        cluster.assertOrderCounts(0, 1);
     }
 
     @Test
