@@ -1,5 +1,7 @@
 package org.keelfs.journal;
 
+import org.junitpioneer.jupiter.params.IntRangeSource;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -66,10 +68,6 @@ class DiskErrorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A change is lost if its record on one journal node turns to zeros while the server has an old disk and the other holder is down",
-            withExceptions = AssertionError.class)
     void oldWatermarkDoesNotVerifyNodeWhoseLastRecordIsZeroed() throws IOException {
         Path segment = cluster.findFiles(0, ".log").getLast();
         byte[] earlierContents = machine.getDisk().readAllBytes(segment);
@@ -82,13 +80,54 @@ class DiskErrorTest {
         assertThat(cluster.findActiveServer()).isEmpty();
     }
 
-    private long commitOnTwoNodesAndRestoreOldServerDisk() {
+    @ParameterizedTest
+@ValueSource(strings = {"zeroed", "truncated", "deleted", "all deleted"})
+void oldWatermarkDoesNotVerifyNodeWithoutItsLastSegment(String damage) throws IOException {
+long lastId = commitOnTwoNodesAndRestoreOldServerDisk(25);
+SimulatedDisk disk = machine.getDisk();
+List<Path> segments = cluster.findFiles(0, ".log");
+assertThat(segments).hasSize(2);
+Path segment = segments.getLast();
+switch (damage) {
+case "zeroed" -> disk.replaceFile(segment, new byte[(int) disk.getSize(segment)]);
+case "truncated" -> disk.replaceFile(segment, new byte[0]);
+default -> disk.delete(segment);
+}
+if (damage.equals("all deleted")) {
+disk.delete(segments.getFirst());
+}
+
+startWithoutSecondNode();
+
+assertThat(cluster.findActiveServer()).isEmpty();
+cluster.simulation.getNetwork().heal();
+assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+}
+
+@ParameterizedTest
+@IntRangeSource(from = 0, to = 36)
+void remembersUnreadableTailAfterCrashDuringStart(int operationCount) { commitOnTwoNodesAndRestoreOldServerDisk(25);
+machine.getDisk().addBadSector(cluster.findFiles(0, ".log").getLast(), 0);
+machine.crashAfterDiskOperations(operationCount);
+cluster.startJournalNode(0);
+machine.crashAfterDiskOperations(Integer.MAX_VALUE);
+
+startWithoutSecondNode();
+
+assertThat(cluster.findActiveServer()).isEmpty();
+}
+
+private long commitOnTwoNodesAndRestoreOldServerDisk() {
+return commitOnTwoNodesAndRestoreOldServerDisk(1);
+}
+
+private long commitOnTwoNodesAndRestoreOldServerDisk(int recordCount) {
         cluster.getServer(0).getJournal().setNamespaceId(1);
         cluster.runPastTimeouts();
         SimulatedDisk serverDisk = cluster.serverMachines.getFirst().getDisk();
         SimulatedDisk.Snapshot oldServerDisk = serverDisk.createSnapshot();
         cluster.journalMachines.get(2).crash();
-        long lastId = cluster.writeRecords(1);
+        long lastId = cluster.writeRecords(recordCount);
         cluster.simulation.getNodes().forEach(SimulatedNode::crash);
         serverDisk.restore(oldServerDisk);
         return lastId;

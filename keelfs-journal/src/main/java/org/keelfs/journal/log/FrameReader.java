@@ -53,14 +53,11 @@ final class FrameReader {
         return null;
     }
 
-    boolean hasNonzeroByte(long fromOffset) throws IOException {
+    /** Returns whether the file continues at {@code fromOffset} with padding, and with nothing else. */
+boolean isPaddedFrom(long fromOffset) throws IOException {
         for (long offset = fromOffset; offset < size; offset++) {
             fillBuffer(offset, 1);
-            if (buffer.get((int) (offset - bufferOffset)) != 0) {
-                return true;
-            }
-        }
-        return false;
+            if (buffer.get((int) (offset - bufferOffset)) != FrameCodec.PADDING_BYTE) { return false; } } return fromOffset < size;
     }
 
     private void fillBuffer(long offset, int byteCount) throws IOException {

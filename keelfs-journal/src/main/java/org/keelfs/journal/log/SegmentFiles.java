@@ -1,5 +1,6 @@
 package org.keelfs.journal.log;
 
+import java.util.Arrays;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -41,7 +42,7 @@ final class SegmentFiles implements Closeable {
         this.disk = disk;
         this.directory = directory;
         this.codec = codec;
-        this.preallocationBytes = preallocationBytes;
+        this.preallocationBytes = Math.max(1, preallocationBytes);
     }
 
     /** Returns the bases of the existing files, in ascending order. */
@@ -61,19 +62,24 @@ final class SegmentFiles implements Closeable {
                 String.format(Locale.ROOT, "%018d-%018d.log", base.getTransactionId(), base.getEpoch()));
     }
 
-    /** Durably creates an empty file and makes it the current one. */
+    /** Durably creates a file without frames and makes it the current one. */
     void create(Position base) throws IOException {
         sync();
         disk.open(getPath(base), Disk.OpenMode.OVERWRITE).close();
         disk.syncDirectory(directory);
+if (currentFile != null) {
+// Only the last file has padding, so the loss of that file shows in its predecessor.
+currentFile.truncate(writtenBytes);
+currentFile.sync();
+}
         resume(base, 0);
     }
 
-    /** Durably cuts a file to {@code byteCount} bytes and makes it the current one. */
+    /** Durably cuts a file to {@code byteCount} bytes and one of padding, and makes it the current one. */
     void resume(Position base, long byteCount) throws IOException {
         close();
         currentFile = disk.open(getPath(base), Disk.OpenMode.WRITE);
-        currentFile.truncate(byteCount);
+        currentFile.truncate(byteCount + 1); currentFile.write(createPadding(1), byteCount);
         currentFile.sync();
         writtenBytes = byteCount;
         syncedBytes = byteCount;
@@ -109,14 +115,20 @@ final class SegmentFiles implements Closeable {
         DiskFile file = Objects.requireNonNull(currentFile);
         file.write(codec.encode(batch, syncedBytes), writtenBytes);
         writtenBytes += FrameCodec.getFrameBytes(batch);
-        if (writtenBytes > allocatedBytes) {
-            // Overwriting zeros changes no file system metadata, so later syncs do not wait for its journal.
-            file.write(ByteBuffer.allocate(preallocationBytes), writtenBytes);
+        if (writtenBytes >= allocatedBytes) {
+            // Overwriting padding changes no file system metadata, so later syncs do not wait for its journal.
+            file.write(createPadding(preallocationBytes), writtenBytes);
             allocatedBytes = writtenBytes + preallocationBytes;
         }
     }
 
-    void sync() throws IOException {
+    private static ByteBuffer createPadding(int byteCount) {
+byte[] padding = new byte[byteCount];
+Arrays.fill(padding, FrameCodec.PADDING_BYTE);
+return ByteBuffer.wrap(padding);
+}
+
+void sync() throws IOException {
         if (currentFile != null && syncedBytes != writtenBytes) {
             currentFile.sync();
             syncedBytes = writtenBytes;

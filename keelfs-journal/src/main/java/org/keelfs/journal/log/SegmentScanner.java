@@ -17,7 +17,7 @@ import org.keelfs.journal.protocol.Positions;
 final class SegmentScanner {
     /**
      * @param syncedBytes the length of the prefix that the frames prove to be on the disk
-     * @param hasBrokenTail whether anything but zeros follows the segment's end offset
+     * @param hasBrokenTail whether the padding after the segment's end offset is missing or damaged
      */
     record Result(Segment segment, List<DamagedRange> damagedRanges, long syncedBytes, boolean hasBrokenTail) {}
 
@@ -54,7 +54,7 @@ final class SegmentScanner {
         if (nextBase != null && !nextBase.equals(segment.getEnd())) {
             addDamagedRange(segment, damagedRanges, nextBase, reader.getSize());
         }
-        return new Result(segment, damagedRanges, syncedBytes, reader.hasNonzeroByte(segment.getEndOffset()));
+        return new Result(segment, damagedRanges, syncedBytes, !reader.isPaddedFrom(segment.getEndOffset()));
     }
 
     /** Returns whether a later frame says that the byte at {@code offset} had been synced. */

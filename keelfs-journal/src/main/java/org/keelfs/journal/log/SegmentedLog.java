@@ -62,7 +62,7 @@ public final class SegmentedLog {
     /**
      * Verifies and indexes the log in {@code directory}, removes a torn tail, and syncs the rest. It blocks.
      *
-     * @param tailRemovalListener runs before broken frames are removed
+     * @param tailRemovalListener runs before a broken end of the log is replaced
      */
     public static SegmentedLog open(
             NodeRuntime runtime,
@@ -75,7 +75,7 @@ public final class SegmentedLog {
         runtime.getDisk().createDirectories(directory);
         runtime.getDisk().syncDirectory(directory);
         SegmentedLog log = new SegmentedLog(runtime, eventLoop, directory, state.getFrameSalt(), segmentBytes);
-        List<Position> bases = log.prepareFiles(state.getLogBase());
+        List<Position> bases = log.prepareFiles(state, tailRemovalListener);
         for (int index = 0; index < bases.size(); index++) {
             Path file = log.files.getPath(bases.get(index));
             try {
@@ -103,7 +103,7 @@ public final class SegmentedLog {
         return tailUnreadable;
     }
 
-    /** Returns whether {@link #open} removed broken frames. Damage to the last synced ones looks like a torn write. */
+    /** Returns whether {@link #open} found a broken end of the log. Damage to the last synced frames looks like a torn write. */
     public boolean hasRemovedTail() {
         return tailRemoved;
     }
@@ -283,7 +283,8 @@ public final class SegmentedLog {
     }
 
     /** Completes an interrupted {@link #advanceBase}, and returns the bases of the remaining files. */
-    private List<Position> prepareFiles(Position logBase) throws IOException {
+    private List<Position> prepareFiles(StoredNodeState state, WriteQueue.Operation tailRemovalListener) throws IOException {
+Position logBase = state.getLogBase();
         List<Position> bases = new ArrayList<>();
         for (Position base : files.listBases()) {
             if (base.getTransactionId() < logBase.getTransactionId()) {
@@ -292,7 +293,11 @@ public final class SegmentedLog {
                 bases.add(base);
             }
         }
-        if (bases.isEmpty() || !bases.getFirst().equals(logBase)) {
+        if (bases.isEmpty() && state.getPromisedEpoch() > 0) {
+tailRemoved = true;
+tailRemovalListener.run();
+}
+if (bases.isEmpty() || !bases.getFirst().equals(logBase)) {
             files.create(logBase);
             bases.addFirst(logBase);
         }
@@ -314,7 +319,7 @@ public final class SegmentedLog {
         result.damagedRanges().forEach(range -> recordDamage(segment, range));
         if (nextBase == null) {
             tailUnreadable = unreadableEndOffset > segment.getEndOffset();
-            tailRemoved = tailUnreadable || result.hasBrokenTail();
+            tailRemoved |= tailUnreadable || result.hasBrokenTail();
             files.rewriteRange(base, result.syncedBytes(), segment.getEndOffset());
         }
     }
