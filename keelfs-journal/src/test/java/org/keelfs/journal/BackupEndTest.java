@@ -28,7 +28,7 @@ class BackupEndTest {
         cluster.startJournalNode(0);
         cluster.startJournalNode(1);
 
-        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, lastId), 0));
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, lastId), 0, false));
     }
 
     @Test
@@ -36,11 +36,11 @@ class BackupEndTest {
         long lastId = cluster.writeRecords(10);
         simulation.runUntil(() -> cluster.getNodeStatus(0).lastTransactionId() == lastId);
         loseOtherJournalDisks();
-        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 10));
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 10, false));
 
         cluster.startStoppedNodes();
 
-        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, lastId), 0));
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, lastId), 0, true));
     }
 
     @Test
@@ -49,7 +49,7 @@ class BackupEndTest {
         loseOtherJournalDisks();
         cluster.startStoppedNodes();
 
-        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 1));
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 1, true));
     }
 
     @Test
@@ -63,11 +63,11 @@ class BackupEndTest {
         simulation.getNodes().forEach(simulation.getNetwork()::resetConnections);
         simulation.getNetwork().heal();
         cluster.startStoppedJournalNodes();
-        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 1));
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 1, false));
 
         cluster.startStoppedNodes();
 
-        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 1));
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 1, true));
     }
 
     @Test
@@ -77,7 +77,7 @@ class BackupEndTest {
 
         restartWithEmptySecondNodeAndWithoutThird();
 
-        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 10));
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, 1), 10, true));
     }
 
     @Test
@@ -87,10 +87,47 @@ class BackupEndTest {
 
         restartWithEmptySecondNodeAndWithoutThird();
 
-        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, lastId), 0));
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, lastId), 0, true));
     }
 
-    private void replaceRecordOfFirstNode() {
+    @Test
+void laggingSurvivorIsIncompleteWithoutAnyServer() {
+cluster.journalMachines.get(0).crash();
+cluster.writeRecords(10);
+
+loseOtherJournalDisks();
+
+assertThat(findEnd().isComplete()).isFalse();
+}
+
+@Test
+void longAbsentNodeAndEmptyNodeAreIncomplete() {
+simulation.getNetwork().isolate(cluster.journalMachines.get(0));
+cluster.writeRecords(10);
+cluster.serverMachines.forEach(SimulatedNode::losePower);
+cluster.journalMachines.subList(1, 3).forEach(SimulatedNode::losePower);
+simulation.getNodes().forEach(simulation.getNetwork()::resetConnections);
+simulation.getNetwork().heal();
+cluster.journalMachines.get(1).getDisk().erase();
+cluster.startJournalNode(1);
+assertThat(findEnd().isComplete()).isFalse();
+
+cluster.startStoppedNodes();
+cluster.awaitConvergence();
+assertThat(findEnd().isComplete()).isTrue();
+}
+
+@Test
+void allNodesAreCompleteWithoutAnyServer() {
+long lastId = cluster.writeRecords(10);
+simulation.getNodes().forEach(SimulatedNode::losePower);
+
+cluster.startStoppedJournalNodes();
+
+assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, lastId), 0, true));
+}
+
+private void replaceRecordOfFirstNode() {
         simulation
                 .getNetwork()
                 .partition(

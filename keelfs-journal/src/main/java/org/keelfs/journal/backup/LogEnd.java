@@ -13,8 +13,15 @@ import org.keelfs.journal.protocol.Positions;
  *
  * @param position the last position that no epoch has replaced or can replace
  * @param unresolvedCount how many later transactions may have been acknowledged
+ * @param bounded whether the reports reveal every acknowledged transaction. Otherwise {@code unresolvedCount} is a lower bound.
  */
-public record LogEnd(Position position, long unresolvedCount) {
+public record LogEnd(Position position, long unresolvedCount, boolean bounded) {
+/** Returns whether no acknowledged transaction can follow {@code position}. */
+public boolean isComplete() {
+return bounded && unresolvedCount == 0;
+}
+
+
     /** {@code reports} are those of the reachable nodes among {@code nodeCount}. */
     static LogEnd compute(List<NodeReport> reports, int nodeCount) {
         Position committed = reports.stream().map(NodeReport::getCommitted).reduce(Positions.ORIGIN, Positions::max);
@@ -23,7 +30,7 @@ public record LogEnd(Position position, long unresolvedCount) {
                 .filter(report -> report.getVoting() && report.hasWriterIndex())
                 .count();
         if (followerCount > nodeCount / 2 && reports.stream().anyMatch(LogEnd::followsWriter)) {
-            return new LogEnd(committed, 0);
+            return new LogEnd(committed, 0, true);
         }
         Position end = reports.stream()
                 .filter(report -> isHeldByMajority(report.getDurable(), reports, nodeCount)
@@ -32,8 +39,19 @@ public record LogEnd(Position position, long unresolvedCount) {
                 .reduce(committed, Positions::max);
         Position last = findLastKnownPosition(reports);
         return new LogEnd(
-                end, Positions.isBefore(end, last) ? Math.max(1, last.getTransactionId() - end.getTransactionId()) : 0);
-    }
+                end, Positions.isBefore(end, last) ? Math.max(1, last.getTransactionId() - end.getTransactionId()) : 0, isBounded(reports, nodeCount));
+}
+
+/**
+ * Every commit has reached one node of any majority. That node still holds it, unless it has lost data since: the commit is
+ * then in a watermark, or on every other node.
+ */
+private static boolean isBounded(List<NodeReport> reports, int nodeCount) {
+long voterCount = reports.stream().filter(NodeReport::getVoting).count();
+List<NodeReport> verified = reports.stream().filter(report -> report.getAdmitted() || report.getAllWatermarksReceived()).toList();
+return (reports.size() == nodeCount && voterCount > nodeCount / 2)
+|| (verified.size() > nodeCount / 2 && verified.stream().anyMatch(report -> report.getVoting() && !report.getTailRemoved()));
+}
 
     /** Marks and watermarks also reveal records that no reachable node holds. */
     private static Position findLastKnownPosition(List<NodeReport> reports) {
