@@ -101,20 +101,47 @@ class DuplicateIdentityTest {
         assertThat(cluster.getServer(1).isActive()).isFalse();
     }
 
-    /** Neither journal-0 nor the original nor the second server hears of the copy, which is verified by watermarks. */
+    /** The copy is verified by watermarks, so only the servers' disks know of it. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "A paused journal node and an isolated one elect a server without the records that the paused node's copy has acknowledged",
-            withExceptions = AssertionError.class)
     void originalFormsNoMajorityWithNodeThatWasPausedWhileItsCopyRan() throws IOException {
-        nodes.get(0).pause();
-        nodes.get(1).pause();
+assignNamespaceIdAndPauseTwoNodes();
 
-        commitOnCopyAndResumeOriginal();
+commitOnCopyAndResumeOriginal();
 
-        assertThat(cluster.getServer(1).isActive()).isFalse();
-    }
+assertThat(cluster.getServer(1).isActive()).isFalse();
+cluster.startJournalNode(2);
+cluster.awaitConvergence();
+}
+
+@Test
+@ExpectedToFail(value = "Two paused journal nodes elect a server with an empty disk without the records that a copy of one has acknowledged", withExceptions = AssertionError.class)
+void originalAndPausedNodeElectNoServerWithEmptyDisk() throws IOException {
+assignNamespaceIdAndPauseTwoNodes();
+commitOnCopy();
+servers.get(1).getDisk().erase();
+
+resumeOriginal();
+
+assertThat(cluster.getServer(1).isActive()).isFalse();
+}
+
+/** The standby's first heartbeats after its pause name the predecessor of journal-1's process. */
+@Test
+void restartedNodeVotesAfterStaleProcessIdFromPausedServer() {
+servers.get(1).pause();
+for (int index = 0; index < 2; index++) {
+nodes.get(index).crash();
+cluster.startJournalNode(index);
+cluster.awaitConvergence();
+}
+servers.get(1).resume();
+cluster.runPastTimeouts();
+
+nodes.get(2).crash();
+cluster.writeRecords(1);
+
+assertThat(cluster.history.getPromotionCount()).isEqualTo(1);
+}
 
     @Test
     void nodeThatIsListedTwiceCountsOnceAndStartsNoElection() {
@@ -134,7 +161,19 @@ class DuplicateIdentityTest {
         assertThat(write).isNotDone();
     }
 
-    private void commitOnCopyAndResumeOriginal() throws IOException {
+    private void assignNamespaceIdAndPauseTwoNodes() {
+cluster.getServer(0).getJournal().setNamespaceId(1);
+cluster.runPastTimeouts();
+nodes.get(0).pause();
+nodes.get(1).pause();
+}
+
+private void commitOnCopyAndResumeOriginal() throws IOException {
+commitOnCopy();
+resumeOriginal();
+}
+
+private void commitOnCopy() throws IOException {
         startCopyOfSecondNode();
         network.addHostAlias("journal-1", copy);
         cluster.runPastTimeouts();
@@ -144,6 +183,9 @@ class DuplicateIdentityTest {
             throw new IllegalStateException("the copy and journal-2 did not commit the record");
         }
         List.of(copy, nodes.get(2), servers.get(0), servers.get(1)).forEach(SimulatedNode::losePower);
+}
+
+private void resumeOriginal() {
         simulation.getNodes().forEach(network::resetConnections);
         network.addHostAlias("journal-1", nodes.get(1));
         network.heal();
