@@ -7,8 +7,9 @@
  *
  * Server 0 starts as the writer of epoch 1. A run has one round, which is enough for one stale read or one admission.
  * -DEMPTY_DISK or -DOLD_DISK lets node 0 lose its disk once. Only an old disk needs the servers' watermarks, so the other
- * runs leave them out and commit on any majority. -DLOST_WATERMARK lets one server lose its watermark. Each -DBUG_* removes
- * one rule.
+ * runs leave them out and commit on any majority. -DLOST_WATERMARK lets one server lose its watermark. With -DOLD_DISK,
+ * -DDAMAGED_TAIL makes node 0 lose the end of its log instead, and lets one server restart with an old watermark. Each
+ * -DBUG_* removes one rule.
  */
 
 #ifndef MAX_EPOCH
@@ -128,9 +129,15 @@ hidden byte commit_length;
 #define EPOCH_IS_NEW (S.epoch > watermark_epoch)
 #endif
 
+#if defined(DAMAGED_TAIL) && !defined(BUG_VERIFY_DAMAGED_TAIL)
+#define TAIL_IS_INTACT false
+#else
+#define TAIL_IS_INTACT true
+#endif
+
 /* Election.isQuorum */
 #define IS_QUORUM (IS_MAJORITY(S.admitted_answers) || S.answers == ALL_NODES || \
-        (IS_MAJORITY(S.answers) && HAS(S.connections, 0) && HAS_WATERMARKS && EPOCH_IS_NEW && \
+        (IS_MAJORITY(S.answers) && HAS(S.connections, 0) && HAS_WATERMARKS && EPOCH_IS_NEW && TAIL_IS_INTACT && \
         END(S.log) >= watermark_position))
 
 #ifdef BUG_CONFIRM_WITH_RESTARTED_NODE
@@ -418,6 +425,12 @@ end:
         node[0].promised = MAX(node[0].promised, S.watermark_epoch)
     }
 #endif
+#ifdef DAMAGED_TAIL
+    :: d_step {
+        !watermark_lost ->
+        watermark_lost = 1; reset_server(IDLE, 0); S.watermark_epoch = 0; S.watermark_position = 0
+    }
+#endif
 #ifdef LOST_WATERMARK
     :: d_step { !watermark_lost -> rebuild_watermark(1, 2) }
     :: d_step { !watermark_lost && !node[0].restarted -> rebuild_watermark(0, 1) }
@@ -448,7 +461,10 @@ end:
         restart_node()
     }
 #endif
-#ifdef OLD_DISK
+#ifdef DAMAGED_TAIL
+    :: d_step { n == 0 && !disk_lost && N.log.length > 0 -> N.log.length--; N.log.entry[N.log.length] = 0; restart_node() }
+    :: d_step { n == 0 && !disk_lost -> truncate_log(N.log, 0); restart_node() }
+#elif defined(OLD_DISK)
     :: d_step {
         n == 0 && !has_old_disk ->
         has_old_disk = 1; copy_log(old_disk.log, N.log); old_disk.promised = N.promised

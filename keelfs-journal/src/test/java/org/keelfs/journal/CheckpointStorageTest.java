@@ -182,7 +182,31 @@ class CheckpointStorageTest {
         assertThatThrownBy(() -> fetchText("../state")).rootCause().hasMessageContaining("must match");
     }
 
-    private void trimLogWhileStandbyIsPaused() {
+    @Test
+void deletesChunksOfAbortedUploadAtTheNextUploadAndAtRestart() {
+writeCheckpoint(1, "a");
+abortUpload("b");
+abortUpload("c");
+assertThat(cluster.findFiles(0, ".chunk")).map(file -> file.getFileName().toString()).containsExactlyInAnyOrder("a.chunk", "c1.chunk", "c2.chunk", "c3.chunk");
+
+cluster.journalMachines.get(0).crash(); cluster.startJournalNode(0);
+
+assertThat(cluster.findFiles(0, ".chunk")).singleElement().asString().endsWith("a.chunk");
+}
+
+private void abortUpload(String keyPrefix) {
+Checkpoint checkpoint = new Checkpoint(2, ByteString.EMPTY, List.of(keyPrefix + 1, keyPrefix + 2, keyPrefix + 3, "unreadable"));
+var upload = client.write(checkpoint, 0, key -> {
+if (!key.startsWith(keyPrefix)) {
+throw new IOException("cannot read chunk " + key);
+}
+return ByteString.copyFromUtf8(key);
+});
+cluster.runPastTimeouts();
+assertThat(upload).isCompletedExceptionally();
+}
+
+private void trimLogWhileStandbyIsPaused() {
         cluster.serverMachines.get(1).pause();
         for (int index = 0; index < 2; index++) {
             cluster.writeRecords(50);
@@ -200,7 +224,7 @@ class CheckpointStorageTest {
     }
 
     private void writeCheckpoint(long transactionId, String... keys) {
-        simulation.awaitResult(client.write(new Checkpoint(transactionId, ByteString.EMPTY, List.of(keys)), key -> {
+        simulation.awaitResult(client.write(new Checkpoint(transactionId, ByteString.EMPTY, List.of(keys)), 0, key -> {
             readKeys.add(key);
             return ByteString.copyFromUtf8(key);
         }));

@@ -1,5 +1,11 @@
 package org.keelfs.journal;
 
+import org.keelfs.core.disk.RecordFile;
+import org.keelfs.journal.proto.Watermark;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.keelfs.journal.checkpoint.CheckpointDirectory;
+import org.keelfs.journal.checkpoint.Checkpoint;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -139,7 +145,7 @@ class ForeignDirectoryTest {
                 .filter(file -> file.endsWith("journal-witness"))
                 .findFirst()
                 .orElseThrow();
-        byte[] expected = serverDisk.readAllBytes(watermarkFile);
+        Watermark expected = readWatermark(serverDisk, watermarkFile);
         for (int index = 0; index < 2; index++) {
             SimulatedDisk disk = restored.journalMachines.get(index).getDisk();
             disk.erase();
@@ -159,7 +165,7 @@ class ForeignDirectoryTest {
         restored.startJournalNode(2);
         restored.runPastTimeouts();
 
-        assertThat(serverDisk.readAllBytes(watermarkFile)).isEqualTo(expected);
+        assertThat(readWatermark(serverDisk, watermarkFile)).isEqualTo(expected);
     }
 
     @Test
@@ -202,7 +208,78 @@ class ForeignDirectoryTest {
         assertThat(upgraded.writeRecords(1)).isGreaterThan(200);
     }
 
-    private static SimulatedJournal startRestoredCluster() throws IOException {
+    @Test
+void restoredJournalRefusesCheckpointOfServerThatWasPaused() throws IOException {
+cluster.writeRecords(5);
+cluster.serverMachines.get(1).crash();
+var upload = cluster.getServer(0).writeCheckpoint();
+cluster.serverMachines.get(0).pause();
+for (int index = 0; index < 3; index++) {
+cluster.journalMachines.get(index).crash();
+restoreEmptyBackup(cluster, index);
+}
+cluster.startStoppedJournalNodes();
+cluster.serverMachines.get(0).stallEventLoop("journal-client", Duration.ofSeconds(20));
+cluster.serverMachines.get(0).resume();
+cluster.simulation.runUntil(upload::isDone);
+
+var retry = cluster.getServer(0).writeCheckpoint();
+cluster.runPastTimeouts();
+
+assertThat(cluster.getNodeStatus(0).checkpointTransactionId()).isZero();
+assertThat(retry).isCompletedExceptionally();
+}
+
+@Test
+void nodeWithOnlyACheckpointOfTheReplacedJournalExits() throws IOException {
+SimulatedJournal restored = startRestoredCluster();
+SimulatedNode machine = restored.journalMachines.get(2);
+List<String> reasons = new ArrayList<>();
+machine.setHaltHandler((reason, _) -> reasons.add(reason));
+machine.crash();
+machine.getDisk().erase();
+restored.formatJournalNode(2);
+CheckpointDirectory.open(machine.getDisk(), SimulatedJournal.DIRECTORY.resolve("checkpoints"))
+.write(new Checkpoint(100, ByteString.EMPTY, List.of("a")), ByteString::copyFromUtf8);
+
+restored.startJournalNode(2);
+restored.runPastTimeouts();
+
+assertThat(restored.getNodeStatus(0).checkpointTransactionId()).isZero();
+assertThat(reasons).singleElement().asString().contains("restored from a backup");
+}
+
+@Test
+void refusesRestoreEpochInNanoseconds() {
+cluster.journalMachines.get(0).crash();
+
+assertThatThrownBy(() -> restoreEmptyBackup(cluster, 0, 1_800_000_000_000_000_000L)).hasMessageContaining("epoch must be at most");
+}
+
+@Test
+void secondRestoreWithEarlierClockElectsServersThatKeptTheirDirectories() throws IOException {
+SimulatedJournal first = startRestoredCluster();
+SimulatedJournal second = new SimulatedJournal(2, 3, 2);
+for (int index = 0; index < 3; index++) {
+restoreEmptyBackup(second, index, 1_000);
+}
+for (int index = 0; index < 2; index++) {
+second.serverMachines.get(index).getDisk().restore(first.serverMachines.get(index).getDisk().createSnapshot());
+}
+
+second.startStoppedNodes();
+long lastId = second.writeRecords(1);
+second.awaitConvergence();
+
+assertThat(second.getServer(1).getCommittedRecordId()).isEqualTo(lastId);
+}
+
+/** Leaves out the process ids, which change when a journal node restarts. */
+private static Watermark readWatermark(SimulatedDisk disk, Path file) throws IOException {
+return RecordFile.VERSIONED.readRecord(disk, file, Watermark.parser()).toBuilder().clearNodeProcessIds().clearReplacedProcessIds().build();
+}
+
+private static SimulatedJournal startRestoredCluster() throws IOException {
         SimulatedJournal restored = new SimulatedJournal(1, 3, 2);
         for (int index = 0; index < 3; index++) {
             restoreEmptyBackup(restored, index);
@@ -214,6 +291,10 @@ class ForeignDirectoryTest {
     }
 
     private static void restoreEmptyBackup(SimulatedJournal journal, int nodeIndex) throws IOException {
+restoreEmptyBackup(journal, nodeIndex, 1_800_000_000L);
+}
+
+private static void restoreEmptyBackup(SimulatedJournal journal, int nodeIndex, long epoch) throws IOException {
         SimulatedNode machine = journal.journalMachines.get(nodeIndex);
         machine.getDisk().erase();
         Path backupPath = Path.of("/backup");
@@ -223,7 +304,7 @@ class ForeignDirectoryTest {
                 .setClusterId("test")
                 .setNamespaceId(NAMESPACE_ID)
                 .build());
-        new NodeRestorer(machine.start(), journal.configuration, backupPath, 1_800_000_000)
+        new NodeRestorer(machine.start(), journal.configuration, backupPath, epoch)
                 .restore(nodeIndex, SimulatedJournal.DIRECTORY, ByteString.EMPTY);
         machine.crash();
     }

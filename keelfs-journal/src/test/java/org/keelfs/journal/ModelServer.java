@@ -121,7 +121,7 @@ final class ModelServer implements JournalListener {
         Checkpoint checkpoint = new Checkpoint(
                 committedRecordId, ByteString.EMPTY, List.of(SHARED_CHUNK_KEY, String.valueOf(committedRecordId)));
         return checkpoints
-                .write(checkpoint, ByteString::copyFromUtf8)
+                .write(checkpoint, getJournal().getRestoreEpoch(), ByteString::copyFromUtf8)
                 .whenComplete((result, failure) -> checkpointing = false);
     }
 

@@ -74,7 +74,7 @@ final class KeelfsDataset {
             Progress.print("writing the checkpoint and the inventories");
             CompletableFuture<?> checkpoint = CompletableFuture.completedFuture(true)
                     .thenComposeAsync(
-                            _ -> store.write(TRANSACTION_ID, CompletableFuture.completedFuture(true)), applyLoop);
+                            _ -> store.write(TRANSACTION_ID, 0, CompletableFuture.completedFuture(true)), applyLoop);
             InventoryFile.write(directory, dataset, catalog);
             checkpoint.join();
             HardLinks.linkFiles(

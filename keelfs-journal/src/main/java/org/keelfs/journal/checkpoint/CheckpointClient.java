@@ -98,14 +98,15 @@ public final class CheckpointClient implements AutoCloseable {
     /**
      * Stores {@code checkpoint} durably on a majority of nodes. Start a write only after the previous one has completed.
      *
+     * @param restoreEpoch that of the journal whose state {@code checkpoint} holds; other nodes refuse the upload
      * @throws IllegalArgumentException if the checkpoint exceeds a limit
      */
-    public CompletableFuture<Void> write(Checkpoint checkpoint, ChunkSource source) {
+    public CompletableFuture<Void> write(Checkpoint checkpoint, long restoreEpoch, ChunkSource source) {
         StoredCheckpoint stored = CheckpointProtocol.encode(checkpoint);
         CheckpointProtocol.validateCheckpoint(stored);
         CompletableFuture<Void> result = new CompletableFuture<>();
         eventLoop.execute(
-                () -> new CheckpointUpload(runtime, eventLoop, channels, stored, source, result).start(bytesPerSecond));
+                () -> new CheckpointUpload(runtime, eventLoop, channels, stored, restoreEpoch, source, result).start(bytesPerSecond));
         return result;
     }
 

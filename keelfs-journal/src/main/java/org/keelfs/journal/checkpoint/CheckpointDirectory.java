@@ -56,7 +56,10 @@ public final class CheckpointDirectory {
     private final Set<String> damagedKeys = new HashSet<>();
 
     private final Map<Pin, List<String>> pinnedKeys = new LinkedHashMap<>();
-    private volatile long newestId;
+    /** The chunks of a damaged checkpoint file look unused, and are kept until the next commit (invariant I10). */
+private boolean checkpointDamaged;
+
+private volatile long newestId;
     private volatile long trimId;
 
     private CheckpointDirectory(Disk disk, Path directory) {
@@ -137,6 +140,13 @@ public final class CheckpointDirectory {
         return findMissingKeys(checkpoint);
     }
 
+/** Deletes the chunks that aborted uploads have left. */
+public synchronized void removeAbandonedChunks() throws IOException {
+if (!checkpointDamaged) {
+removeUnusedChunks();
+}
+}
+
     void putChunk(Chunk chunk) throws IOException {
         CheckpointProtocol.validateKey(chunk.getKey());
         if (!CheckpointProtocol.isIntact(chunk, chunk.getKey())) {
@@ -189,6 +199,7 @@ public final class CheckpointDirectory {
         }
         removeOldCheckpoints();
         removeUnusedChunks();
+checkpointDamaged = false;
     }
 
     /** Returns the newest stored checkpoint of which a chunk is missing or damaged. */
@@ -224,7 +235,8 @@ public final class CheckpointDirectory {
                         file, FileReads.readAllBytes(disk, file), StoredCheckpoint.parser());
                 checkpoints.put(checkpoint.getTransactionId(), checkpoint);
             } catch (DamagedFileException e) {
-                LOG.error("Ignoring a checkpoint: {}", e.getMessage());
+                checkpointDamaged = true;
+LOG.error("Ignoring a checkpoint: {}", e.getMessage());
             }
         }
     }

@@ -116,13 +116,19 @@ public final class CheckpointService implements AutoCloseable {
                 throw new IOException("the request has " + JournalIdentities.formatNamespaceId(request.getNamespaceId())
                         + ", but this node has " + JournalIdentities.formatNamespaceId(own.getNamespaceId()));
             }
-            switch (request.getKindCase()) {
+            if (request.hasRestoreEpoch() && request.getRestoreEpoch() != own.getRestoreEpoch()) {
+throw new IOException("the request has restore epoch " + request.getRestoreEpoch() + ", but this node has " + own.getRestoreEpoch());
+}
+switch (request.getKindCase()) {
                 case LIST_AFTER ->
                     reply.addAllCheckpoints(store.listAfter(request.getListAfter()))
                             .setRestoreEpoch(own.getRestoreEpoch())
                             .setNamespaceId(own.getNamespaceId());
                 case GET_CHUNK -> reply.setChunk(store.getChunk(request.getGetChunk()));
-                case BEGIN -> reply.addAllMissingKeys(store.begin(requestPin, request.getBegin()));
+                case BEGIN -> {
+reply.addAllMissingKeys(store.begin(requestPin, request.getBegin()));
+store.removeAbandonedChunks();
+}
                 case RETAIN -> {
                     if (request.getRetain().getTransactionId() != 0) {
                         store.begin(requestPin, request.getRetain());

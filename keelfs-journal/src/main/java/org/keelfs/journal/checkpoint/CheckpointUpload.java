@@ -27,7 +27,8 @@ final class CheckpointUpload {
     private final EventLoop eventLoop;
     private final Executor sourceThread;
     private final StoredCheckpoint checkpoint;
-    private final ChunkSource source;
+    private final long restoreEpoch;
+private final ChunkSource source;
     private final List<CheckpointChannel> channels;
     private final CompletableFuture<Void> result;
     private final List<String> errors = new ArrayList<>();
@@ -39,14 +40,15 @@ final class CheckpointUpload {
             EventLoop eventLoop,
             List<CheckpointChannel> channels,
             StoredCheckpoint checkpoint,
-            ChunkSource source,
+            long restoreEpoch, ChunkSource source,
             CompletableFuture<Void> result) {
         this.runtime = runtime;
         this.eventLoop = eventLoop;
         this.sourceThread = runtime.getBackgroundPool("checkpoint-upload", 1);
         this.channels = channels;
         this.checkpoint = checkpoint;
-        this.source = source;
+        this.restoreEpoch = restoreEpoch;
+this.source = source;
         this.result = result;
     }
 
@@ -136,7 +138,7 @@ final class CheckpointUpload {
         }
 
         private void call(CheckpointRequest.Builder request, Consumer<CheckpointReply> successCallback) {
-            channel.call(request, reply -> {
+            channel.call(request.setRestoreEpoch(restoreEpoch), reply -> {
                 if (failed) {
                     return;
                 }

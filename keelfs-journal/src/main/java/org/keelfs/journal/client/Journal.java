@@ -84,6 +84,9 @@ public interface Journal extends AutoCloseable {
     /** Returns whether a journal node hears from a standby that has caught up with the log. */
     boolean hasStandby();
 
+/** Returns the restore epoch of the journal that supplies the records, which a later restore does not change. */
+long getRestoreEpoch();
+
     /**
      * Tells the other servers how well this one can serve. While another does clearly better, this one hands the active role over
      * (invariant I15). Thread-safe.

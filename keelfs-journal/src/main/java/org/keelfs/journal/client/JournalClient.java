@@ -159,6 +159,8 @@ public final class JournalClient implements Journal {
         return roles.hasStandby();
     }
 
+@Override public long getRestoreEpoch() { return roles.getRestoreEpoch(); }
+
     @Override
     public JournalStatus getStatus() {
         serverLoop.assertInEventLoop();

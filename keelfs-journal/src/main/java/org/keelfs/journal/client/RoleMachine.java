@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves a metadata server through its roles, each of which is one inner class. Confined to the journal's event loop, except for
- * {@link #getStatus}, {@link #hasStandby} and {@link #findImpairment}.
+ * {@link #getStatus}, {@link #getRestoreEpoch}, {@link #hasStandby} and {@link #findImpairment}.
  */
 final class RoleMachine {
     private static final Logger LOG = LoggerFactory.getLogger(RoleMachine.class);
@@ -61,6 +61,7 @@ final class RoleMachine {
     private long tickCount;
     private volatile JournalStatus status;
     private volatile boolean standbyPresent;
+private volatile long restoreEpoch = Long.MAX_VALUE;
     private volatile Optional<String> impairment = Optional.empty();
 
     RoleMachine(
@@ -148,7 +149,11 @@ final class RoleMachine {
         return impairment;
     }
 
-    boolean hasStandby() {
+    long getRestoreEpoch() {
+return restoreEpoch;
+}
+
+boolean hasStandby() {
         return standbyPresent;
     }
 
@@ -210,6 +215,7 @@ final class RoleMachine {
     }
 
     private void publishStatus() {
+restoreEpoch = links.getInitialRestoreEpoch();
         status = createStatus();
         standbyPresent =
                 links.count(link -> link.isReachable() && link.getReport().getStandbyPresent()) > 0;
@@ -516,7 +522,7 @@ final class RoleMachine {
                     .setCommittedNamespaceId(committedNamespaceId)
                     .setProcessId(processId)
                     .setRank(getRank())
-                    .setWatermark(watermark.getCurrent()));
+                    .setWatermark(watermark.getAnnounced()));
             health.completeHeartbeat(heartbeat);
             announcedProcessIds = listReachableProcessIds();
             heartbeat.addAllNodeProcessIds(announcedProcessIds);
@@ -544,7 +550,8 @@ final class RoleMachine {
             }
             if (links.isIdentityConfirmed()) {
                 watermark.setIdentity(links.getIdentity());
-                watermark.completeFrom(links);
+                watermark.recordProcesses(listReachableProcessIds());
+watermark.completeFrom(links);
             }
             // The other nodes must learn of a new process before they confirm the round that admits it.
             if (role instanceof WritingRole

@@ -56,14 +56,18 @@ public final class JournalNode implements AutoCloseable {
                         .createState(runtime.createRandom().nextLong())
                         .setRecovering(true)
                         .build());
-        directory.getStateFile().initialize(state);
+        // The next step needs free space.
+if (runtime.getDisk().exists(directory.getCheckpointDirectory())) {
+CheckpointDirectory.open(runtime.getDisk(), directory.getCheckpointDirectory()).removeAbandonedChunks();
+}
+directory.getStateFile().initialize(state);
         List<NodeAddress> addresses = configuration.get(ClusterSettings.JOURNAL_NODES);
         NodeAddress address = addresses.get(state.getNodeIndex());
         MarkTable marks = new MarkTable(addresses.size());
         this.runtime = runtime;
         eventLoop = runtime.getEventLoop("journal");
         directoryLock = lock;
-        checkpoints = CheckpointDirectory.open(runtime.getDisk(), directory.getCheckpointDirectory());
+checkpoints = CheckpointDirectory.open(runtime.getDisk(), directory.getCheckpointDirectory());
         SegmentedLog log = SegmentedLog.open(
                 runtime,
                 eventLoop,
@@ -76,7 +80,7 @@ public final class JournalNode implements AutoCloseable {
                         .save(state.toBuilder()
                                 .setTailRemoved(state.getNamespaceId() != 0)
                                 .build()));
-        replica = new LogReplica(runtime, log, directory.getStateFile(), state, marks, new ReplicaObserver());
+        replica = new LogReplica(runtime, log, directory.getStateFile(), state, marks, checkpoints::getNewestTransactionId, new ReplicaObserver());
         reads = new ReadService(replica);
         logService = new LogService(
                 replica,
@@ -182,9 +186,6 @@ public final class JournalNode implements AutoCloseable {
         for (NodeLink link : catchUp.getLinks().getAll()) {
             NodeReport report = link.getReport();
             if (report.getReplacedProcessIdsList().contains(replica.getProcessId())) {
-                LOG.warn(
-                        "Another process has run as journal-{}, so this one must be verified again",
-                        replica.getNodeIndex());
                 logService.renewProcess();
             } else if (report.hasOriginalAddress() && !replica.isAdmitted()) {
                 throw runtime.halt(LogProtocol.describeDuplicate("journal-" + replica.getNodeIndex(), report));

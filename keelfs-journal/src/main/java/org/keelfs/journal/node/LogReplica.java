@@ -1,5 +1,6 @@
 package org.keelfs.journal.node;
 
+import java.util.function.LongSupplier;
 import java.util.List;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.disk.MirroredFile;
@@ -43,7 +44,8 @@ final class LogReplica {
     private final MirroredFile<StoredNodeState> stateFile;
     private final MarkTable marks;
     private final StoredNodeState.Builder state;
-    private final Observer observer;
+    private final LongSupplier newestCheckpointId;
+private final Observer observer;
     private StoredNodeState savedState;
     private long durablePromisedEpoch;
     private long durableNamespaceId;
@@ -61,12 +63,13 @@ final class LogReplica {
             MirroredFile<StoredNodeState> stateFile,
             StoredNodeState storedState,
             MarkTable marks,
-            Observer observer) {
+            LongSupplier newestCheckpointId, Observer observer) {
         this.runtime = runtime;
         this.log = log;
         this.stateFile = stateFile;
         this.marks = marks;
-        this.observer = observer;
+        this.newestCheckpointId = newestCheckpointId;
+this.observer = observer;
         this.state = storedState.toBuilder();
         this.savedState = storedState;
         this.durablePromisedEpoch = storedState.getPromisedEpoch();
@@ -322,7 +325,7 @@ final class LogReplica {
     }
 
     private void joinRestoredJournal(long restoreEpoch) {
-        if (!log.getLast().equals(Positions.ORIGIN)) {
+        if (!log.getLast().equals(Positions.ORIGIN) || newestCheckpointId.getAsLong() != 0) {
             throw runtime.halt(
                     "The journal was restored from a backup at epoch " + restoreEpoch
                             + ", and this node's directory is older. Move the directory away and start the node again."

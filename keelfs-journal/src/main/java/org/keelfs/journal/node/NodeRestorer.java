@@ -24,7 +24,10 @@ import org.keelfs.journal.protocol.Positions;
  * old high-water mark is then ahead of it, and a node that still has the replaced journal refuses to run.
  */
 public final class NodeRestorer {
-    private final Disk disk;
+    /** Keeps every later epoch within the 18 digits of a segment's name. */
+private static final long MAX_EPOCH = 100_000_000_000_000_000L;
+
+private final Disk disk;
     private final RandomGenerator random;
     private final Configuration configuration;
     private final BackupDirectory backup;
@@ -53,7 +56,10 @@ public final class NodeRestorer {
             throw new IOException(
                     "epoch must be above the backup's " + manifest.getLogEnd().getEpoch() + ", got " + epoch);
         }
-        backup.verify(manifest);
+        if (epoch > MAX_EPOCH) {
+throw new IOException("epoch must be at most " + MAX_EPOCH + ", got " + epoch);
+}
+backup.verify(manifest);
     }
 
     public BackupManifest getManifest() {

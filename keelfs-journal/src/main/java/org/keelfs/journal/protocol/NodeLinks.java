@@ -98,7 +98,12 @@ public final class NodeLinks {
         return restoreEpoch;
     }
 
-    /** Returns whether the journal that these links first reached has since been replaced by a restored one. */
+    /** Returns the restore epoch of the journal that these links first reached, or {@link Long#MAX_VALUE} before that. */
+public long getInitialRestoreEpoch() {
+return lowestVoterRestoreEpoch;
+}
+
+/** Returns whether the journal that these links first reached has since been replaced by a restored one. */
     public boolean hasSeenRestore() {
         return lowestVoterRestoreEpoch < restoreEpoch;
     }

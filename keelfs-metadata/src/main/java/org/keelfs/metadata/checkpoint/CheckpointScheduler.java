@@ -37,6 +37,8 @@ public final class CheckpointScheduler implements AutoCloseable {
 
         boolean hasStandby();
 
+long getRestoreEpoch();
+
         long getAppliedTransactionId();
 
         /** Returns the total size of the records applied since the load. */
@@ -153,7 +155,7 @@ public final class CheckpointScheduler implements AutoCloseable {
         newestTransactionId = listedId;
         if (requested ? backlogRecordCount > 0 : isDue(intervalReached)) {
             LOG.info("Writing a checkpoint at transaction {}", transactionId);
-            return store.write(transactionId, source.awaitCommit()).thenRun(() -> {
+            return store.write(transactionId, source.getRestoreEpoch(), source.awaitCommit()).thenRun(() -> {
                 newestTransactionId = transactionId;
                 LOG.info("Stored the checkpoint at transaction {}", transactionId);
             });

@@ -102,9 +102,10 @@ public final class CheckpointStore implements AutoCloseable {
      * Captures the state now, and stores it on a majority of journal nodes.
      *
      * @param transactionId the last applied transaction
+     * @param restoreEpoch that of the journal which holds that transaction
      * @param committed completes when that transaction is known to be committed; nothing is stored before
      */
-    public CompletableFuture<?> write(long transactionId, CompletableFuture<?> committed) {
+    public CompletableFuture<?> write(long transactionId, long restoreEpoch, CompletableFuture<?> committed) {
         applyLoop.assertInEventLoop();
         int formatVersion = layout.getFormatVersion();
         StateSnapshot snapshot = new StateSnapshot(layout, cache, previousImage);
@@ -122,7 +123,7 @@ public final class CheckpointStore implements AutoCloseable {
                 .thenCompose(_ -> {
                     requireOpen();
                     Checkpoint checkpoint = layout.createCheckpoint(transactionId, formatVersion, snapshot.getImage());
-                    return completeOnApplyThread(client.write(checkpoint, cache::read))
+                    return completeOnApplyThread(client.write(checkpoint, restoreEpoch, cache::read))
                             .thenRun(() -> storedKeys = checkpoint.chunkKeys());
                 }));
     }

@@ -136,6 +136,8 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         return journal.hasStandby();
     }
 
+@Override public long getRestoreEpoch() { return journal.getRestoreEpoch(); }
+
     @Override
     public long getAppliedTransactionId() {
         return journal.getAppliedTransactionId();
