@@ -91,43 +91,43 @@ class BackupEndTest {
     }
 
     @Test
-void laggingSurvivorIsIncompleteWithoutAnyServer() {
-cluster.journalMachines.get(0).crash();
-cluster.writeRecords(10);
+    void laggingSurvivorIsIncompleteWithoutAnyServer() {
+        cluster.journalMachines.get(0).crash();
+        cluster.writeRecords(10);
 
-loseOtherJournalDisks();
+        loseOtherJournalDisks();
 
-assertThat(findEnd().isComplete()).isFalse();
-}
+        assertThat(findEnd().isComplete()).isFalse();
+    }
 
-@Test
-void longAbsentNodeAndEmptyNodeAreIncomplete() {
-simulation.getNetwork().isolate(cluster.journalMachines.get(0));
-cluster.writeRecords(10);
-cluster.serverMachines.forEach(SimulatedNode::losePower);
-cluster.journalMachines.subList(1, 3).forEach(SimulatedNode::losePower);
-simulation.getNodes().forEach(simulation.getNetwork()::resetConnections);
-simulation.getNetwork().heal();
-cluster.journalMachines.get(1).getDisk().erase();
-cluster.startJournalNode(1);
-assertThat(findEnd().isComplete()).isFalse();
+    @Test
+    void longAbsentNodeAndEmptyNodeAreIncomplete() {
+        simulation.getNetwork().isolate(cluster.journalMachines.get(0));
+        cluster.writeRecords(10);
+        cluster.serverMachines.forEach(SimulatedNode::losePower);
+        cluster.journalMachines.subList(1, 3).forEach(SimulatedNode::losePower);
+        simulation.getNodes().forEach(simulation.getNetwork()::resetConnections);
+        simulation.getNetwork().heal();
+        cluster.journalMachines.get(1).getDisk().erase();
+        cluster.startJournalNode(1);
+        assertThat(findEnd().isComplete()).isFalse();
 
-cluster.startStoppedNodes();
-cluster.awaitConvergence();
-assertThat(findEnd().isComplete()).isTrue();
-}
+        cluster.startStoppedNodes();
+        cluster.awaitConvergence();
+        assertThat(findEnd().isComplete()).isTrue();
+    }
 
-@Test
-void allNodesAreCompleteWithoutAnyServer() {
-long lastId = cluster.writeRecords(10);
-simulation.getNodes().forEach(SimulatedNode::losePower);
+    @Test
+    void allNodesAreCompleteWithoutAnyServer() {
+        long lastId = cluster.writeRecords(10);
+        simulation.getNodes().forEach(SimulatedNode::losePower);
 
-cluster.startStoppedJournalNodes();
+        cluster.startStoppedJournalNodes();
 
-assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, lastId), 0, true));
-}
+        assertThat(findEnd()).isEqualTo(new LogEnd(Positions.of(1, lastId), 0, true));
+    }
 
-private void replaceRecordOfFirstNode() {
+    private void replaceRecordOfFirstNode() {
         simulation
                 .getNetwork()
                 .partition(

@@ -183,30 +183,34 @@ class CheckpointStorageTest {
     }
 
     @Test
-void deletesChunksOfAbortedUploadAtTheNextUploadAndAtRestart() {
-writeCheckpoint(1, "a");
-abortUpload("b");
-abortUpload("c");
-assertThat(cluster.findFiles(0, ".chunk")).map(file -> file.getFileName().toString()).containsExactlyInAnyOrder("a.chunk", "c1.chunk", "c2.chunk", "c3.chunk");
+    void deletesChunksOfAbortedUploadAtTheNextUploadAndAtRestart() {
+        writeCheckpoint(1, "a");
+        abortUpload("b");
+        abortUpload("c");
+        assertThat(cluster.findFiles(0, ".chunk"))
+                .map(file -> file.getFileName().toString())
+                .containsExactlyInAnyOrder("a.chunk", "c1.chunk", "c2.chunk", "c3.chunk");
 
-cluster.journalMachines.get(0).crash(); cluster.startJournalNode(0);
+        cluster.journalMachines.get(0).crash();
+        cluster.startJournalNode(0);
 
-assertThat(cluster.findFiles(0, ".chunk")).singleElement().asString().endsWith("a.chunk");
-}
+        assertThat(cluster.findFiles(0, ".chunk")).singleElement().asString().endsWith("a.chunk");
+    }
 
-private void abortUpload(String keyPrefix) {
-Checkpoint checkpoint = new Checkpoint(2, ByteString.EMPTY, List.of(keyPrefix + 1, keyPrefix + 2, keyPrefix + 3, "unreadable"));
-var upload = client.write(checkpoint, 0, key -> {
-if (!key.startsWith(keyPrefix)) {
-throw new IOException("cannot read chunk " + key);
-}
-return ByteString.copyFromUtf8(key);
-});
-cluster.runPastTimeouts();
-assertThat(upload).isCompletedExceptionally();
-}
+    private void abortUpload(String keyPrefix) {
+        Checkpoint checkpoint =
+                new Checkpoint(2, ByteString.EMPTY, List.of(keyPrefix + 1, keyPrefix + 2, keyPrefix + 3, "unreadable"));
+        var upload = client.write(checkpoint, 0, key -> {
+            if (!key.startsWith(keyPrefix)) {
+                throw new IOException("cannot read chunk " + key);
+            }
+            return ByteString.copyFromUtf8(key);
+        });
+        cluster.runPastTimeouts();
+        assertThat(upload).isCompletedExceptionally();
+    }
 
-private void trimLogWhileStandbyIsPaused() {
+    private void trimLogWhileStandbyIsPaused() {
         cluster.serverMachines.get(1).pause();
         for (int index = 0; index < 2; index++) {
             cluster.writeRecords(50);

@@ -1,17 +1,16 @@
 package org.keelfs.journal;
 
-import org.junitpioneer.jupiter.params.IntRangeSource;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.params.IntRangeSource;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.sim.SimulatedDisk;
@@ -81,47 +80,48 @@ class DiskErrorTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"zeroed", "truncated", "deleted", "all deleted"})
-void oldWatermarkDoesNotVerifyNodeWithoutItsLastSegment(String damage) throws IOException {
-long lastId = commitOnTwoNodesAndRestoreOldServerDisk(25);
-SimulatedDisk disk = machine.getDisk();
-List<Path> segments = cluster.findFiles(0, ".log");
-assertThat(segments).hasSize(2);
-Path segment = segments.getLast();
-switch (damage) {
-case "zeroed" -> disk.replaceFile(segment, new byte[(int) disk.getSize(segment)]);
-case "truncated" -> disk.replaceFile(segment, new byte[0]);
-default -> disk.delete(segment);
-}
-if (damage.equals("all deleted")) {
-disk.delete(segments.getFirst());
-}
+    @ValueSource(strings = {"zeroed", "truncated", "deleted", "all deleted"})
+    void oldWatermarkDoesNotVerifyNodeWithoutItsLastSegment(String damage) throws IOException {
+        long lastId = commitOnTwoNodesAndRestoreOldServerDisk(25);
+        SimulatedDisk disk = machine.getDisk();
+        List<Path> segments = cluster.findFiles(0, ".log");
+        assertThat(segments).hasSize(2);
+        Path segment = segments.getLast();
+        switch (damage) {
+            case "zeroed" -> disk.replaceFile(segment, new byte[(int) disk.getSize(segment)]);
+            case "truncated" -> disk.replaceFile(segment, new byte[0]);
+            default -> disk.delete(segment);
+        }
+        if (damage.equals("all deleted")) {
+            disk.delete(segments.getFirst());
+        }
 
-startWithoutSecondNode();
+        startWithoutSecondNode();
 
-assertThat(cluster.findActiveServer()).isEmpty();
-cluster.simulation.getNetwork().heal();
-assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
-}
+        assertThat(cluster.findActiveServer()).isEmpty();
+        cluster.simulation.getNetwork().heal();
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
 
-@ParameterizedTest
-@IntRangeSource(from = 0, to = 36)
-void remembersUnreadableTailAfterCrashDuringStart(int operationCount) { commitOnTwoNodesAndRestoreOldServerDisk(25);
-machine.getDisk().addBadSector(cluster.findFiles(0, ".log").getLast(), 0);
-machine.crashAfterDiskOperations(operationCount);
-cluster.startJournalNode(0);
-machine.crashAfterDiskOperations(Integer.MAX_VALUE);
+    @ParameterizedTest
+    @IntRangeSource(from = 0, to = 36)
+    void remembersUnreadableTailAfterCrashDuringStart(int operationCount) {
+        commitOnTwoNodesAndRestoreOldServerDisk(25);
+        machine.getDisk().addBadSector(cluster.findFiles(0, ".log").getLast(), 0);
+        machine.crashAfterDiskOperations(operationCount);
+        cluster.startJournalNode(0);
+        machine.crashAfterDiskOperations(Integer.MAX_VALUE);
 
-startWithoutSecondNode();
+        startWithoutSecondNode();
 
-assertThat(cluster.findActiveServer()).isEmpty();
-}
+        assertThat(cluster.findActiveServer()).isEmpty();
+    }
 
-private long commitOnTwoNodesAndRestoreOldServerDisk() {
-return commitOnTwoNodesAndRestoreOldServerDisk(1);
-}
+    private long commitOnTwoNodesAndRestoreOldServerDisk() {
+        return commitOnTwoNodesAndRestoreOldServerDisk(1);
+    }
 
-private long commitOnTwoNodesAndRestoreOldServerDisk(int recordCount) {
+    private long commitOnTwoNodesAndRestoreOldServerDisk(int recordCount) {
         cluster.getServer(0).getJournal().setNamespaceId(1);
         cluster.runPastTimeouts();
         SimulatedDisk serverDisk = cluster.serverMachines.getFirst().getDisk();

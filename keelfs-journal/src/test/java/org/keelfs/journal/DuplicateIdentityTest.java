@@ -104,44 +104,47 @@ class DuplicateIdentityTest {
     /** The copy is verified by watermarks, so only the servers' disks know of it. */
     @Test
     void originalFormsNoMajorityWithNodeThatWasPausedWhileItsCopyRan() throws IOException {
-assignNamespaceIdAndPauseTwoNodes();
+        assignNamespaceIdAndPauseTwoNodes();
 
-commitOnCopyAndResumeOriginal();
+        commitOnCopyAndResumeOriginal();
 
-assertThat(cluster.getServer(1).isActive()).isFalse();
-cluster.startJournalNode(2);
-cluster.awaitConvergence();
-}
+        assertThat(cluster.getServer(1).isActive()).isFalse();
+        cluster.startJournalNode(2);
+        cluster.awaitConvergence();
+    }
 
-@Test
-@ExpectedToFail(value = "Two paused journal nodes elect a server with an empty disk without the records that a copy of one has acknowledged", withExceptions = AssertionError.class)
-void originalAndPausedNodeElectNoServerWithEmptyDisk() throws IOException {
-assignNamespaceIdAndPauseTwoNodes();
-commitOnCopy();
-servers.get(1).getDisk().erase();
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Two paused journal nodes elect a server with an empty disk without the records that a copy of one has acknowledged",
+            withExceptions = AssertionError.class)
+    void originalAndPausedNodeElectNoServerWithEmptyDisk() throws IOException {
+        assignNamespaceIdAndPauseTwoNodes();
+        commitOnCopy();
+        servers.get(1).getDisk().erase();
 
-resumeOriginal();
+        resumeOriginal();
 
-assertThat(cluster.getServer(1).isActive()).isFalse();
-}
+        assertThat(cluster.getServer(1).isActive()).isFalse();
+    }
 
-/** The standby's first heartbeats after its pause name the predecessor of journal-1's process. */
-@Test
-void restartedNodeVotesAfterStaleProcessIdFromPausedServer() {
-servers.get(1).pause();
-for (int index = 0; index < 2; index++) {
-nodes.get(index).crash();
-cluster.startJournalNode(index);
-cluster.awaitConvergence();
-}
-servers.get(1).resume();
-cluster.runPastTimeouts();
+    /** The standby's first heartbeats after its pause name the predecessor of journal-1's process. */
+    @Test
+    void restartedNodeVotesAfterStaleProcessIdFromPausedServer() {
+        servers.get(1).pause();
+        for (int index = 0; index < 2; index++) {
+            nodes.get(index).crash();
+            cluster.startJournalNode(index);
+            cluster.awaitConvergence();
+        }
+        servers.get(1).resume();
+        cluster.runPastTimeouts();
 
-nodes.get(2).crash();
-cluster.writeRecords(1);
+        nodes.get(2).crash();
+        cluster.writeRecords(1);
 
-assertThat(cluster.history.getPromotionCount()).isEqualTo(1);
-}
+        assertThat(cluster.history.getPromotionCount()).isEqualTo(1);
+    }
 
     @Test
     void nodeThatIsListedTwiceCountsOnceAndStartsNoElection() {
@@ -162,18 +165,18 @@ assertThat(cluster.history.getPromotionCount()).isEqualTo(1);
     }
 
     private void assignNamespaceIdAndPauseTwoNodes() {
-cluster.getServer(0).getJournal().setNamespaceId(1);
-cluster.runPastTimeouts();
-nodes.get(0).pause();
-nodes.get(1).pause();
-}
+        cluster.getServer(0).getJournal().setNamespaceId(1);
+        cluster.runPastTimeouts();
+        nodes.get(0).pause();
+        nodes.get(1).pause();
+    }
 
-private void commitOnCopyAndResumeOriginal() throws IOException {
-commitOnCopy();
-resumeOriginal();
-}
+    private void commitOnCopyAndResumeOriginal() throws IOException {
+        commitOnCopy();
+        resumeOriginal();
+    }
 
-private void commitOnCopy() throws IOException {
+    private void commitOnCopy() throws IOException {
         startCopyOfSecondNode();
         network.addHostAlias("journal-1", copy);
         cluster.runPastTimeouts();
@@ -183,9 +186,9 @@ private void commitOnCopy() throws IOException {
             throw new IllegalStateException("the copy and journal-2 did not commit the record");
         }
         List.of(copy, nodes.get(2), servers.get(0), servers.get(1)).forEach(SimulatedNode::losePower);
-}
+    }
 
-private void resumeOriginal() {
+    private void resumeOriginal() {
         simulation.getNodes().forEach(network::resetConnections);
         network.addHostAlias("journal-1", nodes.get(1));
         network.heal();

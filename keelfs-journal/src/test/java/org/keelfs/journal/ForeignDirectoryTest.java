@@ -1,27 +1,27 @@
 package org.keelfs.journal;
 
-import org.keelfs.core.disk.RecordFile;
-import org.keelfs.journal.proto.Watermark;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.keelfs.journal.checkpoint.CheckpointDirectory;
-import org.keelfs.journal.checkpoint.Checkpoint;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.disk.RecordFile;
 import org.keelfs.journal.backup.BackupDirectory;
+import org.keelfs.journal.checkpoint.Checkpoint;
+import org.keelfs.journal.checkpoint.CheckpointDirectory;
 import org.keelfs.journal.disk.MirroredFile;
 import org.keelfs.journal.node.NodeRestorer;
 import org.keelfs.journal.proto.BackupManifest;
 import org.keelfs.journal.proto.StoredNodeState;
+import org.keelfs.journal.proto.Watermark;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 
@@ -209,77 +209,84 @@ class ForeignDirectoryTest {
     }
 
     @Test
-void restoredJournalRefusesCheckpointOfServerThatWasPaused() throws IOException {
-cluster.writeRecords(5);
-cluster.serverMachines.get(1).crash();
-var upload = cluster.getServer(0).writeCheckpoint();
-cluster.serverMachines.get(0).pause();
-for (int index = 0; index < 3; index++) {
-cluster.journalMachines.get(index).crash();
-restoreEmptyBackup(cluster, index);
-}
-cluster.startStoppedJournalNodes();
-cluster.serverMachines.get(0).stallEventLoop("journal-client", Duration.ofSeconds(20));
-cluster.serverMachines.get(0).resume();
-cluster.simulation.runUntil(upload::isDone);
+    void restoredJournalRefusesCheckpointOfServerThatWasPaused() throws IOException {
+        cluster.writeRecords(5);
+        cluster.serverMachines.get(1).crash();
+        var upload = cluster.getServer(0).writeCheckpoint();
+        cluster.serverMachines.get(0).pause();
+        for (int index = 0; index < 3; index++) {
+            cluster.journalMachines.get(index).crash();
+            restoreEmptyBackup(cluster, index);
+        }
+        cluster.startStoppedJournalNodes();
+        cluster.serverMachines.get(0).stallEventLoop("journal-client", Duration.ofSeconds(20));
+        cluster.serverMachines.get(0).resume();
+        cluster.simulation.runUntil(upload::isDone);
 
-var retry = cluster.getServer(0).writeCheckpoint();
-cluster.runPastTimeouts();
+        var retry = cluster.getServer(0).writeCheckpoint();
+        cluster.runPastTimeouts();
 
-assertThat(cluster.getNodeStatus(0).checkpointTransactionId()).isZero();
-assertThat(retry).isCompletedExceptionally();
-}
+        assertThat(cluster.getNodeStatus(0).checkpointTransactionId()).isZero();
+        assertThat(retry).isCompletedExceptionally();
+    }
 
-@Test
-void nodeWithOnlyACheckpointOfTheReplacedJournalExits() throws IOException {
-SimulatedJournal restored = startRestoredCluster();
-SimulatedNode machine = restored.journalMachines.get(2);
-List<String> reasons = new ArrayList<>();
-machine.setHaltHandler((reason, _) -> reasons.add(reason));
-machine.crash();
-machine.getDisk().erase();
-restored.formatJournalNode(2);
-CheckpointDirectory.open(machine.getDisk(), SimulatedJournal.DIRECTORY.resolve("checkpoints"))
-.write(new Checkpoint(100, ByteString.EMPTY, List.of("a")), ByteString::copyFromUtf8);
+    @Test
+    void nodeWithOnlyACheckpointOfTheReplacedJournalExits() throws IOException {
+        SimulatedJournal restored = startRestoredCluster();
+        SimulatedNode machine = restored.journalMachines.get(2);
+        List<String> reasons = new ArrayList<>();
+        machine.setHaltHandler((reason, _) -> reasons.add(reason));
+        machine.crash();
+        machine.getDisk().erase();
+        restored.formatJournalNode(2);
+        CheckpointDirectory.open(machine.getDisk(), SimulatedJournal.DIRECTORY.resolve("checkpoints"))
+                .write(new Checkpoint(100, ByteString.EMPTY, List.of("a")), ByteString::copyFromUtf8);
 
-restored.startJournalNode(2);
-restored.runPastTimeouts();
+        restored.startJournalNode(2);
+        restored.runPastTimeouts();
 
-assertThat(restored.getNodeStatus(0).checkpointTransactionId()).isZero();
-assertThat(reasons).singleElement().asString().contains("restored from a backup");
-}
+        assertThat(restored.getNodeStatus(0).checkpointTransactionId()).isZero();
+        assertThat(reasons).singleElement().asString().contains("restored from a backup");
+    }
 
-@Test
-void refusesRestoreEpochInNanoseconds() {
-cluster.journalMachines.get(0).crash();
+    @Test
+    void refusesRestoreEpochInNanoseconds() {
+        cluster.journalMachines.get(0).crash();
 
-assertThatThrownBy(() -> restoreEmptyBackup(cluster, 0, 1_800_000_000_000_000_000L)).hasMessageContaining("epoch must be at most");
-}
+        assertThatThrownBy(() -> restoreEmptyBackup(cluster, 0, 1_800_000_000_000_000_000L))
+                .hasMessageContaining("epoch must be at most");
+    }
 
-@Test
-void secondRestoreWithEarlierClockElectsServersThatKeptTheirDirectories() throws IOException {
-SimulatedJournal first = startRestoredCluster();
-SimulatedJournal second = new SimulatedJournal(2, 3, 2);
-for (int index = 0; index < 3; index++) {
-restoreEmptyBackup(second, index, 1_000);
-}
-for (int index = 0; index < 2; index++) {
-second.serverMachines.get(index).getDisk().restore(first.serverMachines.get(index).getDisk().createSnapshot());
-}
+    @Test
+    void secondRestoreWithEarlierClockElectsServersThatKeptTheirDirectories() throws IOException {
+        SimulatedJournal first = startRestoredCluster();
+        SimulatedJournal second = new SimulatedJournal(2, 3, 2);
+        for (int index = 0; index < 3; index++) {
+            restoreEmptyBackup(second, index, 1_000);
+        }
+        for (int index = 0; index < 2; index++) {
+            second.serverMachines
+                    .get(index)
+                    .getDisk()
+                    .restore(first.serverMachines.get(index).getDisk().createSnapshot());
+        }
 
-second.startStoppedNodes();
-long lastId = second.writeRecords(1);
-second.awaitConvergence();
+        second.startStoppedNodes();
+        long lastId = second.writeRecords(1);
+        second.awaitConvergence();
 
-assertThat(second.getServer(1).getCommittedRecordId()).isEqualTo(lastId);
-}
+        assertThat(second.getServer(1).getCommittedRecordId()).isEqualTo(lastId);
+    }
 
-/** Leaves out the process ids, which change when a journal node restarts. */
-private static Watermark readWatermark(SimulatedDisk disk, Path file) throws IOException {
-return RecordFile.VERSIONED.readRecord(disk, file, Watermark.parser()).toBuilder().clearNodeProcessIds().clearReplacedProcessIds().build();
-}
+    /** Leaves out the process ids, which change when a journal node restarts. */
+    private static Watermark readWatermark(SimulatedDisk disk, Path file) throws IOException {
+        return RecordFile.VERSIONED.readRecord(disk, file, Watermark.parser()).toBuilder()
+                .clearNodeProcessIds()
+                .clearReplacedProcessIds()
+                .build();
+    }
 
-private static SimulatedJournal startRestoredCluster() throws IOException {
+    private static SimulatedJournal startRestoredCluster() throws IOException {
         SimulatedJournal restored = new SimulatedJournal(1, 3, 2);
         for (int index = 0; index < 3; index++) {
             restoreEmptyBackup(restored, index);
@@ -291,10 +298,10 @@ private static SimulatedJournal startRestoredCluster() throws IOException {
     }
 
     private static void restoreEmptyBackup(SimulatedJournal journal, int nodeIndex) throws IOException {
-restoreEmptyBackup(journal, nodeIndex, 1_800_000_000L);
-}
+        restoreEmptyBackup(journal, nodeIndex, 1_800_000_000L);
+    }
 
-private static void restoreEmptyBackup(SimulatedJournal journal, int nodeIndex, long epoch) throws IOException {
+    private static void restoreEmptyBackup(SimulatedJournal journal, int nodeIndex, long epoch) throws IOException {
         SimulatedNode machine = journal.journalMachines.get(nodeIndex);
         machine.getDisk().erase();
         Path backupPath = Path.of("/backup");

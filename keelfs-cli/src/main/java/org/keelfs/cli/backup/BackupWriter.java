@@ -101,7 +101,7 @@ final class BackupWriter implements AutoCloseable {
                 timeout,
                 Duration.ofMillis(50),
                 "proof that the journal's transactions after " + end.getTransactionId()
-+ " are committed and on a running node, or that there are none. Clients may have been told that they are saved."
+                        + " are committed and on a running node, or that there are none. Clients may have been told that they are saved."
                         + " Start every journal node, with an empty directory if its own is lost, and every"
                         + " metadata server that still has its directory, or pass --committed-only to leave them out",
                 () -> {

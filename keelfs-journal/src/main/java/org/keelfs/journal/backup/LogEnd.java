@@ -16,11 +16,10 @@ import org.keelfs.journal.protocol.Positions;
  * @param bounded whether the reports reveal every acknowledged transaction. Otherwise {@code unresolvedCount} is a lower bound.
  */
 public record LogEnd(Position position, long unresolvedCount, boolean bounded) {
-/** Returns whether no acknowledged transaction can follow {@code position}. */
-public boolean isComplete() {
-return bounded && unresolvedCount == 0;
-}
-
+    /** Returns whether no acknowledged transaction can follow {@code position}. */
+    public boolean isComplete() {
+        return bounded && unresolvedCount == 0;
+    }
 
     /** {@code reports} are those of the reachable nodes among {@code nodeCount}. */
     static LogEnd compute(List<NodeReport> reports, int nodeCount) {
@@ -39,19 +38,24 @@ return bounded && unresolvedCount == 0;
                 .reduce(committed, Positions::max);
         Position last = findLastKnownPosition(reports);
         return new LogEnd(
-                end, Positions.isBefore(end, last) ? Math.max(1, last.getTransactionId() - end.getTransactionId()) : 0, isBounded(reports, nodeCount));
-}
+                end,
+                Positions.isBefore(end, last) ? Math.max(1, last.getTransactionId() - end.getTransactionId()) : 0,
+                isBounded(reports, nodeCount));
+    }
 
-/**
- * Every commit has reached one node of any majority. That node still holds it, unless it has lost data since: the commit is
- * then in a watermark, or on every other node.
- */
-private static boolean isBounded(List<NodeReport> reports, int nodeCount) {
-long voterCount = reports.stream().filter(NodeReport::getVoting).count();
-List<NodeReport> verified = reports.stream().filter(report -> report.getAdmitted() || report.getAllWatermarksReceived()).toList();
-return (reports.size() == nodeCount && voterCount > nodeCount / 2)
-|| (verified.size() > nodeCount / 2 && verified.stream().anyMatch(report -> report.getVoting() && !report.getTailRemoved()));
-}
+    /**
+     * Every commit has reached one node of any majority. That node still holds it, unless it has lost data since: the commit is
+     * then in a watermark, or on every other node.
+     */
+    private static boolean isBounded(List<NodeReport> reports, int nodeCount) {
+        long voterCount = reports.stream().filter(NodeReport::getVoting).count();
+        List<NodeReport> verified = reports.stream()
+                .filter(report -> report.getAdmitted() || report.getAllWatermarksReceived())
+                .toList();
+        return (reports.size() == nodeCount && voterCount > nodeCount / 2)
+                || (verified.size() > nodeCount / 2
+                        && verified.stream().anyMatch(report -> report.getVoting() && !report.getTailRemoved()));
+    }
 
     /** Marks and watermarks also reveal records that no reachable node holds. */
     private static Position findLastKnownPosition(List<NodeReport> reports) {

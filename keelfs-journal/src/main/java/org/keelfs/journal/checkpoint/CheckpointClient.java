@@ -105,8 +105,8 @@ public final class CheckpointClient implements AutoCloseable {
         StoredCheckpoint stored = CheckpointProtocol.encode(checkpoint);
         CheckpointProtocol.validateCheckpoint(stored);
         CompletableFuture<Void> result = new CompletableFuture<>();
-        eventLoop.execute(
-                () -> new CheckpointUpload(runtime, eventLoop, channels, stored, restoreEpoch, source, result).start(bytesPerSecond));
+        eventLoop.execute(() -> new CheckpointUpload(runtime, eventLoop, channels, stored, restoreEpoch, source, result)
+                .start(bytesPerSecond));
         return result;
     }
 

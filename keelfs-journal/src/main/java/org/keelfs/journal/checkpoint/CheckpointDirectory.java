@@ -57,9 +57,9 @@ public final class CheckpointDirectory {
 
     private final Map<Pin, List<String>> pinnedKeys = new LinkedHashMap<>();
     /** The chunks of a damaged checkpoint file look unused, and are kept until the next commit (invariant I10). */
-private boolean checkpointDamaged;
+    private boolean checkpointDamaged;
 
-private volatile long newestId;
+    private volatile long newestId;
     private volatile long trimId;
 
     private CheckpointDirectory(Disk disk, Path directory) {
@@ -140,12 +140,12 @@ private volatile long newestId;
         return findMissingKeys(checkpoint);
     }
 
-/** Deletes the chunks that aborted uploads have left. */
-public synchronized void removeAbandonedChunks() throws IOException {
-if (!checkpointDamaged) {
-removeUnusedChunks();
-}
-}
+    /** Deletes the chunks that aborted uploads have left. */
+    public synchronized void removeAbandonedChunks() throws IOException {
+        if (!checkpointDamaged) {
+            removeUnusedChunks();
+        }
+    }
 
     void putChunk(Chunk chunk) throws IOException {
         CheckpointProtocol.validateKey(chunk.getKey());
@@ -199,7 +199,7 @@ removeUnusedChunks();
         }
         removeOldCheckpoints();
         removeUnusedChunks();
-checkpointDamaged = false;
+        checkpointDamaged = false;
     }
 
     /** Returns the newest stored checkpoint of which a chunk is missing or damaged. */
@@ -236,7 +236,7 @@ checkpointDamaged = false;
                 checkpoints.put(checkpoint.getTransactionId(), checkpoint);
             } catch (DamagedFileException e) {
                 checkpointDamaged = true;
-LOG.error("Ignoring a checkpoint: {}", e.getMessage());
+                LOG.error("Ignoring a checkpoint: {}", e.getMessage());
             }
         }
     }

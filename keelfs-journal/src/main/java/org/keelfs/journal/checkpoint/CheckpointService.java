@@ -117,18 +117,19 @@ public final class CheckpointService implements AutoCloseable {
                         + ", but this node has " + JournalIdentities.formatNamespaceId(own.getNamespaceId()));
             }
             if (request.hasRestoreEpoch() && request.getRestoreEpoch() != own.getRestoreEpoch()) {
-throw new IOException("the request has restore epoch " + request.getRestoreEpoch() + ", but this node has " + own.getRestoreEpoch());
-}
-switch (request.getKindCase()) {
+                throw new IOException("the request has restore epoch " + request.getRestoreEpoch()
+                        + ", but this node has " + own.getRestoreEpoch());
+            }
+            switch (request.getKindCase()) {
                 case LIST_AFTER ->
                     reply.addAllCheckpoints(store.listAfter(request.getListAfter()))
                             .setRestoreEpoch(own.getRestoreEpoch())
                             .setNamespaceId(own.getNamespaceId());
                 case GET_CHUNK -> reply.setChunk(store.getChunk(request.getGetChunk()));
                 case BEGIN -> {
-reply.addAllMissingKeys(store.begin(requestPin, request.getBegin()));
-store.removeAbandonedChunks();
-}
+                    reply.addAllMissingKeys(store.begin(requestPin, request.getBegin()));
+                    store.removeAbandonedChunks();
+                }
                 case RETAIN -> {
                     if (request.getRetain().getTransactionId() != 0) {
                         store.begin(requestPin, request.getRetain());

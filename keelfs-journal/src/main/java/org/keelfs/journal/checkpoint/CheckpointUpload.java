@@ -28,7 +28,7 @@ final class CheckpointUpload {
     private final Executor sourceThread;
     private final StoredCheckpoint checkpoint;
     private final long restoreEpoch;
-private final ChunkSource source;
+    private final ChunkSource source;
     private final List<CheckpointChannel> channels;
     private final CompletableFuture<Void> result;
     private final List<String> errors = new ArrayList<>();
@@ -40,7 +40,8 @@ private final ChunkSource source;
             EventLoop eventLoop,
             List<CheckpointChannel> channels,
             StoredCheckpoint checkpoint,
-            long restoreEpoch, ChunkSource source,
+            long restoreEpoch,
+            ChunkSource source,
             CompletableFuture<Void> result) {
         this.runtime = runtime;
         this.eventLoop = eventLoop;
@@ -48,7 +49,7 @@ private final ChunkSource source;
         this.channels = channels;
         this.checkpoint = checkpoint;
         this.restoreEpoch = restoreEpoch;
-this.source = source;
+        this.source = source;
         this.result = result;
     }
 

@@ -84,8 +84,8 @@ public interface Journal extends AutoCloseable {
     /** Returns whether a journal node hears from a standby that has caught up with the log. */
     boolean hasStandby();
 
-/** Returns the restore epoch of the journal that supplies the records, which a later restore does not change. */
-long getRestoreEpoch();
+    /** Returns the restore epoch of the journal that supplies the records, which a later restore does not change. */
+    long getRestoreEpoch();
 
     /**
      * Tells the other servers how well this one can serve. While another does clearly better, this one hands the active role over

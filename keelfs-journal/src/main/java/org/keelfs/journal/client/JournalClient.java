@@ -159,7 +159,10 @@ public final class JournalClient implements Journal {
         return roles.hasStandby();
     }
 
-@Override public long getRestoreEpoch() { return roles.getRestoreEpoch(); }
+    @Override
+    public long getRestoreEpoch() {
+        return roles.getRestoreEpoch();
+    }
 
     @Override
     public JournalStatus getStatus() {

@@ -61,7 +61,7 @@ final class RoleMachine {
     private long tickCount;
     private volatile JournalStatus status;
     private volatile boolean standbyPresent;
-private volatile long restoreEpoch = Long.MAX_VALUE;
+    private volatile long restoreEpoch = Long.MAX_VALUE;
     private volatile Optional<String> impairment = Optional.empty();
 
     RoleMachine(
@@ -150,10 +150,10 @@ private volatile long restoreEpoch = Long.MAX_VALUE;
     }
 
     long getRestoreEpoch() {
-return restoreEpoch;
-}
+        return restoreEpoch;
+    }
 
-boolean hasStandby() {
+    boolean hasStandby() {
         return standbyPresent;
     }
 
@@ -215,7 +215,7 @@ boolean hasStandby() {
     }
 
     private void publishStatus() {
-restoreEpoch = links.getInitialRestoreEpoch();
+        restoreEpoch = links.getInitialRestoreEpoch();
         status = createStatus();
         standbyPresent =
                 links.count(link -> link.isReachable() && link.getReport().getStandbyPresent()) > 0;
@@ -551,7 +551,7 @@ restoreEpoch = links.getInitialRestoreEpoch();
             if (links.isIdentityConfirmed()) {
                 watermark.setIdentity(links.getIdentity());
                 watermark.recordProcesses(listReachableProcessIds());
-watermark.completeFrom(links);
+                watermark.completeFrom(links);
             }
             // The other nodes must learn of a new process before they confirm the round that admits it.
             if (role instanceof WritingRole

@@ -1,10 +1,10 @@
 package org.keelfs.journal.client;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +36,9 @@ final class WatermarkStore {
     private static final int SAVE_TIMEOUT_TICK_COUNT = 4 * Ticks.PER_LINK_TIMEOUT;
 
     /** Keeps the file within one sector. */
-private static final int MAX_REPLACED_PROCESS_COUNT = 32;
+    private static final int MAX_REPLACED_PROCESS_COUNT = 32;
 
-private final Disk disk;
+    private final Disk disk;
     private final EventLoop eventLoop;
     private final Executor worker;
     private final Path directory;
@@ -90,40 +90,42 @@ private final Disk disk;
     }
 
     /**
- * Returns the watermark for a heartbeat. It verifies a process only after the replacement of its predecessor is saved,
- * unless the disk fails.
- */
-Watermark getAnnounced() {
-if (isFailing() || current.getNodeProcessIdsList().equals(durable.getNodeProcessIdsList())) {
-return current;
-}
-return current.toBuilder().clearComplete().build();
-}
+     * Returns the watermark for a heartbeat. It verifies a process only after the replacement of its predecessor is saved,
+     * unless the disk fails.
+     */
+    Watermark getAnnounced() {
+        if (isFailing() || current.getNodeProcessIdsList().equals(durable.getNodeProcessIdsList())) {
+            return current;
+        }
+        return current.toBuilder().clearComplete().build();
+    }
 
-/**
- * Records the process that this server reaches for each journal node; 0 means none. A replaced process may be the paused
- * original of a copy, and then lacks what the copy acknowledges.
- */
-void recordProcesses(List<Long> processIds) {
-// Only a journal at feature version 3 has an identity.
-if (!current.hasIdentity() || processIds.equals(current.getNodeProcessIdsList())) {
-return;
-}
-Watermark.Builder watermark = current.toBuilder().clearNodeProcessIds().clearReplacedProcessIds();
-List<Long> replacedIds = new ArrayList<>(current.getReplacedProcessIdsList());
-for (int index = 0; index < processIds.size(); index++) {
-long previousId = index < current.getNodeProcessIdsCount() ? current.getNodeProcessIds(index) : 0;
-long processId = processIds.get(index) == 0 ? previousId : processIds.get(index);
-watermark.addNodeProcessIds(processId);
-if (previousId != 0 && previousId != processId) {
-replacedIds.add(previousId);
-}
-}
-int firstIndex = Math.max(0, replacedIds.size() - MAX_REPLACED_PROCESS_COUNT);
-update(watermark.addAllReplacedProcessIds(replacedIds.subList(firstIndex, replacedIds.size())).build());
-}
+    /**
+     * Records the process that this server reaches for each journal node; 0 means none. A replaced process may be the paused
+     * original of a copy, and then lacks what the copy acknowledges.
+     */
+    void recordProcesses(List<Long> processIds) {
+        // Only a journal at feature version 3 has an identity.
+        if (!current.hasIdentity() || processIds.equals(current.getNodeProcessIdsList())) {
+            return;
+        }
+        Watermark.Builder watermark = current.toBuilder().clearNodeProcessIds().clearReplacedProcessIds();
+        List<Long> replacedIds = new ArrayList<>(current.getReplacedProcessIdsList());
+        for (int index = 0; index < processIds.size(); index++) {
+            long previousId = index < current.getNodeProcessIdsCount() ? current.getNodeProcessIds(index) : 0;
+            long processId = processIds.get(index) == 0 ? previousId : processIds.get(index);
+            watermark.addNodeProcessIds(processId);
+            if (previousId != 0 && previousId != processId) {
+                replacedIds.add(previousId);
+            }
+        }
+        int firstIndex = Math.max(0, replacedIds.size() - MAX_REPLACED_PROCESS_COUNT);
+        update(watermark
+                .addAllReplacedProcessIds(replacedIds.subList(firstIndex, replacedIds.size()))
+                .build());
+    }
 
-Watermark getDurable() {
+    Watermark getDurable() {
         return durable.getIdentity().equals(current.getIdentity()) ? durable : Watermark.getDefaultInstance();
     }
 

@@ -26,8 +26,8 @@ record FrameCodec(long salt) {
     private static final int HEADER_CHECKSUM_OFFSET = 20;
     static final int HEADER_BYTES = 24;
 
-/** Follows the last frame of the log at least once. It is neither 0x00 nor 0xff, which an erased sector returns. */
-static final byte PADDING_BYTE = 0x2e;
+    /** Follows the last frame of the log at least once. It is neither 0x00 nor 0xff, which an erased sector returns. */
+    static final byte PADDING_BYTE = 0x2e;
 
     record Frame(Batch batch, int byteCount, long syncedBytes) {}
 

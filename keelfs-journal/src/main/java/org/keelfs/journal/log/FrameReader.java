@@ -54,10 +54,14 @@ final class FrameReader {
     }
 
     /** Returns whether the file continues at {@code fromOffset} with padding, and with nothing else. */
-boolean isPaddedFrom(long fromOffset) throws IOException {
+    boolean isPaddedFrom(long fromOffset) throws IOException {
         for (long offset = fromOffset; offset < size; offset++) {
             fillBuffer(offset, 1);
-            if (buffer.get((int) (offset - bufferOffset)) != FrameCodec.PADDING_BYTE) { return false; } } return fromOffset < size;
+            if (buffer.get((int) (offset - bufferOffset)) != FrameCodec.PADDING_BYTE) {
+                return false;
+            }
+        }
+        return fromOffset < size;
     }
 
     private void fillBuffer(long offset, int byteCount) throws IOException {

@@ -1,11 +1,11 @@
 package org.keelfs.journal.log;
 
-import java.util.Arrays;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -67,11 +67,11 @@ final class SegmentFiles implements Closeable {
         sync();
         disk.open(getPath(base), Disk.OpenMode.OVERWRITE).close();
         disk.syncDirectory(directory);
-if (currentFile != null) {
-// Only the last file has padding, so the loss of that file shows in its predecessor.
-currentFile.truncate(writtenBytes);
-currentFile.sync();
-}
+        if (currentFile != null) {
+            // Only the last file has padding, so the loss of that file shows in its predecessor.
+            currentFile.truncate(writtenBytes);
+            currentFile.sync();
+        }
         resume(base, 0);
     }
 
@@ -79,7 +79,8 @@ currentFile.sync();
     void resume(Position base, long byteCount) throws IOException {
         close();
         currentFile = disk.open(getPath(base), Disk.OpenMode.WRITE);
-        currentFile.truncate(byteCount + 1); currentFile.write(createPadding(1), byteCount);
+        currentFile.truncate(byteCount + 1);
+        currentFile.write(createPadding(1), byteCount);
         currentFile.sync();
         writtenBytes = byteCount;
         syncedBytes = byteCount;
@@ -123,12 +124,12 @@ currentFile.sync();
     }
 
     private static ByteBuffer createPadding(int byteCount) {
-byte[] padding = new byte[byteCount];
-Arrays.fill(padding, FrameCodec.PADDING_BYTE);
-return ByteBuffer.wrap(padding);
-}
+        byte[] padding = new byte[byteCount];
+        Arrays.fill(padding, FrameCodec.PADDING_BYTE);
+        return ByteBuffer.wrap(padding);
+    }
 
-void sync() throws IOException {
+    void sync() throws IOException {
         if (currentFile != null && syncedBytes != writtenBytes) {
             currentFile.sync();
             syncedBytes = writtenBytes;

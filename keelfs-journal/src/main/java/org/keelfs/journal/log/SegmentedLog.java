@@ -283,8 +283,9 @@ public final class SegmentedLog {
     }
 
     /** Completes an interrupted {@link #advanceBase}, and returns the bases of the remaining files. */
-    private List<Position> prepareFiles(StoredNodeState state, WriteQueue.Operation tailRemovalListener) throws IOException {
-Position logBase = state.getLogBase();
+    private List<Position> prepareFiles(StoredNodeState state, WriteQueue.Operation tailRemovalListener)
+            throws IOException {
+        Position logBase = state.getLogBase();
         List<Position> bases = new ArrayList<>();
         for (Position base : files.listBases()) {
             if (base.getTransactionId() < logBase.getTransactionId()) {
@@ -294,10 +295,10 @@ Position logBase = state.getLogBase();
             }
         }
         if (bases.isEmpty() && state.getPromisedEpoch() > 0) {
-tailRemoved = true;
-tailRemovalListener.run();
-}
-if (bases.isEmpty() || !bases.getFirst().equals(logBase)) {
+            tailRemoved = true;
+            tailRemovalListener.run();
+        }
+        if (bases.isEmpty() || !bases.getFirst().equals(logBase)) {
             files.create(logBase);
             bases.addFirst(logBase);
         }

@@ -57,17 +57,18 @@ public final class JournalNode implements AutoCloseable {
                         .setRecovering(true)
                         .build());
         // The next step needs free space.
-if (runtime.getDisk().exists(directory.getCheckpointDirectory())) {
-CheckpointDirectory.open(runtime.getDisk(), directory.getCheckpointDirectory()).removeAbandonedChunks();
-}
-directory.getStateFile().initialize(state);
+        if (runtime.getDisk().exists(directory.getCheckpointDirectory())) {
+            CheckpointDirectory.open(runtime.getDisk(), directory.getCheckpointDirectory())
+                    .removeAbandonedChunks();
+        }
+        directory.getStateFile().initialize(state);
         List<NodeAddress> addresses = configuration.get(ClusterSettings.JOURNAL_NODES);
         NodeAddress address = addresses.get(state.getNodeIndex());
         MarkTable marks = new MarkTable(addresses.size());
         this.runtime = runtime;
         eventLoop = runtime.getEventLoop("journal");
         directoryLock = lock;
-checkpoints = CheckpointDirectory.open(runtime.getDisk(), directory.getCheckpointDirectory());
+        checkpoints = CheckpointDirectory.open(runtime.getDisk(), directory.getCheckpointDirectory());
         SegmentedLog log = SegmentedLog.open(
                 runtime,
                 eventLoop,
@@ -80,7 +81,14 @@ checkpoints = CheckpointDirectory.open(runtime.getDisk(), directory.getCheckpoin
                         .save(state.toBuilder()
                                 .setTailRemoved(state.getNamespaceId() != 0)
                                 .build()));
-        replica = new LogReplica(runtime, log, directory.getStateFile(), state, marks, checkpoints::getNewestTransactionId, new ReplicaObserver());
+        replica = new LogReplica(
+                runtime,
+                log,
+                directory.getStateFile(),
+                state,
+                marks,
+                checkpoints::getNewestTransactionId,
+                new ReplicaObserver());
         reads = new ReadService(replica);
         logService = new LogService(
                 replica,

@@ -1,7 +1,7 @@
 package org.keelfs.journal.node;
 
-import java.util.function.LongSupplier;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.disk.MirroredFile;
 import org.keelfs.journal.log.DamagedRange;
@@ -45,7 +45,7 @@ final class LogReplica {
     private final MarkTable marks;
     private final StoredNodeState.Builder state;
     private final LongSupplier newestCheckpointId;
-private final Observer observer;
+    private final Observer observer;
     private StoredNodeState savedState;
     private long durablePromisedEpoch;
     private long durableNamespaceId;
@@ -63,13 +63,14 @@ private final Observer observer;
             MirroredFile<StoredNodeState> stateFile,
             StoredNodeState storedState,
             MarkTable marks,
-            LongSupplier newestCheckpointId, Observer observer) {
+            LongSupplier newestCheckpointId,
+            Observer observer) {
         this.runtime = runtime;
         this.log = log;
         this.stateFile = stateFile;
         this.marks = marks;
         this.newestCheckpointId = newestCheckpointId;
-this.observer = observer;
+        this.observer = observer;
         this.state = storedState.toBuilder();
         this.savedState = storedState;
         this.durablePromisedEpoch = storedState.getPromisedEpoch();

@@ -89,7 +89,7 @@ final class LogService {
 
     /** Continues as a process that has just started, and so is unverified. */
     void renewProcess() {
-LOG.warn("Another process has run as journal-{}, so this one must be verified again", replica.getNodeIndex());
+        LOG.warn("Another process has run as journal-{}, so this one must be verified again", replica.getNodeIndex());
         replica.renewProcessId();
         watermarks = new WatermarkCollector(replica, serverCount);
         closeSessions();
@@ -127,9 +127,9 @@ LOG.warn("Another process has run as journal-{}, so this one must be verified ag
         session.setHeartbeat(heartbeat);
         featureVersion.raiseTo(heartbeat.getFeatureVersion());
         replica.verifyDisk(heartbeat);
-if (heartbeat.getWatermark().getReplacedProcessIdsList().contains(replica.getProcessId())) {
-renewProcess();
-}
+        if (heartbeat.getWatermark().getReplacedProcessIdsList().contains(replica.getProcessId())) {
+            renewProcess();
+        }
         if (session.isClosed()) {
             return;
         }

@@ -25,9 +25,9 @@ import org.keelfs.journal.protocol.Positions;
  */
 public final class NodeRestorer {
     /** Keeps every later epoch within the 18 digits of a segment's name. */
-private static final long MAX_EPOCH = 100_000_000_000_000_000L;
+    private static final long MAX_EPOCH = 100_000_000_000_000_000L;
 
-private final Disk disk;
+    private final Disk disk;
     private final RandomGenerator random;
     private final Configuration configuration;
     private final BackupDirectory backup;
@@ -57,9 +57,9 @@ private final Disk disk;
                     "epoch must be above the backup's " + manifest.getLogEnd().getEpoch() + ", got " + epoch);
         }
         if (epoch > MAX_EPOCH) {
-throw new IOException("epoch must be at most " + MAX_EPOCH + ", got " + epoch);
-}
-backup.verify(manifest);
+            throw new IOException("epoch must be at most " + MAX_EPOCH + ", got " + epoch);
+        }
+        backup.verify(manifest);
     }
 
     public BackupManifest getManifest() {

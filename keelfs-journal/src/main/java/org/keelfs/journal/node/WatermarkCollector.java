@@ -38,8 +38,13 @@ final class WatermarkCollector {
                     .setEpoch(Math.max(highestWatermark.getEpoch(), watermark.getEpoch()))
                     .setPosition(Positions.max(highestWatermark.getPosition(), watermark.getPosition()));
         }
-        boolean namesThisProcess = watermark.getNodeProcessIdsCount() == 0 || watermark.getNodeProcessIdsList().contains(replica.getProcessId());
-if (watermark.getComplete() && sameJournal && namesThisProcess && serverIndex >= 0 && awaitedServers.get(serverIndex)) {
+        boolean namesThisProcess = watermark.getNodeProcessIdsCount() == 0
+                || watermark.getNodeProcessIdsList().contains(replica.getProcessId());
+        if (watermark.getComplete()
+                && sameJournal
+                && namesThisProcess
+                && serverIndex >= 0
+                && awaitedServers.get(serverIndex)) {
             awaitedServers.clear(serverIndex);
             watermarkPosition = Positions.max(watermarkPosition, watermark.getPosition());
             watermarkEpoch = Math.max(watermarkEpoch, watermark.getEpoch());

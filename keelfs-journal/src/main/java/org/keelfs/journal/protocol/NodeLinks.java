@@ -99,11 +99,11 @@ public final class NodeLinks {
     }
 
     /** Returns the restore epoch of the journal that these links first reached, or {@link Long#MAX_VALUE} before that. */
-public long getInitialRestoreEpoch() {
-return lowestVoterRestoreEpoch;
-}
+    public long getInitialRestoreEpoch() {
+        return lowestVoterRestoreEpoch;
+    }
 
-/** Returns whether the journal that these links first reached has since been replaced by a restored one. */
+    /** Returns whether the journal that these links first reached has since been replaced by a restored one. */
     public boolean hasSeenRestore() {
         return lowestVoterRestoreEpoch < restoreEpoch;
     }

@@ -37,7 +37,7 @@ public final class CheckpointScheduler implements AutoCloseable {
 
         boolean hasStandby();
 
-long getRestoreEpoch();
+        long getRestoreEpoch();
 
         long getAppliedTransactionId();
 
@@ -155,10 +155,11 @@ long getRestoreEpoch();
         newestTransactionId = listedId;
         if (requested ? backlogRecordCount > 0 : isDue(intervalReached)) {
             LOG.info("Writing a checkpoint at transaction {}", transactionId);
-            return store.write(transactionId, source.getRestoreEpoch(), source.awaitCommit()).thenRun(() -> {
-                newestTransactionId = transactionId;
-                LOG.info("Stored the checkpoint at transaction {}", transactionId);
-            });
+            return store.write(transactionId, source.getRestoreEpoch(), source.awaitCommit())
+                    .thenRun(() -> {
+                        newestTransactionId = transactionId;
+                        LOG.info("Stored the checkpoint at transaction {}", transactionId);
+                    });
         }
         if (!checkpoints.isEmpty() && cachedTransactionId != newestTransactionId) {
             return store.refreshCache(checkpoints.getFirst()).thenRun(() -> cachedTransactionId = newestTransactionId);

@@ -136,7 +136,10 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         return journal.hasStandby();
     }
 
-@Override public long getRestoreEpoch() { return journal.getRestoreEpoch(); }
+    @Override
+    public long getRestoreEpoch() {
+        return journal.getRestoreEpoch();
+    }
 
     @Override
     public long getAppliedTransactionId() {

@@ -157,10 +157,10 @@ class BackupRestoreIT {
         CommandResult withoutSurvivor = cluster.runCommand("backup", "create", backup, "--timeout", "5s");
         assertThat(withoutSurvivor.exitCode()).as(withoutSurvivor.output()).isEqualTo(ExitCode.UNAVAILABLE);
         cluster.nodes.resume("journal-2");
-CommandResult withoutServers = cluster.runCommand("backup", "create", backup, "--timeout", "5s");
-assertThat(withoutServers.exitCode()).as(withoutServers.output()).isEqualTo(ExitCode.UNAVAILABLE);
-cluster.nodes.restart("metadata-0", "metadata-1");
-cluster.runSuccessfully("backup", "create", backup);
+        CommandResult withoutServers = cluster.runCommand("backup", "create", backup, "--timeout", "5s");
+        assertThat(withoutServers.exitCode()).as(withoutServers.output()).isEqualTo(ExitCode.UNAVAILABLE);
+        cluster.nodes.restart("metadata-0", "metadata-1");
+        cluster.runSuccessfully("backup", "create", backup);
         cluster.nodes.stop();
         replaceJournalDisks("journal-0", "journal-1");
         String epoch = String.valueOf(Instant.now().getEpochSecond());
