@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.router;
 
+import io.netty.channel.ChannelOption;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_DESERIALIZING_REQUEST;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_INVALID_RPC_HEADER;
@@ -291,6 +292,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
             RoutedCall call =
                     new RoutedCall(session, callId, header.getRetryCount(), RoutedCall.Kind.ofMethod(method), frame);
             call.retryCountOmitted = !header.hasRetryCount();
+            if (session.firstCallId < 0 && !call.retryCountOmitted) {
+                disableResetOnClose();
+            }
             if (call.kind == RoutedCall.Kind.CHANGE && isJavaHeader(header)) {
                 call.requestKey = Hashing.murmur3_128()
                         .newHasher()
@@ -341,6 +345,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
             flushPending = true;
             thread.addUnflushedClient(this);
         }
+    }
+
+    /** Only Go needs a reset, and hdfs-native panics at one. */
+    private void disableResetOnClose() {
+        channel.config().setOption(ChannelOption.SO_LINGER, -1);
     }
 
     private void checkHandshake() {

@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.router;
 
+import io.netty.channel.ChannelOption;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
@@ -152,6 +153,8 @@ public final class Router implements AutoCloseable {
     }
 
     private void acceptConnection(Channel channel) {
+        // Go takes the end of this stream for the end of the file that it reads. So a close, also by this process's death, is a reset.
+        channel.config().setOption(ChannelOption.SO_LINGER, 0);
         if (gate.admitConnection(channel)) {
             RouterThread thread = Objects.requireNonNull(threadsByEventLoop.get(channel.eventLoop()));
             channel.pipeline().addLast(new ClientConnection(channel, thread, limits));

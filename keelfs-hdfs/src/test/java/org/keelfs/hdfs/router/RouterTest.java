@@ -1,5 +1,10 @@
 package org.keelfs.hdfs.router;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.net.SocketException;
+import java.io.EOFException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -316,6 +321,22 @@ class RouterTest {
                             .extracting("unreadBytes", InstanceOfAssertFactories.LONG)
                             .isLessThanOrEqualTo(bufferBytes));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resetsOnlyTheConnectionOfAGoClientWhenItEnds(boolean goClient) throws Exception {
+        Router router = startRouter(configuration, null);
+        RawRpcClient client = connect(router);
+        if (goClient) {
+            fetchConnectionId(client, 1);
+        } else {
+            fetchHost(client);
+        }
+
+        router.close();
+
+        assertThatThrownBy(client::readResponse).isInstanceOf(goClient ? SocketException.class : EOFException.class);
     }
 
     private Router startRouter(Configuration routerConfiguration, @Nullable ClusterSecret secret) throws IOException {
