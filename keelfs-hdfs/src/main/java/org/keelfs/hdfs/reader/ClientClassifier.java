@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
@@ -16,7 +17,8 @@ final class ClientClassifier {
 
     /**
      * Go's id is 16 letters and digits. Java's is a random UUID, and Rust's is one with little-endian fields. One Java id in 16
-     * fits both forms, and counts as Rust's until the client makes a call that only Java makes.
+     * fits both forms, and counts as Rust's until the client sends a retry count above 0 or makes a call that only Java
+     * makes. Their first calls can be equal in every byte.
      */
     ClientLibrary classifyCall(CallContext context, ClientRequest<?> request) {
         if (context.retryCount() < 0) {
@@ -32,7 +34,8 @@ final class ClientClassifier {
         if ((context.clientIdHigh() & 0xf0) != 0x40 || clientId.variant() != 2) {
             return ClientLibrary.JAVA;
         }
-        if (mayBeJava(context) && isJavaRequest(request)) {
+        if (mayBeJava(context)
+                && (AttemptNumbers.getClientRetryCount(context.retryCount()) > 0 || isJavaRequest(request))) {
             javaClientIds.add(clientId);
         }
         return javaClientIds.contains(clientId) ? ClientLibrary.JAVA : ClientLibrary.RUST;

@@ -48,6 +48,18 @@ final class OpenedStreams {
     }
 
     /**
+     * Returns whether {@code request} is the open of a stream that could get no later range, because its client has opened another
+     * file at that path. Expanding a later open would not do: after a seek, the stream's list has a gap and equals no whole list.
+     */
+    boolean opensReplacement(ReaderKey key, GetBlockLocations request, LocatedBlocks located) {
+        return request.offset() == 0
+                && request.length() < located.fileLength()
+                && !located.blocks().isEmpty()
+                && request.length() == 10 * located.blocks().getFirst().block().length()
+                && openedFileIds.getOrDefault(key, located.fileId()) != located.fileId();
+    }
+
+    /**
      * Without a token, Hadoop's stream opens the file again and compares its blocks. {@code getFileBlockLocations} needs no tokens.
      */
     LocatedBlocks filterJavaReply(ReaderKey key, GetBlockLocations request, LocatedBlocks located) {

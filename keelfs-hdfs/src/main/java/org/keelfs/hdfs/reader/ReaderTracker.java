@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.hdfs.transfer.AmendedReply;
 import org.keelfs.hdfs.transfer.ChecksumTokens;
+import org.keelfs.metadata.admin.CallbackReply;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -64,17 +65,10 @@ public final class ReaderTracker implements ClientService {
     private void submitStatus(
             ClientLibrary library, CallContext context, String path, Reply<Optional<FileStatus>> reply) {
         ReaderKey key = ReaderKey.of(context, path);
-        Runnable fallback = () -> delegate.submit(
-                context,
-                new GetFileInfo(path, false, false),
-                new AmendedReply<>(reply, observeFileStatus(status -> lengths.recordLowerBound(key, status))));
         delegate.submit(
                 context,
                 new GetFileInfo(path, false, false, true),
-                new AmendedReply<>(
-                        reply,
-                        observeFileStatus(status -> lengths.recordStatus(library, key, status)),
-                        createFailureHandler(library, context, reply, fallback)));
+                new AmendedReply<>(reply, observeFileStatus(status -> lengths.recordStatus(library, key, status))));
     }
 
     private static Function<Object, CompletableFuture<?>> observeFileStatus(Consumer<FileStatus> observer) {
@@ -128,8 +122,20 @@ public final class ReaderTracker implements ClientService {
                 submitted,
                 new AmendedReply<>(
                         reply,
-                        result -> checkLocations(library, context, key, submitted, (LocatedBlocks) result),
+                        result -> library == ClientLibrary.JAVA
+                                        && streams.opensReplacement(key, submitted, (LocatedBlocks) result)
+                                ? fetchEveryBlock(context, request.path())
+                                : checkLocations(library, context, key, submitted, (LocatedBlocks) result),
                         createFailureHandler(library, context, reply, fallback)));
+    }
+
+    private CompletableFuture<LocatedBlocks> fetchEveryBlock(CallContext context, String path) {
+        CompletableFuture<LocatedBlocks> located = new CompletableFuture<>();
+        delegate.submit(
+                context,
+                new GetBlockLocations(path, 0, GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH),
+                new CallbackReply<>(located::complete, located::completeExceptionally));
+        return located;
     }
 
     private Purpose findPurpose(ClientLibrary library, CallContext context, GetBlockLocations request) {

@@ -43,12 +43,6 @@ final class ReportedLengths {
         }
     }
 
-    /** The recorded length of an open file can truncate a read like the length of an earlier file. */
-    void recordLowerBound(ReaderKey key, FileStatus status) {
-        rustStatuses.merge(
-                key, new RustStatus(status.fileId(), status.length(), status.length()), RustStatus::mergeLater);
-    }
-
     /** A client that replaces a file itself expects the new one. */
     void removeRustStatus(ReaderKey key) {
         rustStatuses.remove(key);

@@ -1,10 +1,10 @@
 package org.keelfs.hdfs.router;
 
-import io.netty.channel.ChannelOption;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -153,7 +153,8 @@ public final class Router implements AutoCloseable {
     }
 
     private void acceptConnection(Channel channel) {
-        // Go takes the end of this stream for the end of the file that it reads. So a close, also by this process's death, is a reset.
+        // Go takes the end of this stream for the end of the file that it reads. So a close, also by this process's
+        // death, is a reset.
         channel.config().setOption(ChannelOption.SO_LINGER, 0);
         if (gate.admitConnection(channel)) {
             RouterThread thread = Objects.requireNonNull(threadsByEventLoop.get(channel.eventLoop()));

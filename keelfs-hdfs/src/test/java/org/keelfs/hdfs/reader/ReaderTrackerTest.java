@@ -185,20 +185,18 @@ final class ReaderTrackerTest {
         openBlockLengthUnknown = true;
 
         assertThat(fetchStatus(RUST)).isInstanceOf(ClientException.class);
-        assertThat(fetchStatus(AMBIGUOUS)).isInstanceOf(Optional.class);
         assertThat(submitRequest(AMBIGUOUS, new GetBlockLocations(PATH, 0, Long.MAX_VALUE)))
                 .isInstanceOf(LocatedBlocks.class);
         assertThat(canRead(AMBIGUOUS, 0, Long.MAX_VALUE)).isFalse();
     }
 
     @Test
-    void refusesReadOfAmbiguousIdThatTheRecordedLengthWouldTruncate() {
+    void answersTheRetryOfAnAmbiguousIdAsJavaWhileTheLengthIsUnknown() {
         openBlockLengthUnknown = true;
-        fetchStatus(AMBIGUOUS);
-        openBlockLengthUnknown = false;
-        fileLength++;
 
-        assertThat(canRead(AMBIGUOUS, 0, Long.MAX_VALUE)).isFalse();
+        assertThat(fetchStatus(new CallContext("ana", AMBIGUOUS.clientIdHigh(), AMBIGUOUS.clientIdLow(), 1, 1, "")))
+                .isInstanceOf(Optional.class);
+        assertThat(fetchStatus(AMBIGUOUS)).isInstanceOf(Optional.class);
     }
 
     @Test
@@ -290,9 +288,6 @@ final class ReaderTrackerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "One Rust connection in 16 gets the recorded length of an open file whose members do not answer",
-            withExceptions = AssertionError.class)
     void refusesStatusOfUnknownLengthToRustWithAmbiguousId() {
         openBlockLengthUnknown = true;
 

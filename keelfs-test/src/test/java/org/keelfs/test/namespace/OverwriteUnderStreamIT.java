@@ -116,6 +116,40 @@ class OverwriteUnderStreamIT {
     }
 
     @Test
+    void streamWithDefaultPrefetchSeeksInAReplacement() throws IOException {
+        Path path = new Path("/short-prefetch-seek");
+        try (FileSystem fileSystem = createShortPrefetchFileSystem()) {
+            writeFile(fileSystem, path, OLD_BYTE);
+            fileSystem.open(path).close();
+            writeFile(fileSystem, path, NEW_BYTE);
+            try (FSDataInputStream stream = fileSystem.open(path)) {
+                stream.seek(FILE_BYTES - 1);
+                assertThat(stream.readAllBytes()).containsExactly(NEW_BYTE);
+                byte[] contents = new byte[FILE_BYTES];
+                stream.readFully(0, contents);
+                assertThat(contents).containsOnly(NEW_BYTE);
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "After a failover, a stream with a short prefetch size fails if it seeks past a block that it has not fetched",
+            withExceptions = AssertionError.class)
+    void streamWithShortPrefetchSeeksAfterFailover() throws IOException {
+        Path path = new Path("/short-prefetch-seek-unchanged");
+        try (FileSystem fileSystem = createShortPrefetchFileSystem()) {
+            writeFile(fileSystem, path, OLD_BYTE);
+            try (FSDataInputStream stream = fileSystem.open(path)) {
+                cluster.restart(cluster.getActiveServerName());
+                stream.seek(FILE_BYTES - 1);
+                assertThatNoException().isThrownBy(stream::readAllBytes);
+            }
+        }
+    }
+
+    @Test
     void streamWithShortPrefetchReadsUnchangedFileAcrossFailover() throws IOException {
         Path path = new Path("/short-prefetch-unchanged");
         try (FileSystem fileSystem = createShortPrefetchFileSystem()) {
