@@ -93,13 +93,10 @@ final class FileChecker {
                 .findFirst();
         if (match.isEmpty()) {
             List<FileVersion> candidates = versions.subList(oldestIndex, newestIndex + 1);
-            if (isTruncatedWithin(oldestIndex, newestIndex) && isMixOfVersions(read.reply(), candidates)) {
-                findings.incrementCount("reads that overlapped a truncate and changed version between blocks");
-            } else {
+            
                 findings.addViolation(
                         read.kind() == Kind.FINAL_READ ? Promise.SAVED_BYTES_SURVIVE : Promise.READS_ARE_CURRENT,
                         "expected one of " + candidates + " but got " + read);
-            }
         }
         return match;
     }
@@ -113,22 +110,5 @@ final class FileChecker {
                 && version.computeChecksums(reply.length()).equals(reply.checksums());
     }
 
-    private boolean isTruncatedWithin(int oldestIndex, int newestIndex) {
-        return changes.subList(oldestIndex, newestIndex).stream().anyMatch(change -> change.kind() == Kind.TRUNCATE);
-    }
-
-    /** A truncate keeps the id of the last block, so P4 holds per block for a stream that was opened before it. */
-    private static boolean isMixOfVersions(Reply reply, List<FileVersion> candidates) {
-        List<List<Integer>> expected = candidates.stream()
-                .map(version -> version.computeChecksums(reply.length()))
-                .toList();
-        return reply.checksums().size() > 1
-                && !expected.contains(reply.checksums())
-                && IntStream.range(0, reply.checksums().size())
-                        .allMatch(block -> expected.stream()
-                                .anyMatch(checksums -> block < checksums.size()
-                                        && checksums
-                                                .get(block)
-                                                .equals(reply.checksums().get(block))));
-    }
+    
 }

@@ -1,5 +1,6 @@
 package org.keelfs.test.blackbox.checker;
 
+import org.keelfs.test.blackbox.history.Reply.Block;
 import static java.util.stream.Collectors.groupingBy;
 import static org.keelfs.test.blackbox.checker.ClusterParameters.CLOCK_SKEW_MICROS;
 import static org.keelfs.test.blackbox.checker.ClusterParameters.ORDER_DELAY_MICROS;
@@ -9,7 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+
 import java.util.stream.Stream;
 import org.keelfs.test.blackbox.checker.Findings.Promise;
 import org.keelfs.test.blackbox.checker.ReplicaTimeline.Ending;
@@ -24,8 +25,7 @@ final class OrderChecker {
     /** The time that a storage node needs to report once it has logged its inventory, however slowly it started. */
     private static final long INVENTORY_REPORT_MICROS = 2_000_000;
 
-    private static final Set<Fault.Kind> RESTARTING_KINDS =
-            Set.of(Fault.Kind.KILL, Fault.Kind.POWER_LOSS, Fault.Kind.REPLACE);
+    
 
     /** An absence is timed from the last heartbeat, which precedes the fault by up to storage.heartbeat-interval. */
     private static final long HEARTBEAT_INTERVAL_MICROS = 1_000_000;
@@ -78,10 +78,11 @@ final class OrderChecker {
         }
     }
 
-    void checkOrders(Findings findings) {
+    void checkOrders(List<ReopenedBlock> reopenedBlocks, Findings findings) {
+Map<Long, List<ReopenedBlock>> reopenedByBlockId = reopenedBlocks.stream().collect(groupingBy(ReopenedBlock::blockId));
         ordersByBlockId.values().stream().flatMap(List::stream).forEach(order -> {
             findings.incrementCount("orders received: " + order.detail());
-            if (order.isOrder("copy")) {
+            if (order.isOrder("copy")) { checkBlockIsClosed(order, reopenedByBlockId.getOrDefault(order.blockId(), List.of()), findings);
                 findCurrentBlock(order.blockId(), order.timeMicros())
                         .ifPresent(current -> checkCopy(order, current, findings));
             }
@@ -111,7 +112,7 @@ final class OrderChecker {
     /** A fault ends when its processes listen, and on a busy machine a storage node finishes its scan much later. */
     private long findLatestReport(String node, Fault fault) {
         long usualMicros = fault.endMicros() + REPORT_MICROS;
-        if (!RESTARTING_KINDS.contains(fault.kind()) || !fault.nodes().contains(node)) {
+        if (!fault.restartsNodes() || !fault.nodes().contains(node)) {
             return usualMicros;
         }
         return inventories.stream()
@@ -119,6 +120,17 @@ final class OrderChecker {
                 .mapToLong(event -> Math.max(usualMicros, event.timeMicros() + INVENTORY_REPORT_MICROS))
                 .min()
                 .orElse(usualMicros);
+    }
+
+    private void checkBlockIsClosed(StorageEvent order, List<ReopenedBlock> reopenedIntervals, Findings findings) {
+        boolean wasFinalized = timeline.streamReplicas(new Block(order.blockId(), order.generation(), 0))
+                .anyMatch(replica -> replica.fromMicros() <= order.timeMicros() + CLOCK_SKEW_MICROS);
+        if (!wasFinalized
+                || reopenedIntervals.stream()
+                        .anyMatch(reopened -> reopened.fromMicros() < findEarliestDecision(order)
+                                && order.timeMicros() < reopened.untilMicros() - CLOCK_SKEW_MICROS)) {
+            findings.addViolation(Promise.COPIES_ARE_JUSTIFIED, "the block is under construction, but: " + order);
+        }
     }
 
     private void checkCopy(StorageEvent order, CurrentBlock current, Findings findings) {
@@ -142,14 +154,19 @@ final class OrderChecker {
     private void checkDeficit(StorageEvent order, CurrentBlock current, long endMicros, Findings findings) {
         findings.incrementCount("copies of current blocks checked");
         long startMicros = Math.max(current.fromMicros(), findEarliestDecision(order));
+        // A server allows for every earlier copy, so the order of two that finish is immaterial unless a target was lost.
+        boolean countsEarlierCopies = !mayBeLost(order.node(), startMicros, order.timeMicros())
+                && timeline.streamReplicas(current.block())
+                        .anyMatch(replica -> findCopyOrder(replica).equals(Optional.of(order)));
         List<String> holders = timeline.streamReplicas(current.block())
+                .filter(replica -> replica.untilMicros() > endMicros + CLOCK_SKEW_MICROS)
                 .filter(replica -> replica.fromMicros() <= startMicros + CLOCK_SKEW_MICROS
-                        && replica.untilMicros() > endMicros + CLOCK_SKEW_MICROS)
+                        || (countsEarlierCopies
+                                && findCopyOrder(replica)
+                                        .filter(earlier -> earlier.timeMicros() <= order.timeMicros() && !earlier.equals(order))
+                                        .isPresent()))
                 .map(Replica::node)
-                .filter(node -> possibleLosses.stream()
-                        .noneMatch(loss -> loss.node.equals(node)
-                                && loss.fromMicros <= endMicros
-                                && startMicros <= loss.untilMicros))
+                .filter(node -> !mayBeLost(node, startMicros, endMicros))
                 .toList();
         int target = current.getTargets(startMicros, endMicros).getMax();
         if (holders.size() < target || countRacks(holders.stream()) < Math.min(target, parameters.rackCount())) {
@@ -162,6 +179,21 @@ final class OrderChecker {
                     Promise.COPIES_ARE_JUSTIFIED,
                     "%s has target %d and is on %s, but: %s".formatted(current, target, holders, order));
         }
+    }
+
+    private boolean mayBeLost(String node, long startMicros, long endMicros) {
+        return possibleLosses.stream()
+                .anyMatch(loss -> loss.node.equals(node) && loss.fromMicros <= endMicros && startMicros <= loss.untilMicros);
+    }
+
+    /** Returns the copy order that created {@code replica}, if one did. */
+    private Optional<StorageEvent> findCopyOrder(Replica replica) {
+        return ordersByBlockId.getOrDefault(replica.blockId(), List.of()).stream()
+                .filter(order -> order.isOrder("copy")
+                        && order.node().equals(replica.node())
+                        && order.generation() == replica.generation()
+                        && order.timeMicros() <= replica.fromMicros())
+                .max(Comparator.comparingLong(StorageEvent::timeMicros));
     }
 
     private boolean isBalancing(long timeMicros) {

@@ -35,13 +35,12 @@ final class ReplicaTimeline {
     /** Builds the timeline from {@code events}, which are in log order for each node. */
     ReplicaTimeline(List<StorageEvent> events, List<Fault> faults) {
         events.stream().collect(Collectors.groupingBy(StorageEvent::node)).forEach((node, nodeEvents) -> {
-            Deque<Long> replacementTimes = faults.stream()
+            Deque<Fault> replacements = faults.stream()
                     .filter(fault ->
                             fault.kind() == Fault.Kind.REPLACE && fault.nodes().contains(node))
-                    .map(Fault::startMicros)
-                    .sorted(Comparator.naturalOrder())
+                    .sorted(Comparator.comparingLong(Fault::startMicros))
                     .collect(Collectors.toCollection(ArrayDeque::new));
-            replayNode(nodeEvents, replacementTimes);
+            replayNode(nodeEvents, replacements);
         });
     }
 
@@ -54,18 +53,16 @@ final class ReplicaTimeline {
                 .filter(replica -> replica.generation == block.generation());
     }
 
-    private void replayNode(List<StorageEvent> events, Deque<Long> replacementTimes) {
+    private void replayNode(List<StorageEvent> events, Deque<Fault> replacements) {
         Map<Long, StorageEvent> finalized = new HashMap<>();
         // For each replica that no line has mentioned since a restart, the time of that restart.
         Map<Long, Long> unconfirmedSince = new HashMap<>();
         for (StorageEvent event : events) {
+            while (!replacements.isEmpty() && followsReplacement(event, replacements.element())) {
+                destroyReplicas(finalized, replacements.remove());
+                unconfirmedSince.clear();
+            }
             if (event.type() == StorageEvent.Type.INVENTORY) {
-                while (!replacementTimes.isEmpty() && replacementTimes.element() <= event.timeMicros()) {
-                    long replacementMicros = replacementTimes.remove();
-                    finalized.values().forEach(start -> addReplica(start, replacementMicros, Ending.DESTROYED));
-                    finalized.clear();
-                    unconfirmedSince.clear();
-                }
                 finalized.keySet().forEach(blockId -> unconfirmedSince.putIfAbsent(blockId, event.timeMicros()));
             } else if (event.type() == StorageEvent.Type.REPLICA) {
                 unconfirmedSince.remove(event.blockId());
@@ -75,8 +72,18 @@ final class ReplicaTimeline {
                 endReplica(finalized, event.blockId(), unconfirmedSince.remove(event.blockId()), Ending.VANISHED);
             }
         }
-        unconfirmedSince.forEach((blockId, timeMicros) -> endReplica(finalized, blockId, timeMicros, Ending.VANISHED));
-        finalized.values().forEach(start -> addReplica(start, Long.MAX_VALUE, Ending.NONE));
+        unconfirmedSince.forEach((blockId, timeMicros) -> endReplica(finalized, blockId, timeMicros, Ending.VANISHED)); replacements.forEach(replacement -> destroyReplicas(finalized, replacement)); finalized.values().forEach(start -> addReplica(start, Long.MAX_VALUE, Ending.NONE));
+    }
+
+    /** A node that keeps running logs no inventory. */
+    private static boolean followsReplacement(StorageEvent event, Fault replacement) {
+        return event.timeMicros()
+                >= (event.type() == StorageEvent.Type.INVENTORY ? replacement.startMicros() : replacement.endMicros());
+    }
+
+    private void destroyReplicas(Map<Long, StorageEvent> finalized, Fault replacement) {
+        finalized.values().forEach(start -> addReplica(start, replacement.startMicros(), Ending.DESTROYED));
+        finalized.clear();
     }
 
     private void applyReplicaChange(StorageEvent event, Map<Long, StorageEvent> finalized) {

@@ -26,7 +26,7 @@ public record Fault(Kind kind, List<String> nodes, long startMicros, long endMic
         SLOW_DISK,
         /** Writes to the node's disk block until the fault ends. */
         HUNG_DISK,
-        /** The node returns with an empty disk, or with an earlier copy of its disk. */
+        /** The node returns with an empty disk or an earlier copy of its disk, or its volumes are removed while it runs. */
         REPLACE,
         /** Bytes of replica files are changed while the node runs. */
         CORRUPTION,
@@ -91,6 +91,10 @@ public record Fault(Kind kind, List<String> nodes, long startMicros, long endMic
             case BALANCING, OVERLOAD, NO_ROUTER, NO_SERVER, STALLED_REPORTS -> false;
             default -> nodes.isEmpty() || !nodes.stream().allMatch(Fault::isRouter);
         };
+    }
+
+    public boolean restartsNodes() {
+        return kind == Kind.KILL || kind == Kind.POWER_LOSS || kind == Kind.REPLACE;
     }
 
     public boolean affectsRouter() {

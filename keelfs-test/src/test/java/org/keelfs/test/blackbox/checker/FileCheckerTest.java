@@ -10,7 +10,6 @@ import static org.keelfs.test.blackbox.checker.Findings.Promise.WRITER_IS_FENCED
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.test.blackbox.history.Content;
 import org.keelfs.test.blackbox.history.Fault;
 import org.keelfs.test.blackbox.history.Reply;
@@ -185,9 +184,6 @@ class FileCheckerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The checker accepts a read that mixes the blocks of two versions if it overlaps a truncate",
-            withExceptions = AssertionError.class)
     void detectsReadThatMixesVersionsAcrossTruncate() {
         int blockBytes = Content.BLOCK_BYTES;
         run.addCall(7, Request.forFile(Kind.WRITE, PATH, 300, 2 * blockBytes - 300), Reply.OK);
@@ -210,9 +206,6 @@ class FileCheckerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The checker lets any unplanned fault of a storage node excuse any failed call",
-            withExceptions = AssertionError.class)
     void detectsFailedListingDuringSlowStorageDisk() {
         run.addFault(7, 12, Fault.Kind.SLOW_DISK, "storage-0");
         run.addCall(10, new Request(Kind.LIST, "/n", "", "", 0, 0), Reply.ofText(Outcome.UNKNOWN, ""));

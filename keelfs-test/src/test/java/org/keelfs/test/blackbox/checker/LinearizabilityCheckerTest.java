@@ -34,7 +34,7 @@ class LinearizabilityCheckerTest {
     @Test
     void detectsReadOfChangeThatIsLaterRolledBack() {
         run.addFault(1, 2, Fault.Kind.KILL, "metadata-0", "storage-0");
-        run.addCall(1, MAKE_DIRECTORY, Reply.ofText(Outcome.UNKNOWN, ""));
+        run.addCall("pinned-0-0", 1, 1, MAKE_DIRECTORY, Reply.ofText(Outcome.UNKNOWN, ""));
         addListing(2, "d0=7");
         addListing(3, "");
         assertThat(run.findViolatedPromises()).containsExactly(LINEARIZABLE_NAMESPACE);
@@ -43,7 +43,7 @@ class LinearizabilityCheckerTest {
     @Test
     void acceptsLateEffectOfUnknownOutcome() {
         run.addFault(1, 2, Fault.Kind.KILL, "metadata-0", "storage-0");
-        run.addCall(1, MAKE_DIRECTORY, Reply.ofText(Outcome.UNKNOWN, ""));
+        run.addCall("pinned-0-0", 1, 1, MAKE_DIRECTORY, Reply.ofText(Outcome.UNKNOWN, ""));
         addListing(2, "");
         addListing(3, "d0=7");
         assertThat(run.findViolatedPromises()).isEmpty();

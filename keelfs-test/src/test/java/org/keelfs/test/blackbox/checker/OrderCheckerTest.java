@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.test.blackbox.checker.Findings.Promise;
 import org.keelfs.test.blackbox.history.Fault;
 import org.keelfs.test.blackbox.history.Reply;
@@ -233,9 +232,6 @@ class OrderCheckerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The checker accepts a needless second copy within 20 s of a real deficit",
-            withExceptions = AssertionError.class)
     void detectsSecondCopyForOneDeficit() {
         run.addFault(10, 100, Fault.Kind.KILL, "storage-0");
         addCopy(31, 3);
@@ -245,9 +241,6 @@ class OrderCheckerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The checker does not check copies of a block under construction",
-            withExceptions = AssertionError.class)
     void detectsCopyOfBlockUnderConstruction() {
         run.addCall(10, Request.forFile(Kind.APPEND, PATH), Reply.OK);
         addCopy(50, 3);
@@ -256,9 +249,6 @@ class OrderCheckerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The checker does not know when start-up safe mode ends, and accepts a change during it",
-            withExceptions = AssertionError.class)
     void detectsChangeBeforeAnyReplicaIsReported() {
         run.addFault(9, 25, Fault.Kind.KILL, "storage-0", "storage-1", "storage-2");
         run.addFault(10, 11, Fault.Kind.KILL, "metadata-0", "metadata-1");
@@ -268,12 +258,35 @@ class OrderCheckerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The checker wrongly flags the repair of a volume that was removed under its running node",
-            withExceptions = AssertionError.class)
     void acceptsRepairOfVolumeRemovedWithoutRestart() {
         run.addFault(10, 12, Fault.Kind.REPLACE, "storage-0");
         addCopy(14, 3);
+
+        assertThat(run.findViolatedPromises()).isEmpty();
+    }
+
+    @Test
+    void acceptsDelayedCopyToTargetThatWasDeclaredLost() {
+        run.addFault(10, 100, Fault.Kind.KILL, "storage-0");
+        run.addFault(30, 55, Fault.Kind.PAUSE, "storage-6");
+        addCopy(52, 3);
+        addCopy(55, 6);
+
+        assertThat(run.findViolatedPromises()).isEmpty();
+    }
+
+    @Test
+    void detectsCopyOfNewBlockThatNoNodeHasFinalized() {
+        run.addLogLine(50, 3, "ORDER", "kind=copy epoch=1 block=2 generation=9");
+
+        assertThat(run.findViolatedPromises()).containsExactly(COPIES_ARE_JUSTIFIED);
+    }
+
+    @Test
+    void acceptsChangeAfterRestartWhileOneHolderRuns() {
+        run.addFault(9, 25, Fault.Kind.KILL, "storage-0", "storage-1");
+        run.addFault(10, 11, Fault.Kind.KILL, "metadata-0", "metadata-1");
+        run.addCall(15, new Request(Kind.MAKE_DIRECTORY, "/n", "/d0", "", 7, 0), Reply.OK);
 
         assertThat(run.findViolatedPromises()).isEmpty();
     }
