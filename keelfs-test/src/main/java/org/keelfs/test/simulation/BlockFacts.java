@@ -1,5 +1,7 @@
 package org.keelfs.test.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.util.ArrayList;
@@ -20,8 +22,14 @@ final class BlockFacts {
     /** The correct bytes after each writer began. A writer's bytes are a function of its name and the block id. */
     final List<byte[]> contentVersions = new ArrayList<>();
 
-    /** The bytes that must survive every fault: those that a pipeline has acknowledged or that the log has closed. */
+    /** The bytes that must survive every fault: those that a pipeline has synced and acknowledged, or the log has closed. */
     long savedLength;
+
+    /** The bytes that must survive unless every member is in {@link #unreliableNodes}. Equals {@link #savedLength} by default. */
+    private long flushedLength;
+
+    /** The nodes that have lost power or a disk, or have been declared lost, since the block was created. */
+    final Set<String> unreliableNodes = new HashSet<>();
 
     /** Whether an injected fault has destroyed a replica. */
     boolean damaged;
@@ -82,15 +90,14 @@ final class BlockFacts {
     }
 
     /** Records that the log has closed the block at {@code length}, or dropped it from its file if that is 0. */
-    void endWriter(long length) {
-        check(
-                length >= savedLength || isOutsideFaultModel(),
+    void endWriter(long length, List<String> members) {
+        long expectedLength = unreliableNodes.containsAll(members) ? savedLength : flushedLength;
+        check(length >= expectedLength || isOutsideFaultModel(),
                 "P1: block %d was closed at %d bytes, but %d were acknowledged",
                 blockId,
                 length,
-                savedLength);
-        finalLengthsByWriter.put(writer, length);
-        savedLength = length;
+                expectedLength);
+finalLengthsByWriter.put(writer, length); savedLength = length; flushedLength = length;
     }
 
     boolean hasEnded(String streamName) {
@@ -98,17 +105,17 @@ final class BlockFacts {
     }
 
     /** Records that a client's pipeline has acknowledged {@code length} bytes, which can be after its writer ended. */
-    void acknowledgeBytes(String streamName, long length) {
+    void acknowledgeBytes(String streamName, long length, boolean synced) {
         Long finalLength = finalLengthsByWriter.get(streamName);
         if (finalLength != null) {
             check(
-                    length <= finalLength || isOutsideFaultModel(),
+                    length <= finalLength || (!synced && !unreliableNodes.isEmpty()) || isOutsideFaultModel(),
                     "P1: block %d acknowledged %d bytes, but was closed at %d",
                     blockId,
                     length,
                     finalLength);
         } else {
-            savedLength = Math.max(savedLength, length);
+            flushedLength = Math.max(flushedLength, length); savedLength = synced ? Math.max(savedLength, length) : savedLength;
         }
     }
 }

@@ -113,8 +113,12 @@ final class BlockWriter {
                 .thenCompose(located -> resumeReplicas(located.block()));
     }
 
-    /** Writes up to {@code endOffset}, and syncs it. With {@code defersSync}, faults can fall between the two. */
+    /**
+     * Writes up to {@code endOffset}, and syncs it. With {@code defersSync}, faults can fall between the two, or there is no
+     * sync if {@code transfer.sync-on-flush} is false.
+     */
     CompletableFuture<Done> writePacket(int endOffset, boolean defersSync) {
+        boolean syncs = !defersSync || client.isSyncOnFlushEnabled();
         int offset = (int) acknowledged.length();
         sentLength = endOffset;
         return runOnMembers((node, writer) -> {
@@ -126,14 +130,14 @@ final class BlockWriter {
                         syncReplica(node, writer);
                     }
                 })
-                .thenCompose(written -> written && defersSync
+                .thenCompose(written -> written && defersSync && syncs
                         ? runOnMembers(this::syncReplica)
                         : CompletableFuture.completedFuture(written))
                 .thenCompose(stored -> stored
                         ? runOnMembers((_, writer) -> writer.markAcknowledged(endOffset))
                         : CompletableFuture.completedFuture(false))
                 .thenCompose(succeeded -> succeeded
-                        ? acknowledgeBytes(endOffset)
+                        ? acknowledgeBytes(endOffset, syncs)
                         : renewPipeline().thenCompose(_ -> writePacket(endOffset, defersSync)));
     }
 
@@ -145,22 +149,22 @@ final class BlockWriter {
                     }
                 })
                 .thenCompose(succeeded -> succeeded
-                        ? acknowledgeBytes(acknowledged.length())
+                        ? acknowledgeBytes(acknowledged.length(), true)
                         : renewPipeline().thenCompose(_ -> finalizeReplicas()));
     }
 
-    private CompletableFuture<Done> acknowledgeBytes(long length) {
+    private CompletableFuture<Done> acknowledgeBytes(long length, boolean synced) {
         if (acknowledged.length() == 0 && facts.hasEnded(session.getStreamName())) {
             // Hadoop's first flush of a block returns only after this call, which the server must now refuse.
             return client.call(new Fsync(session.path(), session.fileId(), session.clientName(), length))
-                    .thenApply(_ -> recordAcknowledgement(length));
+                    .thenApply(_ -> recordAcknowledgement(length, synced));
         }
-        return CompletableFuture.completedFuture(recordAcknowledgement(length));
+        return CompletableFuture.completedFuture(recordAcknowledgement(length, synced));
     }
 
-    private Done recordAcknowledgement(long length) {
+    private Done recordAcknowledgement(long length, boolean synced) {
         acknowledged = new BlockVersion(acknowledged.blockId(), acknowledged.generation(), length);
-        facts.acknowledgeBytes(session.getStreamName(), length);
+        facts.acknowledgeBytes(session.getStreamName(), length, synced);
         return Done.INSTANCE;
     }
 

@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.hdfs.transfer.TransferSettings;
 import static java.util.Objects.requireNonNull;
 import static org.keelfs.test.simulation.Violations.check;
 
@@ -46,6 +47,10 @@ final class ClusterClient {
 
     <R> CompletableFuture<R> call(ClientRequest<R> request) {
         return call(request, allocateCallId(), 0);
+    }
+
+    boolean isSyncOnFlushEnabled() {
+        return cluster.configuration.get(TransferSettings.SYNC_ON_FLUSH);
     }
 
     int allocateCallId() {

@@ -86,30 +86,14 @@ final class OperatorActions {
                 StartBalancerRequest.newBuilder().setBytesPerSecond(10_000_000).build());
     }
 
-    /** Runs {@code declare-lost --blocks} if recoveries are blocked, and each only by a replica that a fault has corrupted. */
-    void giveUpCorruptReplicas() {
+    /** Returns why each blocked recovery waits, by block id. */
+    Map<Long, String> findLossRisks() {
         MetadataServer server = cluster.findServer(cluster.guessActiveServer());
         ActiveServices services = server == null ? null : server.getInstance().getActiveServices();
-        Map<Long, String> risks =
-                services == null ? Map.of() : services.getBlockRecovery().getLossRisks();
-        if (!risks.isEmpty()
-                && risks.entrySet().stream()
-                        .allMatch(risk -> isOnlyDamagedReplicaCorrupt(risk.getKey())
-                                && risk.getValue().startsWith("a corrupt replica"))) {
-            submit(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
-        }
+        return services == null ? Map.of() : services.getBlockRecovery().getLossRisks();
     }
 
-    /** A replica that is marked corrupt after a transient read error must be reinstated without an operator. */
-    private boolean isOnlyDamagedReplicaCorrupt(long blockId) {
-        SimulatedNode corruptedNode = reference.getFacts(blockId).corruptedNode;
-        return corruptedNode != null
-                && cluster.storageMachines.stream()
-                        .filter(node -> DiskReplica.readReplicas(node.getDisk(), blockId).stream()
-                                .anyMatch(replica -> replica.file().toString().endsWith(".corrupt")))
-                        .toList()
-                        .equals(List.of(corruptedNode));
-    }
+    void declareBlocksLost() { submit(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance()); }
 
     void declareNodeLost(SimulatedNode node) {
         actOnNode(NodeActionRequest.Action.DECLARE_LOST, node.getName());

@@ -119,15 +119,20 @@ final class ReferenceState {
             BlockFacts facts = getFacts(edit.getTruncate().getReservedBlockId());
             facts.contentVersions.set(0, truncatedContent);
 
-            facts.endWriter(state.blocks().getLength(facts.blockId));
+            facts.endWriter(state.blocks().getLength(facts.blockId), List.of());
         }
         if (edit.hasSetReplication() || edit.hasTruncate() || edit.hasConcat()) {
             getLiveBlocks()
                     .forEach(facts -> facts.lowestReplication =
                             Math.min(facts.lowestReplication, state.blocks().getReplication(facts.blockId)));
         }
-        if (record.hasNamespace()) {
-            viewsByPath.forEach(this::updateViews);
+        for (int volumeIndex : record.getRoster().getLost().getVolumeIndexesList()) {
+            String nodeName = state.roster()
+                    .getNode(state.roster().getNodeIndexOfVolume(volumeIndex))
+                    .name();
+            getLiveBlocks().forEach(facts -> facts.unreliableNodes.add(nodeName));
+        }
+if (record.hasNamespace()) { viewsByPath.forEach(this::updateViews);
         }
     }
 
@@ -183,7 +188,7 @@ final class ReferenceState {
     private void closeOpenBlock(int inode, long length) {
         long blockId = state.namespace().getFileBlocks().getLastBlock(inode);
         if (blockId != BlockTable.NO_BLOCK && state.blocks().isOpen(blockId)) {
-            getFacts(blockId).endWriter(length);
+            getFacts(blockId).endWriter(length, getMembers(blockId));
         }
     }
 

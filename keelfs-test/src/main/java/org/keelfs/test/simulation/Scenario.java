@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import java.util.Set;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.lang.foreign.MemorySegment;
@@ -63,10 +64,15 @@ public final class Scenario {
     private List<SimulatedNode> lastMessageTargets = List.of();
 
     public Scenario(long seed) {
+        this(seed, true);
+    }
+
+    /** {@code syncOnFlush} is the cluster's {@code transfer.sync-on-flush}. */
+    public Scenario(long seed, boolean syncOnFlush) {
         simulation = new Simulation(seed);
         random = simulation.createRandom();
         profile = Profile.values()[random.nextInt(Profile.values().length)];
-        cluster = SimulatedCluster.createRandom(simulation);
+        cluster = SimulatedCluster.createRandom(simulation, syncOnFlush);
         reference = new ReferenceState(cluster, Workload.PATHS);
         log = new CommittedLog(cluster, this::applyRecord);
         disks = new DiskChecker(cluster, reference, log::getEpoch);
@@ -152,8 +158,10 @@ public final class Scenario {
         }
         long giveUpNanos = simulation.nowNanos() + REINSTATEMENT_TIMEOUT.toNanos();
         awaitProgress("every lease to end", () -> {
-            if (simulation.nowNanos() > giveUpNanos) {
-                operator.giveUpCorruptReplicas();
+            Set<Long> blockedIds = operator.findLossRisks().keySet();
+            if (simulation.nowNanos() > giveUpNanos && !blockedIds.isEmpty() && blockedIds.stream().allMatch(storageDamage::isLengthUndecidable)) {
+                counts.put("seeds with an undecidable block length", 1L);
+                operator.declareBlocksLost();
             }
             return reference.state.namespace().getOpenFileCount() == 0;
         });
@@ -193,7 +201,7 @@ public final class Scenario {
         while (!condition.getAsBoolean()) {
             if (simulation.nowNanos() > deadlineNanos) {
                 throw new AssertionError(
-                        "progress: waited " + PROGRESS_TIMEOUT + " for " + goal + "; " + disks.findDeviations());
+                        "progress: waited " + PROGRESS_TIMEOUT + " for " + goal + "; " + disks.findDeviations() + "; blocked recoveries: " + operator.findLossRisks());
             }
             operator.leaveManualSafeMode();
             operator.recommissionNodes();

@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.hdfs.transfer.TransferSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -95,14 +96,14 @@ final class SimulatedCluster {
     }
 
     /** Returns a cluster whose sizes and settings vary with the seed. */
-    static SimulatedCluster createRandom(Simulation simulation) {
+    static SimulatedCluster createRandom(Simulation simulation, boolean syncOnFlush) {
         RandomGenerator random = simulation.createRandom();
         return new SimulatedCluster(
                 simulation,
                 random.nextInt(5) == 0 ? 5 : 3,
                 SERVER_COUNTS.get(random.nextInt(SERVER_COUNTS.size())),
                 random.nextInt(4, 7),
-                drawSettings(random));
+                drawSettings(random).with(TransferSettings.SYNC_ON_FLUSH, syncOnFlush));
     }
 
     /** Formats the empty volumes of a stopped storage node, as an operator does after replacing a disk. */

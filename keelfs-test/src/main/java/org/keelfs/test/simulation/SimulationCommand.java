@@ -44,6 +44,9 @@ public final class SimulationCommand implements Callable<Integer> {
     @Option(names = "--log-level", defaultValue = "DEBUG", description = "For --replay. TRACE adds every message.")
     private String logLevel;
 
+    @Option(names = "--sync-on-flush", arity = "1", defaultValue = "true", description = "The cluster's transfer.sync-on-flush.")
+    private boolean syncOnFlush;
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new SimulationCommand()).execute(arguments));
     }
@@ -75,8 +78,7 @@ public final class SimulationCommand implements Callable<Integer> {
                             seed - firstSeed < seedCount && failureCount.get() < maxFailureCount;
                             seed = nextSeed.getAndIncrement()) {
                         try {
-                            new Scenario(seed)
-                                    .run()
+                            new Scenario(seed, syncOnFlush).run()
                                     .counts()
                                     .forEach((name, count) -> totals.merge(name, count, Long::sum));
                             totals.merge("seeds passed", 1L, Long::sum);
@@ -96,7 +98,7 @@ public final class SimulationCommand implements Callable<Integer> {
 
     private void replaySeed(long seed, Logger rootLogger) {
         rootLogger.detachAndStopAllAppenders();
-        Scenario scenario = new Scenario(seed);
+        Scenario scenario = new Scenario(seed, syncOnFlush);
         Simulation simulation = scenario.getSimulation();
         AppenderBase<ILoggingEvent> appender = new AppenderBase<>() {
             @Override

@@ -147,6 +147,31 @@ final class StorageDamage {
         return false;
     }
 
+    /**
+     * Returns whether an open block's disks are those of a history in which closing it would lose saved bytes: the injected
+     * corrupt replica is the longest, and the only other one could be on an old disk.
+     */
+    boolean isLengthUndecidable(long blockId) {
+        BlockFacts facts = reference.getFacts(blockId);
+        SimulatedNode corruptedNode = facts.corruptedNode;
+        List<DiskReplica> otherReplicas = reference.getMembers(blockId).stream()
+                .map(cluster.simulation::getNode)
+                .filter(member -> member != corruptedNode)
+                .flatMap(member -> disks.getReplicas(member, blockId).stream())
+                .toList();
+        if (corruptedNode == null || otherReplicas.size() > 1 || otherReplicas.stream().anyMatch(StorageDamage::isMarkedCorrupt)) {
+            return false;
+        }
+        int intactLength = otherReplicas.isEmpty() ? 0 : otherReplicas.getFirst().getIntactLength(facts.getContent());
+        return disks.getReplicas(corruptedNode, blockId).stream()
+                .anyMatch(replica -> isMarkedCorrupt(replica)
+                        && replica.data().length > intactLength);
+    }
+
+    private static boolean isMarkedCorrupt(DiskReplica replica) {
+        return replica.file().toString().endsWith(".corrupt");
+    }
+
     /** Returns the members of a random open block in random order, or none if no block is open. */
     List<SimulatedNode> drawPipeline() {
         List<BlockFacts> openBlocks = reference.getLiveBlocks().stream()
