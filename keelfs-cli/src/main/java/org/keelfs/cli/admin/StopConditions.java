@@ -36,7 +36,7 @@ final class StopConditions {
         }
         for (ServerStatus server : servers) {
             if (!server.getServer().equals(active.getServer())) {
-                reasons.addAll(checkTakeover(server, active));
+                reasons.addAll(checkStandby(server, active));
             }
             if (!server.getImpairment().isEmpty()) {
                 reasons.add(server.getServer() + " is impaired: " + server.getImpairment());
@@ -103,6 +103,14 @@ final class StopConditions {
                         + Text.abbreviateNames(report.getAwaitedNodesList()) + formatUnreadableFiles(report) + "; "
                         + Text.formatCount(singleCount)
                         + " of them have replication 1, which --ignore-replication-1 accepts");
+    }
+
+    /** A standby with a bare majority loses it when a machine stops that runs a journal node and the active server. */
+    private static List<String> checkStandby(ServerStatus standby, ServerStatus active) {
+        List<String> reasons = checkTakeover(standby, active);
+        return reasons.isEmpty() && checkJournalStates(active).isEmpty()
+                ? checkJournalStates(standby).stream().map(reason -> "for " + standby.getServer() + ", " + reason).toList()
+                : reasons;
     }
 
     private static List<String> checkJournalStates(ServerStatus server) {

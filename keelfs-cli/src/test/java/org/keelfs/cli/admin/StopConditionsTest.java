@@ -18,8 +18,8 @@ class StopConditionsTest {
         ServerStatus isolated =
                 createStatus("metadata-1", ServerStatus.Role.STANDBY, "VOTING", "UNREACHABLE", "UNREACHABLE");
 
-        assertThat(StopConditions.checkNodes(List.of(ACTIVE, connected), ACTIVE))
-                .isEmpty();
+        assertThat(StopConditions.checkTakeover(connected, ACTIVE)).isEmpty();
+assertThat(StopConditions.checkNodes(List.of(ACTIVE, connected), ACTIVE)).singleElement().asString().startsWith("for metadata-1, journal-2 is");
         assertThat(StopConditions.checkNodes(List.of(ACTIVE, isolated), ACTIVE))
                 .singleElement()
                 .asString()

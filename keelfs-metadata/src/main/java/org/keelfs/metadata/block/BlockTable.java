@@ -182,6 +182,9 @@ public final class BlockTable implements DurableState {
         return rows.getLoweredReplication(BlockId.getSlot(blockId));
     }
 
+    /** Returns the feature version of the last applied record. */
+    public FeatureVersion getFeatureVersion() { return featureVersion; }
+
     /** Returns the inode slot of the block's file. */
     public int getOwner(long blockId) {
         return rows.getOwner(BlockId.getSlot(blockId));

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.membership;
 
+import org.keelfs.metadata.proto.CopyTargets;
 /** Observes the roster on every server, while a record is applied. A call must not append an edit record. */
 public interface RosterListener {
     /** Called after each change, and after the more specific calls for it. */
@@ -9,4 +10,7 @@ public interface RosterListener {
     default void onNodeRegistered(RosterNode node) {}
 
     default void onVolumeLost(RosterVolume volume) {}
+
+    /** The roster itself is unchanged, so {@link #onRosterChanged} does not follow. */
+    default void onCopyTargetsChanged(CopyTargets targets) {}
 }

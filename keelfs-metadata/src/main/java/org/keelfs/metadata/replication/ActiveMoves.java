@@ -1,5 +1,7 @@
 package org.keelfs.metadata.replication;
 
+import org.keelfs.metadata.proto.PendingMove;
+import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -55,6 +57,17 @@ final class ActiveMoves {
                 .toList();
     }
 
+    Stream<ReplicaMove> streamUnfinishedMoves() {
+        return progressByBlockId.values().stream().filter(progress -> !progress.finished).map(progress -> progress.move);
+    }
+
+    /** Follows a move that an earlier active server may have started. */
+    void adoptMove(PendingMove move) {
+        if (cluster.isClosed(move.getBlockId())) {
+            trackMove(new ReplicaMove(cluster.getVersion(move.getBlockId()), cluster.roster().getVolume(move.getSourceVolumeIndex()), cluster.roster().getVolume(move.getTargetVolumeIndex())));
+        }
+    }
+
     long getMovedBytes() {
         return movedBytes;
     }
@@ -83,10 +96,11 @@ final class ActiveMoves {
                 || !queue.getCopies().tryStartMove(move)) {
             return false;
         }
-        queue.getTrimmer().setPreferredVictim(blockId, move.source().nodeIndex());
-        progressByBlockId.put(blockId, new Progress(move, cluster.liveness().getListeningNanos()));
-        return true;
-    }
+        trackMove(move); return true; }
+
+private void trackMove(ReplicaMove move) { long blockId = move.version().getBlockId();
+queue.getTrimmer().setPreferredVictim(blockId, move.source().nodeIndex());
+        progressByBlockId.put(blockId, new Progress(move, cluster.liveness().getListeningNanos())); }
 
     /** Removes the moves that have ended, once the heartbeats of both nodes include their effect. */
     void removeFinishedMoves() {
@@ -107,7 +121,7 @@ final class ActiveMoves {
         boolean ordered = hasOrderInProgress(blockId);
         boolean closed = block.assessBlock(blockId);
         if (closed
-                && (ordered || block.getShortfall() < 0)
+                && (ordered || block.getShortfall() < 0 || isUnanswered(move.source()) || isUnanswered(move.target()))
                 && progress.lastActiveNanos - progress.startNanos < TIMEOUT_NANOS) {
             return;
         }
@@ -118,6 +132,10 @@ final class ActiveMoves {
                 && !block.getCountedNodes().contains(move.source().nodeIndex())) {
             movedBytes += move.version().getLength();
         }
+    }
+
+    private boolean isUnanswered(RosterVolume volume) {
+        return !volume.isLost() && !(queue.getBarrier().getAnsweredNodes().get(volume.nodeIndex()) && cluster.accounting().isVolumeAccounted(volume.index()));
     }
 
     private boolean hasOrderInProgress(long blockId) {

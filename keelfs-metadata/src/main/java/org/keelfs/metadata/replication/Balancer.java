@@ -1,5 +1,6 @@
 package org.keelfs.metadata.replication;
 
+import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.Iterator;
@@ -66,7 +67,7 @@ public final class Balancer implements AutoCloseable {
         this.state = state;
         this.editLog = editLog;
         activeMoves = new ActiveMoves(cluster, evidence, placement, queue);
-        activeMoves.setMovedBytes(state.getPolicy().getMovedBytes());
+        activeMoves.setMovedBytes(state.getPolicy().getMovedBytes()); state.getPolicy().getPendingMovesList().forEach(activeMoves::adoptMove);
         sending = new MoveThrottle(cluster);
         receiving = new MoveThrottle(cluster);
         worker = cluster.runtime().getBackgroundPool("balancer", 1);
@@ -80,7 +81,7 @@ public final class Balancer implements AutoCloseable {
         }
         exhaustedSlotCount = 0;
         acrossMeanOnly = true;
-        editLog.append(record.setBalancer(addMovedBytes(policy)));
+        editLog.append(record.setBalancer(addProgress(policy, List.of())));
     }
 
     public BalancerPolicy getPolicy() {
@@ -124,10 +125,22 @@ public final class Balancer implements AutoCloseable {
         closed = true;
     }
 
-    private BalancerPolicy addMovedBytes(BalancerPolicy policy) {
-        return editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)
-                ? policy.toBuilder().setMovedBytes(activeMoves.getMovedBytes()).build()
-                : policy;
+    private BalancerPolicy addProgress(BalancerPolicy policy, List<ReplicaMove> plannedMoves) {
+        if (!editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) { return policy; }
+        BalancerPolicy.Builder progress = policy.toBuilder().setMovedBytes(activeMoves.getMovedBytes()).clearPendingMoves();
+        Stream.concat(activeMoves.streamUnfinishedMoves(), plannedMoves.stream())
+                .forEach(move -> progress.addPendingMovesBuilder()
+                        .setBlockId(move.version().getBlockId())
+                        .setSourceVolumeIndex(move.source().index())
+                        .setTargetVolumeIndex(move.target().index()));
+        return progress.build();
+    }
+
+    private void journalProgress(List<ReplicaMove> plannedMoves) {
+        BalancerPolicy progress = addProgress(state.getPolicy(), plannedMoves);
+        if (!progress.equals(state.getPolicy())) {
+            editLog.append(EditRecord.newBuilder().setBalancer(progress));
+        }
     }
 
     private void scheduleRound() {
@@ -139,10 +152,7 @@ public final class Balancer implements AutoCloseable {
             return;
         }
         activeMoves.removeFinishedMoves();
-        BalancerPolicy progress = addMovedBytes(state.getPolicy());
-        if (!progress.equals(state.getPolicy())) {
-            editLog.append(EditRecord.newBuilder().setBalancer(progress));
-        }
+        journalProgress(List.of());
         BalancerPolicy policy = state.getPolicy();
         if (!mayStartMoves(policy)
                 || findPauseReason().isPresent()
@@ -190,13 +200,13 @@ public final class Balancer implements AutoCloseable {
                                     .setDescription("balancer finished")
                                     .setCoverage(cluster.safeMode().getStatus().getCoverage())));
         }
-        startMoves(policy, plan.moves().iterator());
+        journalProgress(plan.moves()); startMoves(state.getPolicy(), plan.moves().iterator());
     }
 
     private void startMoves(BalancerPolicy policy, Iterator<ReplicaMove> moves) {
         SliceBudget budget = new SliceBudget(cluster);
         while (moves.hasNext() && mayStartMoves(policy)) {
-            if (!budget.tryTakeBlock()) {
+            if (!budget.tryTakeBlock()) { queue.getCopies().sendOrders();
                 cluster.applyLoop().schedule(SLICE_DELAY, () -> startMoves(policy, moves));
                 return;
             }
@@ -204,10 +214,7 @@ public final class Balancer implements AutoCloseable {
             if (activeMoves.tryStartMove(move)) {
                 sending.recordMove(move.source().nodeIndex(), move.version().getLength(), policy.getBytesPerSecond());
                 receiving.recordMove(move.target().nodeIndex(), move.version().getLength(), policy.getBytesPerSecond());
-            }
-        }
-        scheduleRound();
-    }
+            } } queue.getCopies().sendOrders(); scheduleRound(); }
 
     private boolean mayStartMoves(BalancerPolicy policy) {
         return !closed

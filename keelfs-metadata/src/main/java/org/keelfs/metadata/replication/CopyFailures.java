@@ -1,5 +1,8 @@
 package org.keelfs.metadata.replication;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntUnaryOperator;
+import java.util.List;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -14,38 +17,53 @@ import org.keelfs.core.runtime.Clock;
 final class CopyFailures {
     private static final long EXPIRY_NANOS = Duration.ofSeconds(30).toNanos();
 
+    /** A whole rack is judged like one target after consecutive failures of this many of its nodes. */
+    private static final int MIN_FAILED_TARGET_COUNT = 2;
+
     /** A target is avoided for every block after consecutive failures from this many sources. */
     private static final int MIN_FAILED_SOURCE_COUNT = 2;
 
     private static final class TargetFailures {
         final Int2LongMap failureNanosBySource = new Int2LongOpenHashMap();
         final IntSet sourcesSinceSuccess = new IntOpenHashSet();
+final IntSet targetsSinceSuccess = new IntOpenHashSet();
+
+boolean isFailing(IntList sourceNodes) { return sourcesSinceSuccess.size() >= MIN_FAILED_SOURCE_COUNT || failureNanosBySource.keySet().containsAll(sourceNodes); }
     }
 
-    private final Clock clock;
+    private final Clock clock; private final IntUnaryOperator rackByNode;
     private final Int2ObjectMap<TargetFailures> failuresByTarget = new Int2ObjectOpenHashMap<>();
 
-    CopyFailures(Clock clock) {
-        this.clock = clock;
-    }
+    private final Int2ObjectMap<TargetFailures> failuresByRack = new Int2ObjectOpenHashMap<>();
 
-    void recordFailure(int sourceNode, int targetNode) {
-        TargetFailures failures = failuresByTarget.computeIfAbsent(targetNode, _ -> new TargetFailures());
+CopyFailures(Clock clock, IntUnaryOperator rackByNode) { this.clock = clock; this.rackByNode = rackByNode; }
+
+void recordFailure(int sourceNode, int targetNode) {
+ for (TargetFailures failures : List.of(failuresByTarget.computeIfAbsent(targetNode, _ -> new TargetFailures()), failuresByRack.computeIfAbsent(rackByNode.applyAsInt(targetNode), _ -> new TargetFailures()))) {
         failures.failureNanosBySource.put(sourceNode, clock.nowNanos());
         failures.sourcesSinceSuccess.add(sourceNode);
-    }
+        failures.targetsSinceSuccess.add(targetNode);
+ }
+}
 
-    void recordSuccess(int sourceNode, int targetNode) {
-        TargetFailures failures = failuresByTarget.get(targetNode);
+void recordSuccess(int sourceNode, int targetNode) {
+ clearFailures(failuresByTarget.get(targetNode), sourceNode);
+ clearFailures(failuresByRack.get(rackByNode.applyAsInt(targetNode)), sourceNode);
+}
+
+private static void clearFailures(@Nullable TargetFailures failures, int sourceNode) {
         if (failures != null) {
             failures.failureNanosBySource.remove(sourceNode);
             failures.sourcesSinceSuccess.clear();
+            failures.targetsSinceSuccess.clear();
         }
-    }
+}
 
-    void removeExpiredFailures() {
+void removeExpiredFailures() { removeExpiredFailures(failuresByTarget); removeExpiredFailures(failuresByRack); }
+
+private void removeExpiredFailures(Int2ObjectMap<TargetFailures> failuresByIndex) {
         long nowNanos = clock.nowNanos();
-        failuresByTarget.values().removeIf(failures -> {
+        failuresByIndex.values().removeIf(failures -> {
             failures.failureNanosBySource.values().removeIf((long nanos) -> nowNanos - nanos >= EXPIRY_NANOS);
             failures.sourcesSinceSuccess.retainAll(failures.failureNanosBySource.keySet());
             return failures.failureNanosBySource.isEmpty();
@@ -60,8 +78,7 @@ final class CopyFailures {
     /** Returns whether a copy to {@code targetNode} is likely to fail from each of {@code sourceNodes}. */
     boolean isFailingTarget(IntList sourceNodes, int targetNode) {
         TargetFailures failures = failuresByTarget.get(targetNode);
-        return failures != null
-                && (failures.sourcesSinceSuccess.size() >= MIN_FAILED_SOURCE_COUNT
-                        || failures.failureNanosBySource.keySet().containsAll(sourceNodes));
+        TargetFailures rackFailures = failuresByRack.get(rackByNode.applyAsInt(targetNode));
+return (failures != null && failures.isFailing(sourceNodes)) || (rackFailures != null && rackFailures.targetsSinceSuccess.size() >= MIN_FAILED_TARGET_COUNT && rackFailures.isFailing(sourceNodes));
     }
 }

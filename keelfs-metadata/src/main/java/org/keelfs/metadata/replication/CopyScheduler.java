@@ -1,5 +1,6 @@
 package org.keelfs.metadata.replication;
 
+import org.keelfs.metadata.editlog.EditLog;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -53,7 +54,7 @@ final class CopyScheduler {
         /** Empty unless the copy is part of a {@link ReplicaMove}. */
         final String targetVolumeId;
 
-        boolean cancelled;
+        boolean cancelled; boolean failed;
 
         Copy(ReplicaVersion version, int sourceNode, int targetNode, String targetVolumeId) {
             this.targetVolumeId = targetVolumeId;
@@ -70,7 +71,7 @@ final class CopyScheduler {
     private final ClusterView cluster;
     private final RepairEvidence evidence;
     private final BlockPlacement placement;
-    private final OrderSender orders;
+    private final OrderSender orders; private final CopyJournal journal;
     private final LongConsumer completionListener;
     private final RandomGenerator random;
     private final BlockAssessment assessment;
@@ -87,14 +88,13 @@ final class CopyScheduler {
             ClusterView cluster,
             RepairEvidence evidence,
             BlockPlacement placement,
-            OrderSender orders,
-            Configuration configuration,
+            OrderSender orders, EditLog editLog, Configuration configuration,
             LongConsumer completionListener) {
         this.cluster = cluster;
         this.evidence = evidence;
         this.placement = placement;
-        this.orders = orders;
-        failures = new CopyFailures(cluster.runtime().getClock());
+        this.orders = orders; journal = new CopyJournal(editLog);
+        failures = new CopyFailures(cluster.runtime().getClock(), nodeIndex -> cluster.roster().getNode(nodeIndex).rackIndex());
         outgoing = new CopyWindows(configuration, cluster.runtime().getClock());
         incoming = new CopyWindows(configuration, cluster.runtime().getClock());
         this.completionListener = completionListener;
@@ -105,6 +105,14 @@ final class CopyScheduler {
     /** Returns the copies in flight, without the balancer's. */
     int getCopyCount() {
         return copyCount;
+    }
+
+    /** Journals the copies that have started or failed, and sends the orders. A task that starts a copy must call it. */
+    void sendOrders() { journal.flushBatch(); }
+
+    /** Awaits the targets of the copies in flight, whose results an ended epoch does not get. */
+    void awaitRunningCopies() {
+        copiesByBlockId.values().stream().flatMap(List::stream).filter(copy -> !copy.failed).forEach(this::awaitTarget);
     }
 
     void removeExpiredFailures() {
@@ -162,7 +170,7 @@ final class CopyScheduler {
         // A successor expects no copy on a node whose return is not journaled; see UnreportedCopies.
         if (outgoing.isFull(sourceNode)
                 || incoming.isFull(targetNode)
-                || cluster.roster().isAbsent(targetNode)) {
+                || cluster.roster().isAbsent(targetNode) || cluster.roster().isLost(targetNode)) {
             return Attempt.BUSY;
         }
         orderCopy(new Copy(version, sourceNode, targetNode, ""));
@@ -179,8 +187,7 @@ final class CopyScheduler {
         if (outgoing.isFull(copy.sourceNode) || incoming.isFull(copy.targetNode) || isTotalWindowFull()) {
             return false;
         }
-        orderCopy(copy);
-        return true;
+        orderCopy(copy); return true;
     }
 
     private boolean isTotalWindowFull() {
@@ -194,12 +201,12 @@ final class CopyScheduler {
         outgoing.addCopy(copy.sourceNode, copy.version.getLength());
         incoming.addCopy(copy.targetNode, copy.version.getLength());
         copyCount += copy.isMove() ? 0 : 1;
-        orders.sendCopyOrder(
+        journal.addOrder(copy.version.getBlockId(), copy.targetNode, () -> orders.sendCopyOrder(
                 copy.targetNode,
                 copy.targetVolumeId,
                 copy.sourceNode,
                 copy.version,
-                result -> handleResult(copy, result));
+                result -> handleResult(copy, result)));
     }
 
     /**
@@ -289,13 +296,14 @@ final class CopyScheduler {
         return nodeIndexes;
     }
 
+    private void awaitTarget(Copy copy) {
+        if (cluster.isCurrent(copy.version)) { evidence.addAwaitedNode(copy.version.getBlockId(), copy.targetNode); }
+    }
+
     private void handleResult(Copy copy, OrderResult result) {
         Outcome outcome = result.getOutcome();
         // A copy whose result is lost may have succeeded, so its target is asked before it is ordered again (I8).
-        if ((outcome == Outcome.OUTCOME_DONE || outcome == Outcome.OUTCOME_UNKNOWN)
-                && cluster.isCurrent(copy.version)) {
-            evidence.addAwaitedNode(copy.version.getBlockId(), copy.targetNode);
-        }
+        if (outcome == Outcome.OUTCOME_DONE || outcome == Outcome.OUTCOME_UNKNOWN) { awaitTarget(copy); } else { copy.failed = true; if (cluster.isCurrent(copy.version)) { journal.addFailure(copy.version.getBlockId(), copy.targetNode); } }
         if (outcome == Outcome.OUTCOME_DONE) {
             outgoing.recordSuccess(copy.sourceNode);
             incoming.recordSuccess(copy.targetNode);

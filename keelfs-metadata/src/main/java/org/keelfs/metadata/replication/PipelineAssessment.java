@@ -15,7 +15,7 @@ import org.keelfs.metadata.membership.RosterVolume;
 /**
  * How many members of an open block's pipeline can serve it. Off the apply thread it is only a hint.
  *
- * @param absentCount the members whose replica is, or may be, on an absent volume
+ * @param absentCount the members whose replica is, or may be, on an absent volume or pending deletion
  */
 record PipelineAssessment(long blockId, IntList members, int target, int availableCount, int absentCount) {
     private enum MemberState {
@@ -28,7 +28,7 @@ record PipelineAssessment(long blockId, IntList members, int target, int availab
     static PipelineAssessment assessBlock(
             ClusterView cluster, RepairEvidence evidence, BitSet presumedAbsentVolumes, long blockId) {
         IntList members = IntList.of(cluster.blocks().getMembers(blockId));
-        List<ClassifiedReplica> replicas = cluster.locations().getReplicas(blockId);
+        IntList deletingNodes = evidence.getPendingDeletions().getNodes(blockId); List<ClassifiedReplica> replicas = cluster.locations().getReplicas(blockId);
         boolean hasLostReplica = evidence.hasLostReplicaWhileOpen(blockId);
         boolean hasBytes = cluster.blocks().getLength(blockId) > 0;
         int availableCount = 0;
@@ -49,7 +49,7 @@ record PipelineAssessment(long blockId, IntList members, int target, int availab
                             presumedAbsentVolumes,
                             node,
                             hasLostReplica || hasBytes || mayHaveLostReplica));
-            availableCount += state == MemberState.AVAILABLE ? 1 : 0;
+            if (state == MemberState.AVAILABLE && deletingNodes.contains(node.index())) { state = MemberState.ABSENT; } availableCount += state == MemberState.AVAILABLE ? 1 : 0;
             absentCount += state == MemberState.ABSENT ? 1 : 0;
         }
         return new PipelineAssessment(

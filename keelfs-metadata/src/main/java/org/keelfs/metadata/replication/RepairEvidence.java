@@ -1,5 +1,8 @@
 package org.keelfs.metadata.replication;
 
+import org.keelfs.metadata.membership.RosterListener;
+import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.metadata.proto.CopyTargets;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -38,7 +41,7 @@ import org.keelfs.metadata.table.TableMemory;
  * <p>{@link #getWitnessedCount}, {@link #hasLostReplicaWhileOpen} and the two calls about current replicas are
  * thread-safe; the rest runs on the apply thread.
  */
-public final class RepairEvidence implements BlockListener, BlockReportListener, AutoCloseable {
+public final class RepairEvidence implements BlockListener, BlockReportListener, RosterListener, AutoCloseable {
     private static final int MAX_WITNESSED_COUNT = 254;
 
     /** Takes the place of the witnessed count of an open block that has lost a replica. */
@@ -83,7 +86,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         queuedSlots = new QueuedSlots(memory);
         awaitedNodes = new BlockNodeQueue(memory, "awaited-nodes");
         replayedMembers = new BlockNodeQueue(memory, "replayed-members");
-        blocks.addListener(this);
+        blocks.addListener(this); cluster.roster().addListener(this);
         cluster.locations().addBlockReportListener(this);
     }
 
@@ -107,7 +110,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     public void onBlockClosed(long blockId, int[] memberNodeIndexes) {
         saveForUndo(blockId);
         removeNodes(blockId);
-        unreportedCopies.recordEdit(blockId, 0);
+        
         boolean witnessing = isWitnessing();
         // A pipeline from a checkpoint may belong to an empty append, which leaves the replicas outside it current.
         int maxCount = wasOpenedBeforeStart(blockId) && !reopenedBlocksById.containsKey(blockId)
@@ -128,8 +131,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         ReopenedBlock reopened = reopenedBlocksById.remove(blockId);
         if (reopened != null && reopened.version().equals(cluster.getVersion(blockId))) {
             setWitnessedCount(blockId, Math.max(0, getWitnessedCount(blockId) - reopened.unknownCount()));
-            Arrays.stream(reopened.awaitedNodes()).forEach(nodeIndex -> addAwaitedNode(blockId, nodeIndex));
-        }
+            Arrays.stream(reopened.awaitedNodes()).forEach(nodeIndex -> addAwaitedNode(blockId, nodeIndex)); unreportedCopies.recordEdit(blockId, blocks.getReplication(blockId) - countReplicas(blockId)); } else { unreportedCopies.recordClose(blockId); }
     }
 
     @Override
@@ -140,15 +142,17 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         }
         int replicaCount = countReplicas(blockId);
         unreportedCopies.recordEdit(blockId, oldReplication - replicaCount);
-        int unreportedCount = Math.max(
+        // Before version 3 no row records a lowering, so any raise may restore a target.
+int earlierReplication = blocks.getFeatureVersion().isAtLeast(FeatureVersion.V3) ? blocks.getLoweredReplication(blockId) : newReplication;
+int unreportedCount = Math.max(
                 oldReplication - Math.max(getWitnessedCount(blockId), replicaCount),
                 Math.min(
-                        blocks.getLoweredReplication(blockId) - replicaCount,
+                        earlierReplication - replicaCount,
                         cluster.accounting().getUnaccountedNodeCount()));
         if (newReplication < oldReplication) {
             setWitnessedCount(blockId, Math.min(getWitnessedCount(blockId), newReplication));
         } else if (isWitnessing()) {
-            setWitnessedCount(blockId, Math.max(0, newReplication - unreportedCount));
+            setWitnessedCount(blockId, Math.max(Math.min(getWitnessedCount(blockId), oldReplication), newReplication - unreportedCount));
         }
     }
 
@@ -205,8 +209,16 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         }
     }
 
+    /** The active server follows its own copies in {@link CopyScheduler}. */
     @Override
-    public void onReplicaChanged(long blockId) {
+    public void onCopyTargetsChanged(CopyTargets targets) {
+        if (!unreportedCopies.isActive()) {
+            targets.getFailedList().forEach(target -> removeAwaitedNode(target.getBlockId(), target.getNodeIndex()));
+            targets.getOrderedList().forEach(target -> awaitCopy(target.getBlockId(), target.getNodeIndex()));
+        }
+    }
+
+    @Override public void onReplicaChanged(long blockId) {
         int[] _ = getAwaitedNodes(blockId);
     }
 
@@ -292,6 +304,19 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
             blockIds.add(blockId);
         }
         return blockIds;
+    }
+
+    private void awaitCopy(long blockId, int nodeIndex) {
+        IntList holders = IntList.of(cluster.locations().getCurrentNodes(blockId));
+        if (!cluster.isClosed(blockId) || (holders.isEmpty() && getWitnessedCount(blockId) == 0 && !isWitnessing())) {
+            return;
+        }
+        if (!holders.contains(nodeIndex)) {
+            addAwaitedNode(blockId, nodeIndex);
+        } else if (cluster.accounting().hasUnaccountedVolume()) {
+            // The report has overtaken the log, so the witnessed count may have taken the copy for an unreported replica.
+            setWitnessedCount(blockId, Math.max(0, getWitnessedCount(blockId) - 1));
+        }
     }
 
     /** A record that is replayed during startup can be old, and its block repaired on a node that has not reported. */

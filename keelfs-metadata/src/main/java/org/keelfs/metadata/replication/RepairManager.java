@@ -95,7 +95,7 @@ public final class RepairManager implements AutoCloseable {
         bytesPerSecondPerNode = configuration.get(OrderSettings.REPAIR_BANDWIDTH);
         barrier = new ReportBarrier(cluster, evidence, orders, editLog.getEpoch());
         nodeCounter = new NodeCounter(cluster, placement, barrier, configuration);
-        queue = new RepairQueue(cluster, evidence, placement, nodeCounter, orders, barrier, configuration);
+        queue = new RepairQueue(cluster, evidence, placement, nodeCounter, orders, editLog, barrier, configuration);
         scanner = new ReplicationScanner(cluster, evidence);
         pendingReplicaAuditor = new PendingReplicaAuditor(cluster, evidence, orders, queue::enqueueBlock);
         obsoleteReplicaDeleter = new ObsoleteReplicaDeleter(cluster, orders);
@@ -219,7 +219,7 @@ public final class RepairManager implements AutoCloseable {
         scanNeeded |= evidence.pollLossWitnessed();
         refreshNeeded |= getActiveCopyCount() > 0;
         queue.getCopies().growTotalWindow();
-        queue.getCopies().removeExpiredFailures();
+        queue.getCopies().removeExpiredFailures(); queue.getCopies().sendOrders();
         pendingReplicaAuditor.auditOverdueReplicas();
         queue.getCopies().cancelNeedlessCopies(nodeCounter.countNodes());
         queue.resumeWork();

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.replication;
 
+import org.keelfs.metadata.editlog.EditLog;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.Arrays;
@@ -41,7 +42,7 @@ final class RepairQueue implements AutoCloseable {
             RepairEvidence evidence,
             BlockPlacement placement,
             NodeCounter nodeCounter,
-            OrderSender orders,
+            OrderSender orders, EditLog editLog,
             ReportBarrier barrier,
             Configuration configuration) {
         this.cluster = cluster;
@@ -50,7 +51,7 @@ final class RepairQueue implements AutoCloseable {
         queuedSlots = evidence.getQueuedSlots();
         this.barrier = barrier;
         assessment = new BlockAssessment(cluster, evidence);
-        copies = new CopyScheduler(cluster, evidence, placement, orders, configuration, this::handleCompletion);
+        copies = new CopyScheduler(cluster, evidence, placement, orders, editLog, configuration, this::handleCompletion);
         trimmer = new ReplicaTrimmer(cluster, evidence, placement, orders, this::handleCompletion);
     }
 
@@ -92,7 +93,7 @@ final class RepairQueue implements AutoCloseable {
 
     @Override
     public void close() {
-        closed = true;
+        closed = true; copies.awaitRunningCopies();
     }
 
     private void addBlock(RepairPriority priority, long blockId) {
@@ -141,8 +142,7 @@ final class RepairQueue implements AutoCloseable {
             }
             hasUnvisitedBlocks |= unvisitedCount > 0;
         }
-        sliceScheduled = false;
-        if (handledCount > 0 || hasUnvisitedBlocks) {
+        copies.sendOrders(); sliceScheduled = false; if (handledCount > 0 || hasUnvisitedBlocks) {
             scheduleSlice(
                     totalBusyCount == 0
                             ? BACKLOG_SLICE_DELAY
@@ -159,7 +159,7 @@ final class RepairQueue implements AutoCloseable {
         }
         int unorderedCount = assessment.getDeficit(counts) - expectedNodes.size();
         if (unorderedCount > 0 && assessment.getReplicaCount() > 0) {
-            if (!mayDrain && assessment.getReplicaCount() >= assessment.getTarget()) {
+            if (!mayDrain && assessment.hasTargetWithDrainingNodes()) {
                 // No replica is lost, and an unheard node may hold another. The next scan queues the block again.
                 return Attempt.IMPOSSIBLE;
             }

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.replication;
 
+import org.keelfs.core.version.FeatureVersion;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -26,6 +27,9 @@ import org.keelfs.metadata.table.TableMemory;
  * Each block stores the period of its latest loss, close or change of target, and its shortfall
  * before that period. Period 0 stands for an unknown time.
  *
+ * <p>From feature version 3 on, the log names each copy's target, and {@link RepairEvidence} awaits it. For a witnessed
+ * deficit, that leaves only the nodes whose reports this server lacks.
+ *
  * <p>The queries and {@link #recordLoss} are thread-safe; the rest runs on the apply thread.
  */
 final class UnreportedCopies implements RosterListener {
@@ -33,7 +37,7 @@ final class UnreportedCopies implements RosterListener {
     private static final int MAX_SHORTFALL = (1 << SHORTFALL_BITS) - 1;
 
     /** A node to which no earlier server has ordered a copy from {@code endPeriod} on. */
-    private record PossibleTarget(int nodeIndex, int endPeriod) {}
+    private record PossibleTarget(int nodeIndex, int endPeriod, boolean hasOnlyJournaledCopies) {}
 
     private final ClusterView cluster;
 
@@ -51,6 +55,9 @@ final class UnreportedCopies implements RosterListener {
     private volatile int period;
     private volatile boolean hasAbsentNode;
     private volatile boolean active;
+
+    /** Whether a deficit that this server has witnessed can have caused a copy that is neither journaled nor reported. */
+    private volatile boolean mayHaveUnjournaledCopies;
 
     UnreportedCopies(ClusterView cluster, TableMemory memory) {
         this.cluster = cluster;
@@ -85,7 +92,7 @@ final class UnreportedCopies implements RosterListener {
         int nextPeriod = period + 1;
         possibleTargets = cluster.roster().getNodes().stream()
                 .map(node ->
-                        new PossibleTarget(node.index(), absencePeriodsByNode.getOrDefault(node.index(), nextPeriod)))
+                        new PossibleTarget(node.index(), absencePeriodsByNode.getOrDefault(node.index(), nextPeriod), !mayHaveUnjournaledCopies && cluster.accounting().isNodeAccounted(node.index())))
                 .toList();
         period = nextPeriod;
         active = true;
@@ -117,8 +124,10 @@ final class UnreportedCopies implements RosterListener {
         possibleTargets = possibleTargets.stream()
                 .filter(target -> !nodeFilter.test(target.nodeIndex()))
                 .toList();
-        return possibleTargets.size() < oldCount;
-    }
+        if (possibleTargets.isEmpty() && areCopiesJournaled()) { mayHaveUnjournaledCopies = false; }
+return possibleTargets.size() < oldCount; }
+
+boolean isActive() { return active; }
 
     boolean hasPossibleTarget() {
         return !possibleTargets.isEmpty();
@@ -128,7 +137,13 @@ final class UnreportedCopies implements RosterListener {
         return IntArrayList.toList(possibleTargets.stream().mapToInt(PossibleTarget::nodeIndex));
     }
 
-    /** Records that the record being applied closes the block, or changes its target. */
+    /** Records that the record being applied closes the block at a new version, which has no earlier shortfall. */
+    void recordClose(long blockId) {
+        if (getHistory(blockId) != 0) { setHistory(blockId, 0, 0); }
+        recordEvent(blockId, period, 0);
+    }
+
+    /** Records that the record being applied changes the block's target, or closes it unchanged. */
     void recordEdit(long blockId, int earlierShortfall) {
         recordEvent(blockId, period, earlierShortfall);
     }
@@ -146,8 +161,11 @@ final class UnreportedCopies implements RosterListener {
         recordRemoval(blockId, volumeIndex, earlierShortfall, 0);
     }
 
-    /** Returns how many of the assessed block's missing replicas may exist as unreported copies. */
-    int countPossibleCopies(BlockAssessment block) {
+    /**
+     * Returns how many of the assessed block's missing replicas may exist as unreported copies. Without {@code
+     * includesJournaled}, it leaves out those that are awaited because of a record.
+     */
+    int countPossibleCopies(BlockAssessment block, boolean includesJournaled) {
         List<PossibleTarget> targets = possibleTargets;
         if (targets.isEmpty()) {
             return 0;
@@ -158,7 +176,7 @@ final class UnreportedCopies implements RosterListener {
         for (int index = 0; index < targets.size() && laterTargetCount < block.getShortfall(); index++) {
             PossibleTarget target = targets.get(index);
             if (block.getCountedNodes().contains(target.nodeIndex())
-                    || block.getLeavingNodes().contains(target.nodeIndex())) {
+                    || block.getLeavingNodes().contains(target.nodeIndex()) || (!includesJournaled && target.hasOnlyJournaledCopies() && !block.hasCorruptReplicaOn(target.nodeIndex()))) {
                 continue;
             }
             if (target.endPeriod() > history >>> SHORTFALL_BITS) {
@@ -176,7 +194,8 @@ final class UnreportedCopies implements RosterListener {
         int reportPeriod = deletedBlockIdsByNode.containsKey(volume.nodeIndex()) ? period : unansweredPeriod;
         int lossPeriod = volume.isLost() ? lossPeriodsByVolume.getOrDefault(volumeIndex, 0) : reportPeriod;
         int drainPeriod = drainPeriodsByNode.getOrDefault(volume.nodeIndex(), lossPeriod);
-        recordEvent(blockId, Math.min(lossPeriod, drainPeriod), earlierShortfall);
+        // An event after the start of the drain has included that shortfall already.
+if (!drainPeriodsByNode.containsKey(volume.nodeIndex()) || drainPeriod >= getHistory(blockId) >>> SHORTFALL_BITS) { recordEvent(blockId, Math.min(lossPeriod, drainPeriod), earlierShortfall); }
     }
 
     private void updateDrainPeriods() {
@@ -191,7 +210,7 @@ final class UnreportedCopies implements RosterListener {
 
     /** Touches no page unless some node's end period precedes the event, because an older history then means the same. */
     private void recordEvent(long blockId, int eventPeriod, int earlierShortfall) {
-        if (!hasAbsentNode && !(active && hasPossibleTarget())) {
+        if (!areCopiesJournaled()) { mayHaveUnjournaledCopies = true; } if (!hasAbsentNode && !(active && hasPossibleTarget())) {
             return;
         }
         int history = getHistory(blockId);
@@ -202,7 +221,9 @@ final class UnreportedCopies implements RosterListener {
         }
     }
 
-    private int getHistory(long blockId) {
+    private boolean areCopiesJournaled() { return cluster.blocks().getFeatureVersion().isAtLeast(FeatureVersion.V3); }
+
+private int getHistory(long blockId) {
         return histories.getAtIndex(ValueLayout.JAVA_INT, BlockId.getSlot(blockId));
     }
 

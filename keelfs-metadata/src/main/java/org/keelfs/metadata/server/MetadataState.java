@@ -105,7 +105,7 @@ public record MetadataState(
                     case NAMESPACE, BALANCER -> true;
                     case ROSTER ->
                         switch (record.getRoster().getChangeCase()) {
-                            case ABSENT, CORRELATED, RETURNED, CHANGE_NOT_SET -> true;
+                            case ABSENT, CORRELATED, RETURNED, COPY_TARGETS, CHANGE_NOT_SET -> true;
                             default -> false;
                         };
                     default -> false;

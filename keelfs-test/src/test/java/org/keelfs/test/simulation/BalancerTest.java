@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.BalancerOperations;
@@ -133,9 +133,7 @@ class BalancerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the moved bytes leave out the moves that were active at a failover",
-            withExceptions = AssertionError.class)
+    
     void countsTheMovesThatWereActiveAtAFailover() {
         startBalancer(256 << 10);
         cluster.runSeconds(10);

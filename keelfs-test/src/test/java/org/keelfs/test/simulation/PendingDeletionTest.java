@@ -64,8 +64,7 @@ class PendingDeletionTest {
         }
         cluster.applyNodeAction(START_MAINTENANCE, survivor);
 
-        assertThat(cluster.callAdmin(RepairOperations.FSCK_MAINTENANCE, FsckRequest.getDefaultInstance())
-                        .getWaitingBlocks())
+        assertThat(countBlocksWaitingForMaintenance())
                 .isPositive();
     }
 
@@ -76,6 +75,21 @@ class PendingDeletionTest {
         assertThat(cluster.callAdmin(RepairOperations.FSCK, FsckRequest.getDefaultInstance())
                         .getHeldBlocks())
                 .isPositive();
+    }
+
+    @Test
+    void survivorInMaintenanceIsNotRedundantForAReopenedBlock() {
+        setReplication(2);
+        for (int index = 0; index < FILE_COUNT; index++) {
+            cluster.call(new ClientRequest.Append("/file-" + index, "go-hdfs-1", false));
+        }
+        cluster.applyNodeAction(START_MAINTENANCE, survivor);
+
+        assertThat(countBlocksWaitingForMaintenance()).isPositive();
+    }
+
+    private long countBlocksWaitingForMaintenance() {
+        return cluster.callAdmin(RepairOperations.FSCK_MAINTENANCE, FsckRequest.getDefaultInstance()).getWaitingBlocks();
     }
 
     private void setReplication(int replication) {

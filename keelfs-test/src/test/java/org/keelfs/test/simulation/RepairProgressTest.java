@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.metadata.upgrade.UpgradeSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
@@ -134,6 +135,74 @@ class RepairProgressTest {
         cluster.runSeconds(60);
 
         assertThat(cluster.getNodeState(cluster.getStorageNode(0))).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
+    }
+
+    @Test
+    void copiesNothingForARestoredTargetBeforeFinalization() throws IOException {
+        ScriptedCluster old = new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "2"));
+        old.writeFile("/file", 3, 0, 1, 2);
+        restartServersWithoutNodes(old, 2);
+
+        old.call(new ClientRequest.SetReplication("/file", 2)); restartServersWithoutNodes(old, 2);
+        old.call(new ClientRequest.SetReplication("/file", 3));
+        old.runSeconds(30);
+
+        old.assertOrderCounts(0, 0);
+    }
+
+    @Test
+    void repairsAWitnessedLossAfterALoweredTargetIsRestored() throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.call(new ClientRequest.SetReplication("/file", 2));
+        cluster.runSeconds(10);
+        restartServersWithoutNodes(cluster, 7, 8);
+        List<SimulatedNode> holders = cluster.findHolders(blockId);
+        holders.getLast().pause();
+        cluster.runSeconds(12);
+        cluster.killAndDeclareLost(holders.getFirst());
+
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+        holders.getLast().resume();
+        cluster.runSeconds(10);
+
+        cluster.assertReplicas(blockId, 2, BLOCK_LENGTH);
+    }
+
+    @Test
+    @ExpectedToFail(value = "After a restart, a repair waits until an unrelated absent node returns or is declared lost", withExceptions = AssertionError.class)
+    void repairsALossFromBeforeARestartWhileAnotherNodeIsUnreported() throws IOException {
+        long blockId = writeFiles(1).getFirst();
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        restartServersWithoutNodes(cluster, 8);
+
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.runSeconds(60);
+
+        assertThat(cluster.findHolders(blockId)).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 200})
+    void avoidsAWholeRackThatIsPartitioned(int blockCount) throws IOException {
+        ScriptedCluster large = new ScriptedCluster(1, 45, Map.of());
+        List<Long> blockIds = new ArrayList<>();
+        for (int index = 0; index < blockCount; index++) {
+            blockIds.add(large.writeFile("/file-" + index, 3, 0, 1, 2));
+        }
+        List<SimulatedNode> rack = IntStream.range(0, 15).mapToObj(index -> large.getStorageNode(3 * index)).toList();
+        large.simulation.getNetwork().partition(rack, large.nodes.storageMachines.stream().filter(node -> !rack.contains(node)).toList());
+
+        large.killAndDeclareLost(large.getStorageNode(0));
+        large.runSeconds(20);
+
+assertThat(blockIds).allMatch(blockId -> large.findHolders(blockId).size() == 3);
+    }
+
+private static void restartServersWithoutNodes(ScriptedCluster restarted, int... nodeIndexes) {
+        IntStream.of(nodeIndexes).mapToObj(restarted::getStorageNode).forEach(SimulatedNode::crash);
+        restarted.restartServers();
+        restarted.runSeconds(15);
     }
 
     private static void assertDeadlineIsMet(ScriptedCluster slow, List<Long> blockIds, int replicaCount) {

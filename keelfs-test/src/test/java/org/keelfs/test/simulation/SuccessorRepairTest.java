@@ -1,5 +1,11 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.core.BlockId;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.metadata.upgrade.UpgradeOperations;
+import org.keelfs.metadata.upgrade.UpgradeSettings;
+import com.google.protobuf.Empty;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
@@ -72,7 +78,7 @@ class SuccessorRepairTest {
         cluster.failOver();
         cluster.runSeconds(60);
         cluster.assertOrderCounts(1, 0);
-        assertThat(cluster.explainBlock(blockId)).contains("Waiting for " + target.getName());
+        assertThat(cluster.explainBlock(blockId)).contains("Waiting for the report of " + target.getName());
 
         if (targetReturns) {
             cluster.simulation.getNetwork().heal();
@@ -135,7 +141,82 @@ class SuccessorRepairTest {
         cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
     }
 
-    private void stopNodeForMaintenance() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesARepairThatBeganBeforeAnotherNodesAbsence(boolean absenceIsJournaled) throws IOException {
+        List<Long> blockIds = new ArrayList<>();
+        for (int index = 0; index < 24; index++) {
+            OpenFile file = cluster.createFile("/file-" + index, 3, 0, 1, 2);
+            blockIds.add(cluster.finishFile(file, file.members(), 256 << 10));
+        }
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(8));
+        cluster.getStorageNode(8).crash();
+        cluster.runSeconds(absenceIsJournaled ? 15 : 1);
+        cluster.failOver();
+        cluster.runSeconds(50);
+
+        assertThat(blockIds).allMatch(blockId -> cluster.findHolders(blockId).size() == 3);
+        assertThat(cluster.getOrders(Order.KindCase.DELETE)).isEmpty();
+    }
+
+    @Test
+    void awaitsTheTargetOfACopyFromBeforeFinalization() throws IOException {
+        ScriptedCluster upgraded = new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "2"));
+        List<SimulatedNode> standbys = new ArrayList<>(upgraded.nodes.serverMachines);
+        standbys.remove(upgraded.awaitActiveServer());
+        upgraded.writeFile("/file", 2, 0, 1);
+        upgraded.call(new ClientRequest.SetReplication("/file", 3));
+        upgraded.simulation.runUntil(() -> !upgraded.orders.isEmpty());
+        upgraded.simulation.getNetwork().partition(List.of(upgraded.orders.getFirst().node()), standbys);
+        upgraded.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
+        upgraded.runSeconds(1);
+        upgraded.failOver();
+        upgraded.runSeconds(60);
+
+        upgraded.assertOrderCounts(1, 0);
+    }
+
+    @Test
+    void repairsABlockInTheSlotOfOneThatLackedAReplica() throws IOException {
+        long deletedId = cluster.writeFile("/deleted", 3, 0, 1, 8);
+        stopNodeForMaintenance();
+        cluster.restartServers();
+        cluster.runSeconds(10);
+        cluster.call(new ClientRequest.SetReplication("/deleted", 2));
+        cluster.call(new ClientRequest.Delete("/deleted", false));
+        cluster.runSeconds(5);
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        assertThat(BlockId.getSlot(blockId)).isEqualTo(BlockId.getSlot(deletedId));
+
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(10);
+
+        cluster.assertReplicas(blockId, 3, BLOCK_LENGTH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairsALossBesideADecommissionedHolder(boolean holderIsLost) throws IOException {
+        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, cluster.getStorageNode(0));
+        cluster.runSeconds(10);
+        stopNodeForMaintenance();
+        cluster.restartServers();
+        cluster.runSeconds(10);
+
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+        cluster.killAndDeclareLost(cluster.getStorageNode(1));
+        if (holderIsLost) {
+            cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        }
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(2, 0);
+    }
+
+private void stopNodeForMaintenance() {
         cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(8));
         cluster.getStorageNode(8).crash();
         cluster.runSeconds(60);
