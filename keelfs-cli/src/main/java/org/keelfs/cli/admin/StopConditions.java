@@ -109,7 +109,9 @@ final class StopConditions {
     private static List<String> checkStandby(ServerStatus standby, ServerStatus active) {
         List<String> reasons = checkTakeover(standby, active);
         return reasons.isEmpty() && checkJournalStates(active).isEmpty()
-                ? checkJournalStates(standby).stream().map(reason -> "for " + standby.getServer() + ", " + reason).toList()
+                ? checkJournalStates(standby).stream()
+                        .map(reason -> "for " + standby.getServer() + ", " + reason)
+                        .toList()
                 : reasons;
     }
 

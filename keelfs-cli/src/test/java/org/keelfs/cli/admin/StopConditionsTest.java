@@ -19,7 +19,10 @@ class StopConditionsTest {
                 createStatus("metadata-1", ServerStatus.Role.STANDBY, "VOTING", "UNREACHABLE", "UNREACHABLE");
 
         assertThat(StopConditions.checkTakeover(connected, ACTIVE)).isEmpty();
-assertThat(StopConditions.checkNodes(List.of(ACTIVE, connected), ACTIVE)).singleElement().asString().startsWith("for metadata-1, journal-2 is");
+        assertThat(StopConditions.checkNodes(List.of(ACTIVE, connected), ACTIVE))
+                .singleElement()
+                .asString()
+                .startsWith("for metadata-1, journal-2 is");
         assertThat(StopConditions.checkNodes(List.of(ACTIVE, isolated), ACTIVE))
                 .singleElement()
                 .asString()

@@ -183,7 +183,9 @@ public final class BlockTable implements DurableState {
     }
 
     /** Returns the feature version of the last applied record. */
-    public FeatureVersion getFeatureVersion() { return featureVersion; }
+    public FeatureVersion getFeatureVersion() {
+        return featureVersion;
+    }
 
     /** Returns the inode slot of the block's file. */
     public int getOwner(long blockId) {

@@ -202,7 +202,11 @@ public final class Roster implements DurableState {
                         .forEach(volume -> listeners.forEach(listener -> listener.onVolumeLost(volume)));
             case RETURNED -> setPresence(edit.getReturned(), Presence.PRESENT, _ -> true);
             case SERVICE_STATE -> setServiceState(edit.getServiceState());
-            case COPY_TARGETS -> { listeners.forEach(listener -> listener.onCopyTargetsChanged(edit.getCopyTargets())); return; } case CHANGE_NOT_SET -> {
+            case COPY_TARGETS -> {
+                listeners.forEach(listener -> listener.onCopyTargetsChanged(edit.getCopyTargets()));
+                return;
+            }
+            case CHANGE_NOT_SET -> {
                 return;
             }
         }

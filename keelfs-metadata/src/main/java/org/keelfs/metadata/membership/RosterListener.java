@@ -1,6 +1,7 @@
 package org.keelfs.metadata.membership;
 
 import org.keelfs.metadata.proto.CopyTargets;
+
 /** Observes the roster on every server, while a record is applied. A call must not append an edit record. */
 public interface RosterListener {
     /** Called after each change, and after the more specific calls for it. */

@@ -1,16 +1,16 @@
 package org.keelfs.metadata.replication;
 
-import org.keelfs.metadata.proto.PendingMove;
-import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.keelfs.metadata.membership.NodeHeartbeat;
 import org.keelfs.metadata.membership.RosterVolume;
 import org.keelfs.metadata.placement.BlockPlacement;
+import org.keelfs.metadata.proto.PendingMove;
 
 /**
  * Starts the balancer's moves and follows them to their end. A move only adds a replica and tells {@link ReplicaTrimmer}
@@ -58,13 +58,18 @@ final class ActiveMoves {
     }
 
     Stream<ReplicaMove> streamUnfinishedMoves() {
-        return progressByBlockId.values().stream().filter(progress -> !progress.finished).map(progress -> progress.move);
+        return progressByBlockId.values().stream()
+                .filter(progress -> !progress.finished)
+                .map(progress -> progress.move);
     }
 
     /** Follows a move that an earlier active server may have started. */
     void adoptMove(PendingMove move) {
         if (cluster.isClosed(move.getBlockId())) {
-            trackMove(new ReplicaMove(cluster.getVersion(move.getBlockId()), cluster.roster().getVolume(move.getSourceVolumeIndex()), cluster.roster().getVolume(move.getTargetVolumeIndex())));
+            trackMove(new ReplicaMove(
+                    cluster.getVersion(move.getBlockId()),
+                    cluster.roster().getVolume(move.getSourceVolumeIndex()),
+                    cluster.roster().getVolume(move.getTargetVolumeIndex())));
         }
     }
 
@@ -96,11 +101,15 @@ final class ActiveMoves {
                 || !queue.getCopies().tryStartMove(move)) {
             return false;
         }
-        trackMove(move); return true; }
+        trackMove(move);
+        return true;
+    }
 
-private void trackMove(ReplicaMove move) { long blockId = move.version().getBlockId();
-queue.getTrimmer().setPreferredVictim(blockId, move.source().nodeIndex());
-        progressByBlockId.put(blockId, new Progress(move, cluster.liveness().getListeningNanos())); }
+    private void trackMove(ReplicaMove move) {
+        long blockId = move.version().getBlockId();
+        queue.getTrimmer().setPreferredVictim(blockId, move.source().nodeIndex());
+        progressByBlockId.put(blockId, new Progress(move, cluster.liveness().getListeningNanos()));
+    }
 
     /** Removes the moves that have ended, once the heartbeats of both nodes include their effect. */
     void removeFinishedMoves() {
@@ -135,7 +144,9 @@ queue.getTrimmer().setPreferredVictim(blockId, move.source().nodeIndex());
     }
 
     private boolean isUnanswered(RosterVolume volume) {
-        return !volume.isLost() && !(queue.getBarrier().getAnsweredNodes().get(volume.nodeIndex()) && cluster.accounting().isVolumeAccounted(volume.index()));
+        return !volume.isLost()
+                && !(queue.getBarrier().getAnsweredNodes().get(volume.nodeIndex())
+                        && cluster.accounting().isVolumeAccounted(volume.index()));
     }
 
     private boolean hasOrderInProgress(long blockId) {

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.replication;
 
-import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.time.Duration;
 import java.util.Iterator;
@@ -10,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.RosterNode;
@@ -67,7 +67,8 @@ public final class Balancer implements AutoCloseable {
         this.state = state;
         this.editLog = editLog;
         activeMoves = new ActiveMoves(cluster, evidence, placement, queue);
-        activeMoves.setMovedBytes(state.getPolicy().getMovedBytes()); state.getPolicy().getPendingMovesList().forEach(activeMoves::adoptMove);
+        activeMoves.setMovedBytes(state.getPolicy().getMovedBytes());
+        state.getPolicy().getPendingMovesList().forEach(activeMoves::adoptMove);
         sending = new MoveThrottle(cluster);
         receiving = new MoveThrottle(cluster);
         worker = cluster.runtime().getBackgroundPool("balancer", 1);
@@ -126,8 +127,11 @@ public final class Balancer implements AutoCloseable {
     }
 
     private BalancerPolicy addProgress(BalancerPolicy policy, List<ReplicaMove> plannedMoves) {
-        if (!editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) { return policy; }
-        BalancerPolicy.Builder progress = policy.toBuilder().setMovedBytes(activeMoves.getMovedBytes()).clearPendingMoves();
+        if (!editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
+            return policy;
+        }
+        BalancerPolicy.Builder progress =
+                policy.toBuilder().setMovedBytes(activeMoves.getMovedBytes()).clearPendingMoves();
         Stream.concat(activeMoves.streamUnfinishedMoves(), plannedMoves.stream())
                 .forEach(move -> progress.addPendingMovesBuilder()
                         .setBlockId(move.version().getBlockId())
@@ -200,13 +204,15 @@ public final class Balancer implements AutoCloseable {
                                     .setDescription("balancer finished")
                                     .setCoverage(cluster.safeMode().getStatus().getCoverage())));
         }
-        journalProgress(plan.moves()); startMoves(state.getPolicy(), plan.moves().iterator());
+        journalProgress(plan.moves());
+        startMoves(state.getPolicy(), plan.moves().iterator());
     }
 
     private void startMoves(BalancerPolicy policy, Iterator<ReplicaMove> moves) {
         SliceBudget budget = new SliceBudget(cluster);
         while (moves.hasNext() && mayStartMoves(policy)) {
-            if (!budget.tryTakeBlock()) { queue.getCopies().sendOrders();
+            if (!budget.tryTakeBlock()) {
+                queue.getCopies().sendOrders();
                 cluster.applyLoop().schedule(SLICE_DELAY, () -> startMoves(policy, moves));
                 return;
             }
@@ -214,7 +220,11 @@ public final class Balancer implements AutoCloseable {
             if (activeMoves.tryStartMove(move)) {
                 sending.recordMove(move.source().nodeIndex(), move.version().getLength(), policy.getBytesPerSecond());
                 receiving.recordMove(move.target().nodeIndex(), move.version().getLength(), policy.getBytesPerSecond());
-            } } queue.getCopies().sendOrders(); scheduleRound(); }
+            }
+        }
+        queue.getCopies().sendOrders();
+        scheduleRound();
+    }
 
     private boolean mayStartMoves(BalancerPolicy policy) {
         return !closed

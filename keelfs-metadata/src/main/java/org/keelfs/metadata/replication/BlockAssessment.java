@@ -107,10 +107,15 @@ final class BlockAssessment {
 
     /** Returns whether the block has its target if the replicas of nodes that are still draining count. */
     boolean hasTargetWithDrainingNodes() {
-        return leavingNodes.intStream().filter(nodeIndex -> cluster.roster().getNode(nodeIndex).serviceState() == ServiceState.DRAINING).count() >= getShortfall();
+        return leavingNodes
+                        .intStream()
+                        .filter(nodeIndex ->
+                                cluster.roster().getNode(nodeIndex).serviceState() == ServiceState.DRAINING)
+                        .count()
+                >= getShortfall();
     }
 
-/** Returns whether a present volume has a current replica, counted or not. */
+    /** Returns whether a present volume has a current replica, counted or not. */
     boolean hasPresentReplica() {
         return !presentNodes.isEmpty();
     }
@@ -156,11 +161,14 @@ final class BlockAssessment {
     /** Returns the copies that the gate allows, before running copies and awaited incremental reports are subtracted. */
     int getDeficit(NodeCounts counts) {
         int shortfall = getShortfall();
-if (shortfall <= 0) { return 0; }
-UnreportedCopies copies = evidence.getUnreportedCopies();
-// A proven deficit can be older than the checkpoint that this server has loaded.
-return Math.max(Math.min(getProvenDeficit(counts), shortfall - copies.countPossibleCopies(this, true)),
- Math.min(getWitnessedDeficit(), shortfall - copies.countPossibleCopies(this, false)));
+        if (shortfall <= 0) {
+            return 0;
+        }
+        UnreportedCopies copies = evidence.getUnreportedCopies();
+        // A proven deficit can be older than the checkpoint that this server has loaded.
+        return Math.max(
+                Math.min(getProvenDeficit(counts), shortfall - copies.countPossibleCopies(this, true)),
+                Math.min(getWitnessedDeficit(), shortfall - copies.countPossibleCopies(this, false)));
     }
 
     /** Returns whether the block has its target on fewer racks than it could, and no unreported replica can change that. */
@@ -189,7 +197,10 @@ return Math.max(Math.min(getProvenDeficit(counts), shortfall - copies.countPossi
     /** Returns whether the node has a replica that it can reinstate without an order. */
     boolean hasCorruptReplicaOn(int nodeIndex) {
         List<ClassifiedReplica> replicas = findOutdatedReplicas();
-        return !replicas.isEmpty() && replicas.stream().anyMatch(classified -> classified.nodeIndex() == nodeIndex && classified.verdict() == Verdict.CORRUPT);
+        return !replicas.isEmpty()
+                && replicas.stream()
+                        .anyMatch(classified ->
+                                classified.nodeIndex() == nodeIndex && classified.verdict() == Verdict.CORRUPT);
     }
 
     /** Returns null if there is nothing to copy or delete. */

@@ -1,8 +1,5 @@
 package org.keelfs.metadata.replication;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntUnaryOperator;
-import java.util.List;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -11,6 +8,9 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.runtime.Clock;
 
 /** The pairs of nodes between which a copy has failed recently. One failure does not show which end is at fault. */
@@ -26,42 +26,54 @@ final class CopyFailures {
     private static final class TargetFailures {
         final Int2LongMap failureNanosBySource = new Int2LongOpenHashMap();
         final IntSet sourcesSinceSuccess = new IntOpenHashSet();
-final IntSet targetsSinceSuccess = new IntOpenHashSet();
+        final IntSet targetsSinceSuccess = new IntOpenHashSet();
 
-boolean isFailing(IntList sourceNodes) { return sourcesSinceSuccess.size() >= MIN_FAILED_SOURCE_COUNT || failureNanosBySource.keySet().containsAll(sourceNodes); }
+        boolean isFailing(IntList sourceNodes) {
+            return sourcesSinceSuccess.size() >= MIN_FAILED_SOURCE_COUNT
+                    || failureNanosBySource.keySet().containsAll(sourceNodes);
+        }
     }
 
-    private final Clock clock; private final IntUnaryOperator rackByNode;
+    private final Clock clock;
+    private final IntUnaryOperator rackByNode;
     private final Int2ObjectMap<TargetFailures> failuresByTarget = new Int2ObjectOpenHashMap<>();
 
     private final Int2ObjectMap<TargetFailures> failuresByRack = new Int2ObjectOpenHashMap<>();
 
-CopyFailures(Clock clock, IntUnaryOperator rackByNode) { this.clock = clock; this.rackByNode = rackByNode; }
+    CopyFailures(Clock clock, IntUnaryOperator rackByNode) {
+        this.clock = clock;
+        this.rackByNode = rackByNode;
+    }
 
-void recordFailure(int sourceNode, int targetNode) {
- for (TargetFailures failures : List.of(failuresByTarget.computeIfAbsent(targetNode, _ -> new TargetFailures()), failuresByRack.computeIfAbsent(rackByNode.applyAsInt(targetNode), _ -> new TargetFailures()))) {
-        failures.failureNanosBySource.put(sourceNode, clock.nowNanos());
-        failures.sourcesSinceSuccess.add(sourceNode);
-        failures.targetsSinceSuccess.add(targetNode);
- }
-}
+    void recordFailure(int sourceNode, int targetNode) {
+        for (TargetFailures failures : List.of(
+                failuresByTarget.computeIfAbsent(targetNode, _ -> new TargetFailures()),
+                failuresByRack.computeIfAbsent(rackByNode.applyAsInt(targetNode), _ -> new TargetFailures()))) {
+            failures.failureNanosBySource.put(sourceNode, clock.nowNanos());
+            failures.sourcesSinceSuccess.add(sourceNode);
+            failures.targetsSinceSuccess.add(targetNode);
+        }
+    }
 
-void recordSuccess(int sourceNode, int targetNode) {
- clearFailures(failuresByTarget.get(targetNode), sourceNode);
- clearFailures(failuresByRack.get(rackByNode.applyAsInt(targetNode)), sourceNode);
-}
+    void recordSuccess(int sourceNode, int targetNode) {
+        clearFailures(failuresByTarget.get(targetNode), sourceNode);
+        clearFailures(failuresByRack.get(rackByNode.applyAsInt(targetNode)), sourceNode);
+    }
 
-private static void clearFailures(@Nullable TargetFailures failures, int sourceNode) {
+    private static void clearFailures(@Nullable TargetFailures failures, int sourceNode) {
         if (failures != null) {
             failures.failureNanosBySource.remove(sourceNode);
             failures.sourcesSinceSuccess.clear();
             failures.targetsSinceSuccess.clear();
         }
-}
+    }
 
-void removeExpiredFailures() { removeExpiredFailures(failuresByTarget); removeExpiredFailures(failuresByRack); }
+    void removeExpiredFailures() {
+        removeExpiredFailures(failuresByTarget);
+        removeExpiredFailures(failuresByRack);
+    }
 
-private void removeExpiredFailures(Int2ObjectMap<TargetFailures> failuresByIndex) {
+    private void removeExpiredFailures(Int2ObjectMap<TargetFailures> failuresByIndex) {
         long nowNanos = clock.nowNanos();
         failuresByIndex.values().removeIf(failures -> {
             failures.failureNanosBySource.values().removeIf((long nanos) -> nowNanos - nanos >= EXPIRY_NANOS);
@@ -79,6 +91,9 @@ private void removeExpiredFailures(Int2ObjectMap<TargetFailures> failuresByIndex
     boolean isFailingTarget(IntList sourceNodes, int targetNode) {
         TargetFailures failures = failuresByTarget.get(targetNode);
         TargetFailures rackFailures = failuresByRack.get(rackByNode.applyAsInt(targetNode));
-return (failures != null && failures.isFailing(sourceNodes)) || (rackFailures != null && rackFailures.targetsSinceSuccess.size() >= MIN_FAILED_TARGET_COUNT && rackFailures.isFailing(sourceNodes));
+        return (failures != null && failures.isFailing(sourceNodes))
+                || (rackFailures != null
+                        && rackFailures.targetsSinceSuccess.size() >= MIN_FAILED_TARGET_COUNT
+                        && rackFailures.isFailing(sourceNodes));
     }
 }

@@ -38,7 +38,8 @@ final class CopyJournal {
             return;
         }
         if (editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
-            editLog.append(EditRecord.newBuilder().setRoster(RosterEdit.newBuilder().setCopyTargets(targets)));
+            editLog.append(
+                    EditRecord.newBuilder().setRoster(RosterEdit.newBuilder().setCopyTargets(targets)));
         }
         orderSenders.forEach(Runnable::run);
         orderSenders.clear();

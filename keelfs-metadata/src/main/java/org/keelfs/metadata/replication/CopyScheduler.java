@@ -1,6 +1,5 @@
 package org.keelfs.metadata.replication;
 
-import org.keelfs.metadata.editlog.EditLog;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -21,6 +20,7 @@ import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Verdict;
+import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
 import org.slf4j.Logger;
@@ -54,7 +54,8 @@ final class CopyScheduler {
         /** Empty unless the copy is part of a {@link ReplicaMove}. */
         final String targetVolumeId;
 
-        boolean cancelled; boolean failed;
+        boolean cancelled;
+        boolean failed;
 
         Copy(ReplicaVersion version, int sourceNode, int targetNode, String targetVolumeId) {
             this.targetVolumeId = targetVolumeId;
@@ -71,7 +72,8 @@ final class CopyScheduler {
     private final ClusterView cluster;
     private final RepairEvidence evidence;
     private final BlockPlacement placement;
-    private final OrderSender orders; private final CopyJournal journal;
+    private final OrderSender orders;
+    private final CopyJournal journal;
     private final LongConsumer completionListener;
     private final RandomGenerator random;
     private final BlockAssessment assessment;
@@ -88,13 +90,18 @@ final class CopyScheduler {
             ClusterView cluster,
             RepairEvidence evidence,
             BlockPlacement placement,
-            OrderSender orders, EditLog editLog, Configuration configuration,
+            OrderSender orders,
+            EditLog editLog,
+            Configuration configuration,
             LongConsumer completionListener) {
         this.cluster = cluster;
         this.evidence = evidence;
         this.placement = placement;
-        this.orders = orders; journal = new CopyJournal(editLog);
-        failures = new CopyFailures(cluster.runtime().getClock(), nodeIndex -> cluster.roster().getNode(nodeIndex).rackIndex());
+        this.orders = orders;
+        journal = new CopyJournal(editLog);
+        failures = new CopyFailures(
+                cluster.runtime().getClock(),
+                nodeIndex -> cluster.roster().getNode(nodeIndex).rackIndex());
         outgoing = new CopyWindows(configuration, cluster.runtime().getClock());
         incoming = new CopyWindows(configuration, cluster.runtime().getClock());
         this.completionListener = completionListener;
@@ -108,11 +115,16 @@ final class CopyScheduler {
     }
 
     /** Journals the copies that have started or failed, and sends the orders. A task that starts a copy must call it. */
-    void sendOrders() { journal.flushBatch(); }
+    void sendOrders() {
+        journal.flushBatch();
+    }
 
     /** Awaits the targets of the copies in flight, whose results an ended epoch does not get. */
     void awaitRunningCopies() {
-        copiesByBlockId.values().stream().flatMap(List::stream).filter(copy -> !copy.failed).forEach(this::awaitTarget);
+        copiesByBlockId.values().stream()
+                .flatMap(List::stream)
+                .filter(copy -> !copy.failed)
+                .forEach(this::awaitTarget);
     }
 
     void removeExpiredFailures() {
@@ -170,7 +182,8 @@ final class CopyScheduler {
         // A successor expects no copy on a node whose return is not journaled; see UnreportedCopies.
         if (outgoing.isFull(sourceNode)
                 || incoming.isFull(targetNode)
-                || cluster.roster().isAbsent(targetNode) || cluster.roster().isLost(targetNode)) {
+                || cluster.roster().isAbsent(targetNode)
+                || cluster.roster().isLost(targetNode)) {
             return Attempt.BUSY;
         }
         orderCopy(new Copy(version, sourceNode, targetNode, ""));
@@ -187,7 +200,8 @@ final class CopyScheduler {
         if (outgoing.isFull(copy.sourceNode) || incoming.isFull(copy.targetNode) || isTotalWindowFull()) {
             return false;
         }
-        orderCopy(copy); return true;
+        orderCopy(copy);
+        return true;
     }
 
     private boolean isTotalWindowFull() {
@@ -201,12 +215,15 @@ final class CopyScheduler {
         outgoing.addCopy(copy.sourceNode, copy.version.getLength());
         incoming.addCopy(copy.targetNode, copy.version.getLength());
         copyCount += copy.isMove() ? 0 : 1;
-        journal.addOrder(copy.version.getBlockId(), copy.targetNode, () -> orders.sendCopyOrder(
+        journal.addOrder(
+                copy.version.getBlockId(),
                 copy.targetNode,
-                copy.targetVolumeId,
-                copy.sourceNode,
-                copy.version,
-                result -> handleResult(copy, result)));
+                () -> orders.sendCopyOrder(
+                        copy.targetNode,
+                        copy.targetVolumeId,
+                        copy.sourceNode,
+                        copy.version,
+                        result -> handleResult(copy, result)));
     }
 
     /**
@@ -297,13 +314,22 @@ final class CopyScheduler {
     }
 
     private void awaitTarget(Copy copy) {
-        if (cluster.isCurrent(copy.version)) { evidence.addAwaitedNode(copy.version.getBlockId(), copy.targetNode); }
+        if (cluster.isCurrent(copy.version)) {
+            evidence.addAwaitedNode(copy.version.getBlockId(), copy.targetNode);
+        }
     }
 
     private void handleResult(Copy copy, OrderResult result) {
         Outcome outcome = result.getOutcome();
         // A copy whose result is lost may have succeeded, so its target is asked before it is ordered again (I8).
-        if (outcome == Outcome.OUTCOME_DONE || outcome == Outcome.OUTCOME_UNKNOWN) { awaitTarget(copy); } else { copy.failed = true; if (cluster.isCurrent(copy.version)) { journal.addFailure(copy.version.getBlockId(), copy.targetNode); } }
+        if (outcome == Outcome.OUTCOME_DONE || outcome == Outcome.OUTCOME_UNKNOWN) {
+            awaitTarget(copy);
+        } else {
+            copy.failed = true;
+            if (cluster.isCurrent(copy.version)) {
+                journal.addFailure(copy.version.getBlockId(), copy.targetNode);
+            }
+        }
         if (outcome == Outcome.OUTCOME_DONE) {
             outgoing.recordSuccess(copy.sourceNode);
             incoming.recordSuccess(copy.targetNode);

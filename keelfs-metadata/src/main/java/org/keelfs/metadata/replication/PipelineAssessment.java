@@ -28,7 +28,8 @@ record PipelineAssessment(long blockId, IntList members, int target, int availab
     static PipelineAssessment assessBlock(
             ClusterView cluster, RepairEvidence evidence, BitSet presumedAbsentVolumes, long blockId) {
         IntList members = IntList.of(cluster.blocks().getMembers(blockId));
-        IntList deletingNodes = evidence.getPendingDeletions().getNodes(blockId); List<ClassifiedReplica> replicas = cluster.locations().getReplicas(blockId);
+        IntList deletingNodes = evidence.getPendingDeletions().getNodes(blockId);
+        List<ClassifiedReplica> replicas = cluster.locations().getReplicas(blockId);
         boolean hasLostReplica = evidence.hasLostReplicaWhileOpen(blockId);
         boolean hasBytes = cluster.blocks().getLength(blockId) > 0;
         int availableCount = 0;
@@ -49,7 +50,10 @@ record PipelineAssessment(long blockId, IntList members, int target, int availab
                             presumedAbsentVolumes,
                             node,
                             hasLostReplica || hasBytes || mayHaveLostReplica));
-            if (state == MemberState.AVAILABLE && deletingNodes.contains(node.index())) { state = MemberState.ABSENT; } availableCount += state == MemberState.AVAILABLE ? 1 : 0;
+            if (state == MemberState.AVAILABLE && deletingNodes.contains(node.index())) {
+                state = MemberState.ABSENT;
+            }
+            availableCount += state == MemberState.AVAILABLE ? 1 : 0;
             absentCount += state == MemberState.ABSENT ? 1 : 0;
         }
         return new PipelineAssessment(

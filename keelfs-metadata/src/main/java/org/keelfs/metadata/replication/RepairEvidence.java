@@ -1,8 +1,5 @@
 package org.keelfs.metadata.replication;
 
-import org.keelfs.metadata.membership.RosterListener;
-import org.keelfs.core.version.FeatureVersion;
-import org.keelfs.metadata.proto.CopyTargets;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -18,11 +15,14 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockListener;
 import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.membership.RosterListener;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.VolumeAccounting;
+import org.keelfs.metadata.proto.CopyTargets;
 import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.safemode.SafeModeStatus;
 import org.keelfs.metadata.table.TableMemory;
@@ -86,7 +86,8 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         queuedSlots = new QueuedSlots(memory);
         awaitedNodes = new BlockNodeQueue(memory, "awaited-nodes");
         replayedMembers = new BlockNodeQueue(memory, "replayed-members");
-        blocks.addListener(this); cluster.roster().addListener(this);
+        blocks.addListener(this);
+        cluster.roster().addListener(this);
         cluster.locations().addBlockReportListener(this);
     }
 
@@ -110,7 +111,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     public void onBlockClosed(long blockId, int[] memberNodeIndexes) {
         saveForUndo(blockId);
         removeNodes(blockId);
-        
+
         boolean witnessing = isWitnessing();
         // A pipeline from a checkpoint may belong to an empty append, which leaves the replicas outside it current.
         int maxCount = wasOpenedBeforeStart(blockId) && !reopenedBlocksById.containsKey(blockId)
@@ -131,7 +132,11 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         ReopenedBlock reopened = reopenedBlocksById.remove(blockId);
         if (reopened != null && reopened.version().equals(cluster.getVersion(blockId))) {
             setWitnessedCount(blockId, Math.max(0, getWitnessedCount(blockId) - reopened.unknownCount()));
-            Arrays.stream(reopened.awaitedNodes()).forEach(nodeIndex -> addAwaitedNode(blockId, nodeIndex)); unreportedCopies.recordEdit(blockId, blocks.getReplication(blockId) - countReplicas(blockId)); } else { unreportedCopies.recordClose(blockId); }
+            Arrays.stream(reopened.awaitedNodes()).forEach(nodeIndex -> addAwaitedNode(blockId, nodeIndex));
+            unreportedCopies.recordEdit(blockId, blocks.getReplication(blockId) - countReplicas(blockId));
+        } else {
+            unreportedCopies.recordClose(blockId);
+        }
     }
 
     @Override
@@ -143,16 +148,18 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         int replicaCount = countReplicas(blockId);
         unreportedCopies.recordEdit(blockId, oldReplication - replicaCount);
         // Before version 3 no row records a lowering, so any raise may restore a target.
-int earlierReplication = blocks.getFeatureVersion().isAtLeast(FeatureVersion.V3) ? blocks.getLoweredReplication(blockId) : newReplication;
-int unreportedCount = Math.max(
+        int earlierReplication = blocks.getFeatureVersion().isAtLeast(FeatureVersion.V3)
+                ? blocks.getLoweredReplication(blockId)
+                : newReplication;
+        int unreportedCount = Math.max(
                 oldReplication - Math.max(getWitnessedCount(blockId), replicaCount),
-                Math.min(
-                        earlierReplication - replicaCount,
-                        cluster.accounting().getUnaccountedNodeCount()));
+                Math.min(earlierReplication - replicaCount, cluster.accounting().getUnaccountedNodeCount()));
         if (newReplication < oldReplication) {
             setWitnessedCount(blockId, Math.min(getWitnessedCount(blockId), newReplication));
         } else if (isWitnessing()) {
-            setWitnessedCount(blockId, Math.max(Math.min(getWitnessedCount(blockId), oldReplication), newReplication - unreportedCount));
+            setWitnessedCount(
+                    blockId,
+                    Math.max(Math.min(getWitnessedCount(blockId), oldReplication), newReplication - unreportedCount));
         }
     }
 
@@ -218,7 +225,8 @@ int unreportedCount = Math.max(
         }
     }
 
-    @Override public void onReplicaChanged(long blockId) {
+    @Override
+    public void onReplicaChanged(long blockId) {
         int[] _ = getAwaitedNodes(blockId);
     }
 
@@ -314,7 +322,8 @@ int unreportedCount = Math.max(
         if (!holders.contains(nodeIndex)) {
             addAwaitedNode(blockId, nodeIndex);
         } else if (cluster.accounting().hasUnaccountedVolume()) {
-            // The report has overtaken the log, so the witnessed count may have taken the copy for an unreported replica.
+            // The report has overtaken the log, so the witnessed count may have taken the copy for an unreported
+            // replica.
             setWitnessedCount(blockId, Math.max(0, getWitnessedCount(blockId) - 1));
         }
     }

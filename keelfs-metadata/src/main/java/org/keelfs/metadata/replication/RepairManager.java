@@ -219,7 +219,8 @@ public final class RepairManager implements AutoCloseable {
         scanNeeded |= evidence.pollLossWitnessed();
         refreshNeeded |= getActiveCopyCount() > 0;
         queue.getCopies().growTotalWindow();
-        queue.getCopies().removeExpiredFailures(); queue.getCopies().sendOrders();
+        queue.getCopies().removeExpiredFailures();
+        queue.getCopies().sendOrders();
         pendingReplicaAuditor.auditOverdueReplicas();
         queue.getCopies().cancelNeedlessCopies(nodeCounter.countNodes());
         queue.resumeWork();

@@ -1,11 +1,11 @@
 package org.keelfs.metadata.replication;
 
-import org.keelfs.metadata.editlog.EditLog;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.Arrays;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
 
@@ -42,7 +42,8 @@ final class RepairQueue implements AutoCloseable {
             RepairEvidence evidence,
             BlockPlacement placement,
             NodeCounter nodeCounter,
-            OrderSender orders, EditLog editLog,
+            OrderSender orders,
+            EditLog editLog,
             ReportBarrier barrier,
             Configuration configuration) {
         this.cluster = cluster;
@@ -51,7 +52,8 @@ final class RepairQueue implements AutoCloseable {
         queuedSlots = evidence.getQueuedSlots();
         this.barrier = barrier;
         assessment = new BlockAssessment(cluster, evidence);
-        copies = new CopyScheduler(cluster, evidence, placement, orders, editLog, configuration, this::handleCompletion);
+        copies =
+                new CopyScheduler(cluster, evidence, placement, orders, editLog, configuration, this::handleCompletion);
         trimmer = new ReplicaTrimmer(cluster, evidence, placement, orders, this::handleCompletion);
     }
 
@@ -93,7 +95,8 @@ final class RepairQueue implements AutoCloseable {
 
     @Override
     public void close() {
-        closed = true; copies.awaitRunningCopies();
+        closed = true;
+        copies.awaitRunningCopies();
     }
 
     private void addBlock(RepairPriority priority, long blockId) {
@@ -142,7 +145,9 @@ final class RepairQueue implements AutoCloseable {
             }
             hasUnvisitedBlocks |= unvisitedCount > 0;
         }
-        copies.sendOrders(); sliceScheduled = false; if (handledCount > 0 || hasUnvisitedBlocks) {
+        copies.sendOrders();
+        sliceScheduled = false;
+        if (handledCount > 0 || hasUnvisitedBlocks) {
             scheduleSlice(
                     totalBusyCount == 0
                             ? BACKLOG_SLICE_DELAY

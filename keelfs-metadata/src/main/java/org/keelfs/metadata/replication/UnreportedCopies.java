@@ -1,6 +1,5 @@
 package org.keelfs.metadata.replication;
 
-import org.keelfs.core.version.FeatureVersion;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import org.keelfs.core.BlockId;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.membership.RosterListener;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
@@ -91,8 +91,10 @@ final class UnreportedCopies implements RosterListener {
         updateDrainPeriods();
         int nextPeriod = period + 1;
         possibleTargets = cluster.roster().getNodes().stream()
-                .map(node ->
-                        new PossibleTarget(node.index(), absencePeriodsByNode.getOrDefault(node.index(), nextPeriod), !mayHaveUnjournaledCopies && cluster.accounting().isNodeAccounted(node.index())))
+                .map(node -> new PossibleTarget(
+                        node.index(),
+                        absencePeriodsByNode.getOrDefault(node.index(), nextPeriod),
+                        !mayHaveUnjournaledCopies && cluster.accounting().isNodeAccounted(node.index())))
                 .toList();
         period = nextPeriod;
         active = true;
@@ -124,10 +126,15 @@ final class UnreportedCopies implements RosterListener {
         possibleTargets = possibleTargets.stream()
                 .filter(target -> !nodeFilter.test(target.nodeIndex()))
                 .toList();
-        if (possibleTargets.isEmpty() && areCopiesJournaled()) { mayHaveUnjournaledCopies = false; }
-return possibleTargets.size() < oldCount; }
+        if (possibleTargets.isEmpty() && areCopiesJournaled()) {
+            mayHaveUnjournaledCopies = false;
+        }
+        return possibleTargets.size() < oldCount;
+    }
 
-boolean isActive() { return active; }
+    boolean isActive() {
+        return active;
+    }
 
     boolean hasPossibleTarget() {
         return !possibleTargets.isEmpty();
@@ -139,7 +146,9 @@ boolean isActive() { return active; }
 
     /** Records that the record being applied closes the block at a new version, which has no earlier shortfall. */
     void recordClose(long blockId) {
-        if (getHistory(blockId) != 0) { setHistory(blockId, 0, 0); }
+        if (getHistory(blockId) != 0) {
+            setHistory(blockId, 0, 0);
+        }
         recordEvent(blockId, period, 0);
     }
 
@@ -176,7 +185,10 @@ boolean isActive() { return active; }
         for (int index = 0; index < targets.size() && laterTargetCount < block.getShortfall(); index++) {
             PossibleTarget target = targets.get(index);
             if (block.getCountedNodes().contains(target.nodeIndex())
-                    || block.getLeavingNodes().contains(target.nodeIndex()) || (!includesJournaled && target.hasOnlyJournaledCopies() && !block.hasCorruptReplicaOn(target.nodeIndex()))) {
+                    || block.getLeavingNodes().contains(target.nodeIndex())
+                    || (!includesJournaled
+                            && target.hasOnlyJournaledCopies()
+                            && !block.hasCorruptReplicaOn(target.nodeIndex()))) {
                 continue;
             }
             if (target.endPeriod() > history >>> SHORTFALL_BITS) {
@@ -195,7 +207,10 @@ boolean isActive() { return active; }
         int lossPeriod = volume.isLost() ? lossPeriodsByVolume.getOrDefault(volumeIndex, 0) : reportPeriod;
         int drainPeriod = drainPeriodsByNode.getOrDefault(volume.nodeIndex(), lossPeriod);
         // An event after the start of the drain has included that shortfall already.
-if (!drainPeriodsByNode.containsKey(volume.nodeIndex()) || drainPeriod >= getHistory(blockId) >>> SHORTFALL_BITS) { recordEvent(blockId, Math.min(lossPeriod, drainPeriod), earlierShortfall); }
+        if (!drainPeriodsByNode.containsKey(volume.nodeIndex())
+                || drainPeriod >= getHistory(blockId) >>> SHORTFALL_BITS) {
+            recordEvent(blockId, Math.min(lossPeriod, drainPeriod), earlierShortfall);
+        }
     }
 
     private void updateDrainPeriods() {
@@ -210,7 +225,10 @@ if (!drainPeriodsByNode.containsKey(volume.nodeIndex()) || drainPeriod >= getHis
 
     /** Touches no page unless some node's end period precedes the event, because an older history then means the same. */
     private void recordEvent(long blockId, int eventPeriod, int earlierShortfall) {
-        if (!areCopiesJournaled()) { mayHaveUnjournaledCopies = true; } if (!hasAbsentNode && !(active && hasPossibleTarget())) {
+        if (!areCopiesJournaled()) {
+            mayHaveUnjournaledCopies = true;
+        }
+        if (!hasAbsentNode && !(active && hasPossibleTarget())) {
             return;
         }
         int history = getHistory(blockId);
@@ -221,9 +239,11 @@ if (!drainPeriodsByNode.containsKey(volume.nodeIndex()) || drainPeriod >= getHis
         }
     }
 
-    private boolean areCopiesJournaled() { return cluster.blocks().getFeatureVersion().isAtLeast(FeatureVersion.V3); }
+    private boolean areCopiesJournaled() {
+        return cluster.blocks().getFeatureVersion().isAtLeast(FeatureVersion.V3);
+    }
 
-private int getHistory(long blockId) {
+    private int getHistory(long blockId) {
         return histories.getAtIndex(ValueLayout.JAVA_INT, BlockId.getSlot(blockId));
     }
 

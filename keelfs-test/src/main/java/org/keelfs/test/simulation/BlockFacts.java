@@ -1,13 +1,13 @@
 package org.keelfs.test.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.BlockVersion;
@@ -92,12 +92,15 @@ final class BlockFacts {
     /** Records that the log has closed the block at {@code length}, or dropped it from its file if that is 0. */
     void endWriter(long length, List<String> members) {
         long expectedLength = unreliableNodes.containsAll(members) ? savedLength : flushedLength;
-        check(length >= expectedLength || isOutsideFaultModel(),
+        check(
+                length >= expectedLength || isOutsideFaultModel(),
                 "P1: block %d was closed at %d bytes, but %d were acknowledged",
                 blockId,
                 length,
                 expectedLength);
-finalLengthsByWriter.put(writer, length); savedLength = length; flushedLength = length;
+        finalLengthsByWriter.put(writer, length);
+        savedLength = length;
+        flushedLength = length;
     }
 
     boolean hasEnded(String streamName) {
@@ -115,7 +118,8 @@ finalLengthsByWriter.put(writer, length); savedLength = length; flushedLength = 
                     length,
                     finalLength);
         } else {
-            flushedLength = Math.max(flushedLength, length); savedLength = synced ? Math.max(savedLength, length) : savedLength;
+            flushedLength = Math.max(flushedLength, length);
+            savedLength = synced ? Math.max(savedLength, length) : savedLength;
         }
     }
 }

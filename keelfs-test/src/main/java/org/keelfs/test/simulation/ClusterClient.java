@@ -1,6 +1,5 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.hdfs.transfer.TransferSettings;
 import static java.util.Objects.requireNonNull;
 import static org.keelfs.test.simulation.Violations.check;
 
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.keelfs.hdfs.transfer.TransferSettings;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.CallOrigin;
 import org.keelfs.metadata.api.ClientException;

@@ -80,7 +80,8 @@ final class DiskChecker {
 
     /** Records that an injected fault has destroyed the node's replica, or may have. */
     void noteDamage(SimulatedNode node, BlockFacts facts) {
-        facts.damaged = true; facts.unreliableNodes.add(node.getName());
+        facts.damaged = true;
+        facts.unreliableNodes.add(node.getName());
         facts.neededRepair = true;
         getHolding(new Key(node, facts.blockId)).syncedData = new byte[0];
         changedKeys.add(new Key(node, facts.blockId));
@@ -229,7 +230,9 @@ final class DiskChecker {
             SimulatedNode node = cluster.storageMachines.get(index);
             if (powerLossCounts[index] != node.getPowerLossCount()) {
                 powerLossCounts[index] = node.getPowerLossCount();
-                notePowerLoss(node); } }
+                notePowerLoss(node);
+            }
+        }
         if (!changedKeys.isEmpty()) {
             changedKeys.forEach(key -> getHolding(key).replicas =
                     DiskReplica.readReplicas(key.node().getDisk(), key.blockId()));
@@ -243,7 +246,8 @@ final class DiskChecker {
         rescanDisk(node);
         changedKeys.stream()
                 .filter(key -> key.node() == node)
-                .forEach(key -> reference.getFacts(key.blockId()).unreliableNodes.add(node.getName()));
+                .forEach(
+                        key -> reference.getFacts(key.blockId()).unreliableNodes.add(node.getName()));
     }
 
     private void checkChange(Key key) {

@@ -3,7 +3,6 @@ package org.keelfs.test.simulation;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.AdminOperation;
@@ -93,7 +92,9 @@ final class OperatorActions {
         return services == null ? Map.of() : services.getBlockRecovery().getLossRisks();
     }
 
-    void declareBlocksLost() { submit(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance()); }
+    void declareBlocksLost() {
+        submit(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+    }
 
     void declareNodeLost(SimulatedNode node) {
         actOnNode(NodeActionRequest.Action.DECLARE_LOST, node.getName());

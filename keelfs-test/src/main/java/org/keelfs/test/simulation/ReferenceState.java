@@ -132,7 +132,8 @@ final class ReferenceState {
                     .name();
             getLiveBlocks().forEach(facts -> facts.unreliableNodes.add(nodeName));
         }
-if (record.hasNamespace()) { viewsByPath.forEach(this::updateViews);
+        if (record.hasNamespace()) {
+            viewsByPath.forEach(this::updateViews);
         }
     }
 

@@ -1,6 +1,5 @@
 package org.keelfs.test.simulation;
 
-import java.util.Set;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.lang.foreign.MemorySegment;
@@ -11,6 +10,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -159,7 +159,9 @@ public final class Scenario {
         long giveUpNanos = simulation.nowNanos() + REINSTATEMENT_TIMEOUT.toNanos();
         awaitProgress("every lease to end", () -> {
             Set<Long> blockedIds = operator.findLossRisks().keySet();
-            if (simulation.nowNanos() > giveUpNanos && !blockedIds.isEmpty() && blockedIds.stream().allMatch(storageDamage::isLengthUndecidable)) {
+            if (simulation.nowNanos() > giveUpNanos
+                    && !blockedIds.isEmpty()
+                    && blockedIds.stream().allMatch(storageDamage::isLengthUndecidable)) {
                 counts.put("seeds with an undecidable block length", 1L);
                 operator.declareBlocksLost();
             }
@@ -200,8 +202,8 @@ public final class Scenario {
         long deadlineNanos = simulation.nowNanos() + PROGRESS_TIMEOUT.toNanos();
         while (!condition.getAsBoolean()) {
             if (simulation.nowNanos() > deadlineNanos) {
-                throw new AssertionError(
-                        "progress: waited " + PROGRESS_TIMEOUT + " for " + goal + "; " + disks.findDeviations() + "; blocked recoveries: " + operator.findLossRisks());
+                throw new AssertionError("progress: waited " + PROGRESS_TIMEOUT + " for " + goal + "; "
+                        + disks.findDeviations() + "; blocked recoveries: " + operator.findLossRisks());
             }
             operator.leaveManualSafeMode();
             operator.recommissionNodes();

@@ -1,6 +1,5 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.hdfs.transfer.TransferSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -19,6 +18,7 @@ import org.keelfs.core.report.proto.DataPathStatus;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.hdfs.transfer.TransferSettings;
 import org.keelfs.journal.JournalSettings;
 import org.keelfs.journal.node.JournalNode;
 import org.keelfs.metadata.checkpoint.CheckpointSettings;

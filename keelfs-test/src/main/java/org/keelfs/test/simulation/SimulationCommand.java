@@ -44,7 +44,11 @@ public final class SimulationCommand implements Callable<Integer> {
     @Option(names = "--log-level", defaultValue = "DEBUG", description = "For --replay. TRACE adds every message.")
     private String logLevel;
 
-    @Option(names = "--sync-on-flush", arity = "1", defaultValue = "true", description = "The cluster's transfer.sync-on-flush.")
+    @Option(
+            names = "--sync-on-flush",
+            arity = "1",
+            defaultValue = "true",
+            description = "The cluster's transfer.sync-on-flush.")
     private boolean syncOnFlush;
 
     public static void main(String[] arguments) {
@@ -78,7 +82,8 @@ public final class SimulationCommand implements Callable<Integer> {
                             seed - firstSeed < seedCount && failureCount.get() < maxFailureCount;
                             seed = nextSeed.getAndIncrement()) {
                         try {
-                            new Scenario(seed, syncOnFlush).run()
+                            new Scenario(seed, syncOnFlush)
+                                    .run()
                                     .counts()
                                     .forEach((name, count) -> totals.merge(name, count, Long::sum));
                             totals.merge("seeds passed", 1L, Long::sum);

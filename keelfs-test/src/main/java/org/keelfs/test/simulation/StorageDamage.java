@@ -159,13 +159,15 @@ final class StorageDamage {
                 .filter(member -> member != corruptedNode)
                 .flatMap(member -> disks.getReplicas(member, blockId).stream())
                 .toList();
-        if (corruptedNode == null || otherReplicas.size() > 1 || otherReplicas.stream().anyMatch(StorageDamage::isMarkedCorrupt)) {
+        if (corruptedNode == null
+                || otherReplicas.size() > 1
+                || otherReplicas.stream().anyMatch(StorageDamage::isMarkedCorrupt)) {
             return false;
         }
-        int intactLength = otherReplicas.isEmpty() ? 0 : otherReplicas.getFirst().getIntactLength(facts.getContent());
+        int intactLength =
+                otherReplicas.isEmpty() ? 0 : otherReplicas.getFirst().getIntactLength(facts.getContent());
         return disks.getReplicas(corruptedNode, blockId).stream()
-                .anyMatch(replica -> isMarkedCorrupt(replica)
-                        && replica.data().length > intactLength);
+                .anyMatch(replica -> isMarkedCorrupt(replica) && replica.data().length > intactLength);
     }
 
     private static boolean isMarkedCorrupt(DiskReplica replica) {

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.BalancerOperations;
@@ -133,7 +132,6 @@ class BalancerTest {
     }
 
     @Test
-    
     void countsTheMovesThatWereActiveAtAFailover() {
         startBalancer(256 << 10);
         cluster.runSeconds(10);

@@ -64,8 +64,7 @@ class PendingDeletionTest {
         }
         cluster.applyNodeAction(START_MAINTENANCE, survivor);
 
-        assertThat(countBlocksWaitingForMaintenance())
-                .isPositive();
+        assertThat(countBlocksWaitingForMaintenance()).isPositive();
     }
 
     @Test
@@ -89,7 +88,8 @@ class PendingDeletionTest {
     }
 
     private long countBlocksWaitingForMaintenance() {
-        return cluster.callAdmin(RepairOperations.FSCK_MAINTENANCE, FsckRequest.getDefaultInstance()).getWaitingBlocks();
+        return cluster.callAdmin(RepairOperations.FSCK_MAINTENANCE, FsckRequest.getDefaultInstance())
+                .getWaitingBlocks();
     }
 
     private void setReplication(int replication) {

@@ -1,6 +1,5 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.metadata.upgrade.UpgradeSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
@@ -19,6 +18,7 @@ import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
@@ -143,7 +143,8 @@ class RepairProgressTest {
         old.writeFile("/file", 3, 0, 1, 2);
         restartServersWithoutNodes(old, 2);
 
-        old.call(new ClientRequest.SetReplication("/file", 2)); restartServersWithoutNodes(old, 2);
+        old.call(new ClientRequest.SetReplication("/file", 2));
+        restartServersWithoutNodes(old, 2);
         old.call(new ClientRequest.SetReplication("/file", 3));
         old.runSeconds(30);
 
@@ -169,7 +170,9 @@ class RepairProgressTest {
     }
 
     @Test
-    @ExpectedToFail(value = "After a restart, a repair waits until an unrelated absent node returns or is declared lost", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "After a restart, a repair waits until an unrelated absent node returns or is declared lost",
+            withExceptions = AssertionError.class)
     void repairsALossFromBeforeARestartWhileAnotherNodeIsUnreported() throws IOException {
         long blockId = writeFiles(1).getFirst();
         cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
@@ -190,16 +193,24 @@ class RepairProgressTest {
         for (int index = 0; index < blockCount; index++) {
             blockIds.add(large.writeFile("/file-" + index, 3, 0, 1, 2));
         }
-        List<SimulatedNode> rack = IntStream.range(0, 15).mapToObj(index -> large.getStorageNode(3 * index)).toList();
-        large.simulation.getNetwork().partition(rack, large.nodes.storageMachines.stream().filter(node -> !rack.contains(node)).toList());
+        List<SimulatedNode> rack = IntStream.range(0, 15)
+                .mapToObj(index -> large.getStorageNode(3 * index))
+                .toList();
+        large.simulation
+                .getNetwork()
+                .partition(
+                        rack,
+                        large.nodes.storageMachines.stream()
+                                .filter(node -> !rack.contains(node))
+                                .toList());
 
         large.killAndDeclareLost(large.getStorageNode(0));
         large.runSeconds(20);
 
-assertThat(blockIds).allMatch(blockId -> large.findHolders(blockId).size() == 3);
+        assertThat(blockIds).allMatch(blockId -> large.findHolders(blockId).size() == 3);
     }
 
-private static void restartServersWithoutNodes(ScriptedCluster restarted, int... nodeIndexes) {
+    private static void restartServersWithoutNodes(ScriptedCluster restarted, int... nodeIndexes) {
         IntStream.of(nodeIndexes).mapToObj(restarted::getStorageNode).forEach(SimulatedNode::crash);
         restarted.restartServers();
         restarted.runSeconds(15);

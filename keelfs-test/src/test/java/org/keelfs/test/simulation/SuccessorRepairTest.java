@@ -1,26 +1,26 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.core.BlockId;
-import org.keelfs.core.order.proto.Order;
-import org.keelfs.metadata.upgrade.UpgradeOperations;
-import org.keelfs.metadata.upgrade.UpgradeSettings;
-import com.google.protobuf.Empty;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
+import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.BlockId;
 import org.keelfs.core.order.OrderSettings;
+import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.upgrade.UpgradeOperations;
+import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
@@ -162,13 +162,16 @@ class SuccessorRepairTest {
 
     @Test
     void awaitsTheTargetOfACopyFromBeforeFinalization() throws IOException {
-        ScriptedCluster upgraded = new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "2"));
+        ScriptedCluster upgraded =
+                new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "2"));
         List<SimulatedNode> standbys = new ArrayList<>(upgraded.nodes.serverMachines);
         standbys.remove(upgraded.awaitActiveServer());
         upgraded.writeFile("/file", 2, 0, 1);
         upgraded.call(new ClientRequest.SetReplication("/file", 3));
         upgraded.simulation.runUntil(() -> !upgraded.orders.isEmpty());
-        upgraded.simulation.getNetwork().partition(List.of(upgraded.orders.getFirst().node()), standbys);
+        upgraded.simulation
+                .getNetwork()
+                .partition(List.of(upgraded.orders.getFirst().node()), standbys);
         upgraded.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
         upgraded.runSeconds(1);
         upgraded.failOver();
@@ -198,7 +201,7 @@ class SuccessorRepairTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void repairsALossBesideADecommissionedHolder(boolean holderIsLost) throws IOException {
-        long blockId = cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.writeFile("/file", 3, 0, 1, 2);
         cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, cluster.getStorageNode(0));
         cluster.runSeconds(10);
         stopNodeForMaintenance();
@@ -216,7 +219,7 @@ class SuccessorRepairTest {
         cluster.assertOrderCounts(2, 0);
     }
 
-private void stopNodeForMaintenance() {
+    private void stopNodeForMaintenance() {
         cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(8));
         cluster.getStorageNode(8).crash();
         cluster.runSeconds(60);

@@ -19,7 +19,8 @@ final class AvailabilityChecker {
     private static final Set<Kind> REMOVING_KINDS = Set.of(Kind.DELETE, Kind.CREATE, Kind.TRUNCATE);
 
     /** The calls on files that involve no storage node. */
-    private static final Set<Kind> METADATA_KINDS = Set.of(Kind.CREATE, Kind.DELETE, Kind.SET_REPLICATION, Kind.MOVE, Kind.GET_LENGTH);
+    private static final Set<Kind> METADATA_KINDS =
+            Set.of(Kind.CREATE, Kind.DELETE, Kind.SET_REPLICATION, Kind.MOVE, Kind.GET_LENGTH);
 
     /** The time from the effect of {@code admin safemode enter} to the end of that command. */
     private static final long COMMAND_MICROS = 2_000_000;
@@ -89,7 +90,10 @@ final class AvailabilityChecker {
     private static boolean mayFailCall(Fault fault, Operation call, long sinceMicros, boolean hasRouters) {
         boolean isUnplanned = fault.mayDisturb(sinceMicros, call.endMicros());
         if (call.clientType().retriesCalls()) {
-            return isUnplanned && fault.affectsStorage() && !call.kind().isNamespaceCall() && !METADATA_KINDS.contains(call.kind());
+            return isUnplanned
+                    && fault.affectsStorage()
+                    && !call.kind().isNamespaceCall()
+                    && !METADATA_KINDS.contains(call.kind());
         }
         return switch (fault.kind()) {
             case MANUAL_SAFE_MODE -> call.kind().getRole() == Role.FILE_CHANGE;

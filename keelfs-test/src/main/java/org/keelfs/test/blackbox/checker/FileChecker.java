@@ -93,10 +93,10 @@ final class FileChecker {
                 .findFirst();
         if (match.isEmpty()) {
             List<FileVersion> candidates = versions.subList(oldestIndex, newestIndex + 1);
-            
-                findings.addViolation(
-                        read.kind() == Kind.FINAL_READ ? Promise.SAVED_BYTES_SURVIVE : Promise.READS_ARE_CURRENT,
-                        "expected one of " + candidates + " but got " + read);
+
+            findings.addViolation(
+                    read.kind() == Kind.FINAL_READ ? Promise.SAVED_BYTES_SURVIVE : Promise.READS_ARE_CURRENT,
+                    "expected one of " + candidates + " but got " + read);
         }
         return match;
     }
@@ -109,6 +109,4 @@ final class FileChecker {
         return version.permitsLength(reply.length())
                 && version.computeChecksums(reply.length()).equals(reply.checksums());
     }
-
-    
 }

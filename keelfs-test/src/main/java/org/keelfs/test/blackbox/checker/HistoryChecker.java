@@ -19,7 +19,8 @@ public final class HistoryChecker {
             List<Operation> history, List<Fault> faults, List<StorageEvent> events, ClusterParameters parameters) {
         Findings findings = new Findings();
         faults.forEach(fault -> findings.incrementCount("faults: " + fault.kind()));
-        List<CurrentBlock> blocks = new ArrayList<>(); List<ReopenedBlock> reopenedBlocks = new ArrayList<>();
+        List<CurrentBlock> blocks = new ArrayList<>();
+        List<ReopenedBlock> reopenedBlocks = new ArrayList<>();
         history.stream()
                 .map(call -> WaitingChecker.markIfDropped(call, faults, findings))
                 .sorted(Comparator.comparingLong(Operation::startMicros))
@@ -34,7 +35,9 @@ public final class HistoryChecker {
                         if (operations.getFirst().kind() == Request.Kind.PUT) {
                             new WholeFileChecker(operations, findings).checkFile();
                         } else {
-                            FileChecker.checkFile(operations, findings); reopenedBlocks.addAll(ReopenedBlock.deriveFromHistory(operations)); }
+                            FileChecker.checkFile(operations, findings);
+                            reopenedBlocks.addAll(ReopenedBlock.deriveFromHistory(operations));
+                        }
                         blocks.addAll(CurrentBlock.deriveFromHistory(operations));
                     }
                 });
@@ -47,7 +50,8 @@ public final class HistoryChecker {
 
         ReplicaTimeline timeline = new ReplicaTimeline(events, faults);
         blocks.forEach(current -> checkMinimumReplicas(current, timeline, findings));
-        new OrderChecker(parameters, blocks, timeline, events, faults).checkOrders(reopenedBlocks, findings); new StartupChecker(blocks, timeline, events, faults).checkRestarts(history, findings);
+        new OrderChecker(parameters, blocks, timeline, events, faults).checkOrders(reopenedBlocks, findings);
+        new StartupChecker(blocks, timeline, events, faults).checkRestarts(history, findings);
         long runEndMicros =
                 history.stream().mapToLong(Operation::endMicros).max().orElse(0);
         List<String> storageNodes =

@@ -1,6 +1,5 @@
 package org.keelfs.test.blackbox.checker;
 
-import org.keelfs.test.blackbox.history.Reply.Block;
 import static java.util.stream.Collectors.groupingBy;
 import static org.keelfs.test.blackbox.checker.ClusterParameters.CLOCK_SKEW_MICROS;
 import static org.keelfs.test.blackbox.checker.ClusterParameters.ORDER_DELAY_MICROS;
@@ -10,12 +9,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-
 import java.util.stream.Stream;
 import org.keelfs.test.blackbox.checker.Findings.Promise;
 import org.keelfs.test.blackbox.checker.ReplicaTimeline.Ending;
 import org.keelfs.test.blackbox.checker.ReplicaTimeline.Replica;
 import org.keelfs.test.blackbox.history.Fault;
+import org.keelfs.test.blackbox.history.Reply.Block;
 
 /** Checks P3: the true state of the disks calls for every copy and every deletion of a current block. */
 final class OrderChecker {
@@ -24,8 +23,6 @@ final class OrderChecker {
 
     /** The time that a storage node needs to report once it has logged its inventory, however slowly it started. */
     private static final long INVENTORY_REPORT_MICROS = 2_000_000;
-
-    
 
     /** An absence is timed from the last heartbeat, which precedes the fault by up to storage.heartbeat-interval. */
     private static final long HEARTBEAT_INTERVAL_MICROS = 1_000_000;
@@ -79,10 +76,12 @@ final class OrderChecker {
     }
 
     void checkOrders(List<ReopenedBlock> reopenedBlocks, Findings findings) {
-Map<Long, List<ReopenedBlock>> reopenedByBlockId = reopenedBlocks.stream().collect(groupingBy(ReopenedBlock::blockId));
+        Map<Long, List<ReopenedBlock>> reopenedByBlockId =
+                reopenedBlocks.stream().collect(groupingBy(ReopenedBlock::blockId));
         ordersByBlockId.values().stream().flatMap(List::stream).forEach(order -> {
             findings.incrementCount("orders received: " + order.detail());
-            if (order.isOrder("copy")) { checkBlockIsClosed(order, reopenedByBlockId.getOrDefault(order.blockId(), List.of()), findings);
+            if (order.isOrder("copy")) {
+                checkBlockIsClosed(order, reopenedByBlockId.getOrDefault(order.blockId(), List.of()), findings);
                 findCurrentBlock(order.blockId(), order.timeMicros())
                         .ifPresent(current -> checkCopy(order, current, findings));
             }
@@ -154,7 +153,8 @@ Map<Long, List<ReopenedBlock>> reopenedByBlockId = reopenedBlocks.stream().colle
     private void checkDeficit(StorageEvent order, CurrentBlock current, long endMicros, Findings findings) {
         findings.incrementCount("copies of current blocks checked");
         long startMicros = Math.max(current.fromMicros(), findEarliestDecision(order));
-        // A server allows for every earlier copy, so the order of two that finish is immaterial unless a target was lost.
+        // A server allows for every earlier copy, so the order of two that finish is immaterial unless a target was
+        // lost.
         boolean countsEarlierCopies = !mayBeLost(order.node(), startMicros, order.timeMicros())
                 && timeline.streamReplicas(current.block())
                         .anyMatch(replica -> findCopyOrder(replica).equals(Optional.of(order)));
@@ -163,7 +163,8 @@ Map<Long, List<ReopenedBlock>> reopenedByBlockId = reopenedBlocks.stream().colle
                 .filter(replica -> replica.fromMicros() <= startMicros + CLOCK_SKEW_MICROS
                         || (countsEarlierCopies
                                 && findCopyOrder(replica)
-                                        .filter(earlier -> earlier.timeMicros() <= order.timeMicros() && !earlier.equals(order))
+                                        .filter(earlier ->
+                                                earlier.timeMicros() <= order.timeMicros() && !earlier.equals(order))
                                         .isPresent()))
                 .map(Replica::node)
                 .filter(node -> !mayBeLost(node, startMicros, endMicros))
@@ -183,7 +184,8 @@ Map<Long, List<ReopenedBlock>> reopenedByBlockId = reopenedBlocks.stream().colle
 
     private boolean mayBeLost(String node, long startMicros, long endMicros) {
         return possibleLosses.stream()
-                .anyMatch(loss -> loss.node.equals(node) && loss.fromMicros <= endMicros && startMicros <= loss.untilMicros);
+                .anyMatch(loss ->
+                        loss.node.equals(node) && loss.fromMicros <= endMicros && startMicros <= loss.untilMicros);
     }
 
     /** Returns the copy order that created {@code replica}, if one did. */

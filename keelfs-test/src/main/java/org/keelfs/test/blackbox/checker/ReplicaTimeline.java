@@ -72,7 +72,9 @@ final class ReplicaTimeline {
                 endReplica(finalized, event.blockId(), unconfirmedSince.remove(event.blockId()), Ending.VANISHED);
             }
         }
-        unconfirmedSince.forEach((blockId, timeMicros) -> endReplica(finalized, blockId, timeMicros, Ending.VANISHED)); replacements.forEach(replacement -> destroyReplicas(finalized, replacement)); finalized.values().forEach(start -> addReplica(start, Long.MAX_VALUE, Ending.NONE));
+        unconfirmedSince.forEach((blockId, timeMicros) -> endReplica(finalized, blockId, timeMicros, Ending.VANISHED));
+        replacements.forEach(replacement -> destroyReplicas(finalized, replacement));
+        finalized.values().forEach(start -> addReplica(start, Long.MAX_VALUE, Ending.NONE));
     }
 
     /** A node that keeps running logs no inventory. */

@@ -44,15 +44,17 @@ record StartupChecker(
 
     /** Returns the earliest time at which the reports after {@code restart} can reach the threshold. */
     private long findEarliestCoverage(Fault restart) {
-        long maxBlockCount = events.stream().mapToLong(StorageEvent::blockId).distinct().count();
+        long maxBlockCount =
+                events.stream().mapToLong(StorageEvent::blockId).distinct().count();
         List<StorageEvent> inventories = events.stream()
                 .filter(event -> event.type() == StorageEvent.Type.INVENTORY)
                 .toList();
         return blocks.stream()
                 .filter(current -> current.contains(restart.startMicros()) && current.contains(restart.endMicros()))
                 .map(current -> timeline.streamReplicas(current.block())
-                        .mapToLong(replica ->
-                                Math.max(replica.fromMicros() - SCAN_MICROS, findEarliestReport(replica.node(), restart, inventories)))
+                        .mapToLong(replica -> Math.max(
+                                replica.fromMicros() - SCAN_MICROS,
+                                findEarliestReport(replica.node(), restart, inventories)))
                         .min()
                         .orElse(0))
                 .sorted(Comparator.reverseOrder())
