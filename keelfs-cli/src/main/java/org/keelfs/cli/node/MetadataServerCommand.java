@@ -89,7 +89,8 @@ public final class MetadataServerCommand extends NodeCommand {
         List<RpcProtocol> protocols = NameNodeProtocols.createProtocols(
                 configuration,
                 AuditedClientService.addAuditLog(
-                        new ReaderTracker(new OpenBlockLocator(new FirstMemberSelector(server.getClientService()))),
+                        new ReaderTracker(new OpenBlockLocator(
+                                new FirstMemberSelector(server.getClientService()), context.tokens())),
                         configuration,
                         NodeSettings.getDirectory(configuration, name)),
                 server.getAdminService(),

@@ -41,8 +41,8 @@ public final class StorageNodeCommand extends NodeCommand {
                 services::getWriteCount,
                 runtime.getEventLoop("control"));
         BlockTokens tokens = new BlockTokens(ClusterSecret.load(configuration), node.getTokenClock(), configuration);
-        DataTransferServer.Listener dataPort =
-                services.listen(entry.address(), new ReplicaAccess(store, tokens, node.getReadGate()), node);
+        DataTransferServer.Listener dataPort = services.listen(
+                entry.address(), new ReplicaAccess(store, tokens, node.getReadGate(), node.getSessionId()), node);
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> services.drainRequests(node, dataPort), "drain-requests"));
         if (configuration.get(NodeSettings.KILL_IF_HUNG)) {

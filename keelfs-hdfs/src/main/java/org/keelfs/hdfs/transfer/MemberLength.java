@@ -7,6 +7,7 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseP
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
 import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
@@ -21,16 +22,20 @@ import org.keelfs.storage.replica.ReplicaState;
 record MemberLength(Kind kind, long length, boolean fanOut) {
     /** A reader gets the members in this order. */
     enum Kind {
-        /** The member has stayed in its pipeline, which has acknowledged {@code length} bytes to it. */
+        /** The member has served throughout the write, and its pipeline has acknowledged {@code length} bytes to it. */
         ACKNOWLEDGED,
         /** The member's release lacks the operation. */
         UNSUPPORTED,
         /** The member holds {@code length} bytes. Some may be unacknowledged, or its disk may be an old copy. */
         STORED,
+        /** Like {@link #STORED}, and the replica is finalized at the length from before an append without a new stamp. */
+        UNCHANGED,
         /** The member has not answered, or was not asked. */
         SILENT,
-        /** The process is not running or the replica is unusable, so that no recovery will rely on this member alone. */
-        UNAVAILABLE
+        /** The connection was refused, or the replica's volume is out of service. */
+        UNAVAILABLE,
+        /** The replica is corrupt, or has an older stamp. */
+        UNUSABLE
     }
 
     static final MemberLength NO_ANSWER = new MemberLength(Kind.SILENT, 0);
@@ -40,14 +45,15 @@ record MemberLength(Kind kind, long length, boolean fanOut) {
     }
 
     /** The metadata server's side. It blocks. */
-    static MemberLength queryMember(
-            NodeLocation member, BlockVersion block, boolean mayAppendWithoutNewStamp, int timeoutMillis) {
+    static MemberLength queryMember(NodeLocation member, BlockVersion block, LocatedBlocks located, int timeoutMillis) {
+        long sessionId = located.originalSessionIds().getOrDefault(member.name(), 0L);
         ExtendedBlockProto request = ExtendedBlockProto.newBuilder()
-                .setPoolId("")
+                // The process that has missed no byte of the write, unless its volumes have.
+                .setPoolId(sessionId == 0 ? "" : Long.toString(sessionId))
                 .setBlockId(block.blockId())
                 .setGenerationStamp(block.generation())
-                // The length at which a finalized replica may predate an append.
-                .setNumBytes(mayAppendWithoutNewStamp ? block.length() : -1)
+                // The length that a disk from before the write would show under this stamp.
+                .setNumBytes(located.mayAppendWithoutNewStamp() || block.length() == 0 ? block.length() : -1)
                 .build();
         try {
             BlockOpResponseProto response = DataPortClient.sendRequest(
@@ -56,6 +62,8 @@ record MemberLength(Kind kind, long length, boolean fanOut) {
                 case SUCCESS -> new MemberLength(Kind.ACKNOWLEDGED, Long.parseLong(response.getMessage()));
                 case CHECKSUM_OK -> new MemberLength(Kind.ACKNOWLEDGED, Long.parseLong(response.getMessage()), true);
                 case IN_PROGRESS -> new MemberLength(Kind.STORED, Long.parseLong(response.getMessage()));
+                case ERROR_EXISTS -> new MemberLength(Kind.UNCHANGED, Long.parseLong(response.getMessage()));
+                case ERROR_CHECKSUM -> new MemberLength(Kind.UNUSABLE, 0);
                 case ERROR_INVALID -> new MemberLength(Kind.UNSUPPORTED, 0);
                 default -> new MemberLength(Kind.UNAVAILABLE, 0);
             };
@@ -79,7 +87,10 @@ record MemberLength(Kind kind, long length, boolean fanOut) {
             // Go and Rust append without a new stamp, so an old disk from before the append has this state too.
             boolean mayPredateAppend = (replica == null || replica.state() == ReplicaState.FINALIZED)
                     && visibleLength.equals(OptionalLong.of(block.getNumBytes()));
-            if (visibleLength.isPresent() && !recovered && !mayPredateAppend) {
+            if (mayPredateAppend && (recovered || !hasServedContinuously(replicas, block))) {
+                return encodeLength(Status.ERROR_EXISTS, block.getNumBytes());
+            }
+            if (visibleLength.isPresent() && !recovered) {
                 boolean fanOut = context.fanOutBlocks().containsBlock(block.getBlockId())
                         && replica != null
                         && replica.state() == ReplicaState.OPEN;
@@ -88,16 +99,39 @@ record MemberLength(Kind kind, long length, boolean fanOut) {
             try (ReplicaReader reader = replicas.openReaderOnce(block, 0)) {
                 return encodeLength(Status.IN_PROGRESS, reader.getReplica().length());
             }
+        } catch (ReplicaException e) {
+            return switch (e.getReason()) {
+                case NOT_FOUND ->
+                    encodeLength(
+                            block.getNumBytes() == 0 && hasServedContinuously(replicas, block)
+                                    ? Status.SUCCESS
+                                    : Status.IN_PROGRESS,
+                            0);
+                case CORRUPT, MISMATCH -> encodeLength(Status.ERROR_CHECKSUM, 0);
+                default -> WireFormat.encodeError(e).build();
+            };
         } catch (IOException e) {
-            return e instanceof ReplicaException refusal && refusal.getReason() == ReplicaException.Reason.NOT_FOUND
-                    ? encodeLength(Status.IN_PROGRESS, 0)
-                    : WireFormat.encodeError(e).build();
+            return WireFormat.encodeError(e).build();
         }
+    }
+
+    boolean isStored() {
+        return kind == Kind.STORED || kind == Kind.UNCHANGED;
+    }
+
+    /** Returns whether the member may hold any number of bytes. */
+    boolean isUnknown() {
+        return kind == Kind.SILENT || kind == Kind.UNAVAILABLE;
     }
 
     /** Returns whether the member can answer a reader without the others. */
     boolean canAnswerReader() {
         return kind == Kind.ACKNOWLEDGED || kind == Kind.UNSUPPORTED;
+    }
+
+    private static boolean hasServedContinuously(ReplicaAccess replicas, ExtendedBlockProto request) {
+        return request.getPoolId().equals(Long.toString(replicas.sessionId()))
+                && replicas.store().hasServedContinuously();
     }
 
     private static BlockOpResponseProto encodeLength(Status status, long length) {

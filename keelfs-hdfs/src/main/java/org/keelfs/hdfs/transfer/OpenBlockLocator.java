@@ -9,15 +9,18 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.token.BlockTokens;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
@@ -55,12 +58,14 @@ public final class OpenBlockLocator implements ClientService {
     private static final int MAX_RUNNING_COUNT_PER_NODE = 32;
 
     private final ClientService delegate;
+    private final TailTransfers tailTransfers;
     private final Semaphore permits = new Semaphore(MAX_RUNNING_COUNT, true);
     private final Map<String, Semaphore> permitsByNode = new ConcurrentHashMap<>();
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-    public OpenBlockLocator(ClientService delegate) {
+    public OpenBlockLocator(ClientService delegate, BlockTokens tokens) {
         this.delegate = delegate;
+        this.tailTransfers = new TailTransfers(tokens);
     }
 
     @Override
@@ -97,8 +102,8 @@ public final class OpenBlockLocator implements ClientService {
         return lastBlock == null || located.lastBlockComplete()
                 ? CompletableFuture.completedFuture(located)
                 : CompletableFuture.supplyAsync(
-                        () -> located.withLastBlock(
-                                VisibleLengths.applyAnswers(lastBlock, collectAnswers(located, lastBlock))),
+                        () -> located.withLastBlock(VisibleLengths.applyAnswers(
+                                lastBlock, collectAnswers(located, lastBlock), located.mayAppendWithoutNewStamp())),
                         threads);
     }
 
@@ -152,15 +157,29 @@ public final class OpenBlockLocator implements ClientService {
 
     private List<MemberLength> collectAnswers(LocatedBlocks located, LocatedBlock block) {
         try {
-            return queryMembers(block, located.mayAppendWithoutNewStamp());
+            List<MemberLength> answers = queryMembers(block, located);
+            return VisibleLengths.needsTailTransfer(answers, block.block().length())
+                            && awaitTailTransfers(block, answers)
+                    ? queryMembers(block, located)
+                    : answers;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return Collections.nCopies(block.nodes().size(), MemberLength.NO_ANSWER);
         }
     }
 
+    /** Returns whether the transfers have ended within the query timeout. Slower ones continue, for the reader's next attempt. */
+    private boolean awaitTailTransfers(LocatedBlock block, List<MemberLength> answers) throws InterruptedException {
+        try {
+            tailTransfers.extendReplicas(block, answers).get(QUERY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+            return true;
+        } catch (ExecutionException | TimeoutException e) {
+            return false;
+        }
+    }
+
     /** Blocks until the member answers, or the thread is interrupted. */
-    private MemberLength queryWithPermits(NodeLocation member, BlockVersion block, boolean mayAppendWithoutNewStamp)
+    private MemberLength queryWithPermits(NodeLocation member, BlockVersion block, LocatedBlocks located)
             throws InterruptedException {
         Semaphore nodePermits =
                 permitsByNode.computeIfAbsent(member.name(), _ -> new Semaphore(MAX_RUNNING_COUNT_PER_NODE, true));
@@ -168,8 +187,7 @@ public final class OpenBlockLocator implements ClientService {
         try {
             permits.acquire();
             try {
-                return MemberLength.queryMember(
-                        member, block, mayAppendWithoutNewStamp, (int) QUERY_TIMEOUT.toMillis());
+                return MemberLength.queryMember(member, block, located, (int) QUERY_TIMEOUT.toMillis());
             } finally {
                 permits.release();
             }
@@ -179,8 +197,7 @@ public final class OpenBlockLocator implements ClientService {
     }
 
     /** Asks the members in turn until one can answer the reader. While no length is recorded, it asks all of them. */
-    private List<MemberLength> queryMembers(LocatedBlock block, boolean mayAppendWithoutNewStamp)
-            throws InterruptedException {
+    private List<MemberLength> queryMembers(LocatedBlock block, LocatedBlocks located) throws InterruptedException {
         CompletionService<MemberLength> completions = new ExecutorCompletionService<>(threads);
         List<Future<MemberLength>> queries = new ArrayList<>();
         boolean recorded = block.block().length() > 0;
@@ -190,8 +207,7 @@ public final class OpenBlockLocator implements ClientService {
         try {
             for (NodeLocation member : block.nodes()) {
                 if (!recorded || !canAnswerReader(queries)) {
-                    queries.add(completions.submit(
-                            () -> queryWithPermits(member, block.block(), mayAppendWithoutNewStamp)));
+                    queries.add(completions.submit(() -> queryWithPermits(member, block.block(), located)));
                     var _ = completions.poll(
                             Math.min(hedgeDelay.toNanos(), deadlineNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
                 }

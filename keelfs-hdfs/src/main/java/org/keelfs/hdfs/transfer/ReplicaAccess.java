@@ -22,11 +22,16 @@ import org.keelfs.storage.replica.ReplicaStore;
  * One node's replicas, and the checks that stand between them and clients.
  *
  * @param readGate whether an active metadata server has validated the replica
+ * @param sessionId the id of the node's process in its heartbeats, or 0
  */
-public record ReplicaAccess(ReplicaStore store, TokenVerifier tokens, Predicate<Replica> readGate) {
+public record ReplicaAccess(ReplicaStore store, TokenVerifier tokens, Predicate<Replica> readGate, long sessionId) {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(10);
     private static final int MAX_RETRY_COUNT = 200;
     private static final int VERIFICATION_STEP_BYTES = 256 << 10;
+
+    public ReplicaAccess(ReplicaStore store, TokenVerifier tokens, Predicate<Replica> readGate) {
+        this(store, tokens, readGate, 0);
+    }
 
     void verifyReadToken(BaseHeaderProto header) throws InvalidTokenException {
         BlockToken token = verifyToken(header);

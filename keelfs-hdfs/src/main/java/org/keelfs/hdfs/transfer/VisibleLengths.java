@@ -24,10 +24,13 @@ public final class VisibleLengths {
     }
 
     /** Returns {@code block} as a reader must get it. {@code answers} are those of its nodes, in their order. */
-    static LocatedBlock applyAnswers(LocatedBlock block, List<MemberLength> answers) {
+    static LocatedBlock applyAnswers(LocatedBlock block, List<MemberLength> answers, boolean mayAppendWithoutNewStamp) {
         long recordedLength = block.block().length();
-        long[] acknowledgedLengths = getSortedLengths(answers, Kind.ACKNOWLEDGED);
-        long[] storedLengths = getSortedLengths(answers, Kind.STORED);
+        long[] acknowledgedLengths = answers.stream()
+                .filter(answer -> answer.kind() == Kind.ACKNOWLEDGED)
+                .mapToLong(MemberLength::length)
+                .sorted()
+                .toArray();
         List<NodeLocation> nodes = IntStream.range(0, answers.size())
                 .boxed()
                 .sorted(Comparator.comparing(
@@ -41,21 +44,32 @@ public final class VisibleLengths {
                 && !survivesRecovery(answers, acknowledgedLengths[0])) {
             return removeLocations(block);
         }
-        if (recordedLength == 0 && acknowledgedLengths.length > 1) {
-            // HBase's log records no length, and each of its members acknowledges without the others.
+        if ((recordedLength == 0 || mayAppendWithoutNewStamp)
+                && acknowledgedLengths.length > 0
+                && acknowledgedLengths[0] >= recordedLength) {
+            // A reader that fails over to an old disk would get the recorded length from it.
+            // Each member of HBase's log acknowledges without the others, so the shortest length counts.
             return replaceLocations(block, ~acknowledgedLengths[0], nodes);
         }
-        if (storedLengths.length == 0 || answers.stream().anyMatch(MemberLength::canAnswerReader)) {
+        if (answers.stream().anyMatch(MemberLength::canAnswerReader)) {
             return replaceLocations(block, recordedLength, nodes);
         }
-        OptionalLong length = findSafeLength(answers, storedLengths, recordedLength);
+        if (answers.stream().noneMatch(MemberLength::isStored)) {
+            // The reader may reach members that this server cannot. They refuse it unless they have bytes that no old
+            // disk has.
+            return replaceLocations(
+                    block,
+                    recordedLength == 0 || mayAppendWithoutNewStamp ? recordedLength + 1 : recordedLength,
+                    nodes);
+        }
+        OptionalLong length = findSafeLength(answers, recordedLength);
 
         return length.isPresent() ? replaceLocations(block, ~length.getAsLong(), nodes) : removeLocations(block);
     }
 
     /** Like {@link #applyAnswers}, but the block has the length that a reader would learn. Empty if that is unknown. */
     static Optional<LocatedBlock> resolveLength(LocatedBlock block, List<MemberLength> answers) {
-        LocatedBlock amended = applyAnswers(block, answers);
+        LocatedBlock amended = applyAnswers(block, answers, /* mayAppendWithoutNewStamp= */ false);
         long recordedLength = block.block().length();
         LongStream memberLengths = answers.stream()
                 .filter(MemberLength::canAnswerReader)
@@ -67,32 +81,38 @@ public final class VisibleLengths {
                 .findFirst();
     }
 
-    /** The second shortest replica has every acknowledged byte even if one disk is old. */
-    private static OptionalLong findSafeLength(List<MemberLength> answers, long[] storedLengths, long recordedLength) {
-        int requiredCount = Math.min(2, answers.size());
-        if (storedLengths.length < requiredCount) {
-            return OptionalLong.empty();
-        }
-        long length = storedLengths[requiredCount - 1];
+    /** Returns whether the length is unknown only because too few members have the longest replica's last bytes. */
+    static boolean needsTailTransfer(List<MemberLength> answers, long recordedLength) {
+        return answers.stream().noneMatch(answer -> answer.isUnknown() || answer.canAnswerReader())
+                && getLongestLength(answers) > recordedLength
+                && findSafeLength(answers, recordedLength).isEmpty();
+    }
 
-        if (length == 0 && storedLengths[storedLengths.length - 1] > 0) {
-            // A member that has lost its replica answers 0 too, and some writers flush without recording a length.
-            return OptionalLong.empty();
-        }
-        return length == recordedLength || (length > recordedLength && survivesRecovery(answers, length))
+    /** Any restarted member can have an old disk, so only the longest replica of all is known to have every acknowledged byte. */
+    private static OptionalLong findSafeLength(List<MemberLength> answers, long recordedLength) {
+        long length = getLongestLength(answers);
+        long storedCount = answers.stream().filter(MemberLength::isStored).count();
+        // Otherwise a rolling restart would make the closed bytes under an idle append unreadable.
+        boolean unusedAppend = answers.stream()
+                        .filter(answer -> answer.kind() == Kind.UNCHANGED)
+                        .count()
+                >= 2;
+        boolean complete = storedCount >= (length == 0 ? answers.size() : Math.min(2, answers.size()))
+                && (unusedAppend || answers.stream().noneMatch(MemberLength::isUnknown));
+        return complete && (length == recordedLength || (length > recordedLength && survivesRecovery(answers, length)))
                 ? OptionalLong.of(length)
                 : OptionalLong.empty();
     }
 
     /**
      * A recovery of restarted members keeps the longest of at least two replicas, so at most one of them may be shorter than
-     * {@code length} or unknown. A silent member may not have restarted, and a recovery can then rely on it alone.
+     * {@code length}. A member that does not answer may not have restarted, and a recovery can then rely on it alone.
      */
     private static boolean survivesRecovery(List<MemberLength> answers, long length) {
         long shorterCount = answers.stream()
                 .filter(answer -> answer.kind() != Kind.UNSUPPORTED && answer.length() < length)
                 .count();
-        return length == 0 || (shorterCount <= 1 && !answers.contains(MemberLength.NO_ANSWER));
+        return length == 0 || (shorterCount <= 1 && answers.stream().noneMatch(MemberLength::isUnknown));
     }
 
     /** Without locations Hadoop's client asks again and then fails, unless the length is 0. */
@@ -100,12 +120,8 @@ public final class VisibleLengths {
         return replaceLocations(block, Math.max(1, block.block().length()), List.of());
     }
 
-    private static long[] getSortedLengths(List<MemberLength> answers, Kind kind) {
-        return answers.stream()
-                .filter(answer -> answer.kind() == kind)
-                .mapToLong(MemberLength::length)
-                .sorted()
-                .toArray();
+    private static long getLongestLength(List<MemberLength> answers) {
+        return answers.stream().mapToLong(MemberLength::length).max().orElse(0);
     }
 
     private static LocatedBlock replaceLocations(LocatedBlock block, long numBytes, List<NodeLocation> nodes) {

@@ -56,6 +56,7 @@ import org.keelfs.storage.volume.VolumeFormatter;
 /** Three nodes with real sockets and disks, driven packet by packet. */
 abstract class DataTransferTestBase {
     static final long BLOCK_ID = 11;
+    static final long SESSION_ID = 7;
     static final ChecksumFormat FORMAT = ChecksumFormat.DEFAULT;
     static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
     static final ClusterSecret SECRET = new ClusterSecret("the secret of this cluster");
@@ -86,7 +87,8 @@ abstract class DataTransferTestBase {
                     .until(() -> store.getVolumes().getFirst().state().isServing());
             stores.add(store);
             listeners.add(sharedServer.listen(
-                    new InetSocketAddress(LOOPBACK, 0), new ReplicaAccess(store, tokens, _ -> readGateOpen)));
+                    new InetSocketAddress(LOOPBACK, 0),
+                    new ReplicaAccess(store, tokens, _ -> readGateOpen, SESSION_ID)));
             addresses.add(listeners.getLast().getAddress());
         }
     }

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +39,8 @@ import org.keelfs.storage.replica.ReplicaWriter;
 
 /** The length that a reader of an open block gets from the first node that the server lists. */
 final class OpenBlockLocatorTest extends DataTransferTestBase {
+    private Map<String, Long> originalSessionIds = Map.of();
+
     @Test
     void skipsOldDiskForMemberThatStayedInPipeline() throws IOException {
         writeRestartedReplica(0, 1000);
@@ -51,17 +54,19 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
 
     @ParameterizedTest
     @CsvSource({"1000, 5000, 5000", "9000, 5000, 5000", "9000, 5000, 3000"})
-    void ignoresOldDiskAndUnacknowledgedTailAfterRestartOfEveryMember(int first, int second, int third)
-            throws IOException {
+    void showsLongestReplicaOnceTwoRestartedMembersHaveIt(int first, int second, int third) throws IOException {
         writeRestartedReplica(0, first);
         writeRestartedReplica(1, second);
         writeRestartedReplica(2, third);
+        int expectedLength = Math.max(first, second);
 
-        assertThat(requestLength(locateBlock(1000))).isEqualTo(5000);
+        assertThat(requestLength(locateBlock(1000))).isEqualTo(expectedLength);
+        for (int node = 1; node < 3; node++) { assertThat(readRange(node, 1, 0, expectedLength)).isEqualTo(Arrays.copyOf(contents, expectedLength));
+        }
     }
 
     @Test
-    void needsTwoEqualRestartedReplicasWhileThirdMemberIsStopped() throws IOException {
+    void givesNoLengthFromRestartedReplicasWhileThirdMemberRefusesConnections() throws IOException {
         addresses.set(2, (InetSocketAddress) reserveRefusingPort().getLocalSocketAddress());
         writeRestartedReplica(0, 5000);
         writeRestartedReplica(1, 1000);
@@ -71,7 +76,8 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
                 .isPositive();
 
         writeRestartedReplica(1, 5000);
-        assertThat(requestLength(locateBlock(1000))).isEqualTo(5000);
+        assertThat(locateBlock(1000).nodes()).isEmpty();
+        assertThat(locateBlock(5000).nodes()).isEmpty();
     }
 
     @Test
@@ -83,9 +89,6 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An open block reads as empty if two members have lost it and the third is stopped",
-            withExceptions = AssertionError.class)
     void showsNoEmptyBlockWhileItsOnlyHolderIsStopped() throws IOException {
         writeRestartedReplica(2, 5000);
         addresses.set(2, (InetSocketAddress) reserveRefusingPort().getLocalSocketAddress());
@@ -93,9 +96,6 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Two equally old disks shorten the read of an open file after every member has restarted",
-            withExceptions = AssertionError.class)
     void givesNoShortLengthFromTwoEquallyOldDisks() throws IOException {
         writeRestartedReplica(0, 2000);
         writeRestartedReplica(1, 2000);
@@ -144,14 +144,70 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Before a Go or Rust append's first byte, the file is unreadable while only one member answers",
-            withExceptions = AssertionError.class)
     void readsUnusedGoAppendFromOneMember() throws IOException {
         writeFinalizedReplica(0, 1000);
         stopAllButFirstNode();
+        originalSessionIds = Map.of("0", SESSION_ID);
 
-        assertThat(locateBlock(1000).nodes()).isNotEmpty();
+        assertThat(requestLength(locateBlock(1000))).isEqualTo(1000);
+
+        stores.getFirst().deleteReplica(BLOCK_ID, 1);
+        assertThat(requestLength(locateBlock(1000))).isEqualTo(1000);
+    }
+
+    @Test
+    void givesNoLengthOfGoAppendFromOneMemberThatHasRestartedSince() throws IOException {
+        writeFinalizedReplica(0, 1000);
+        stopAllButFirstNode();
+        originalSessionIds = Map.of("0", SESSION_ID + 1);
+
+        assertThat(locateBlock(1000).nodes()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Two disks from before a Go or Rust append hide its bytes from readers while the third member is down",
+            withExceptions = AssertionError.class)
+    void givesNoShortLengthFromTwoDisksThatPredateAnAppend() throws IOException {
+        writeFinalizedReplica(0, 1000);
+        writeFinalizedReplica(1, 1000);
+        writeRestartedReplica(2, 5000);
+        addresses.set(2, (InetSocketAddress) reserveRefusingPort().getLocalSocketAddress());
+
+        assertThat(locateBlock(1000).nodes()).isEmpty();
+    }
+
+    @Test
+    void showsEmptyBlockIfOneMemberHasLackedItSinceItsAllocation() throws IOException {
+        stopAllButFirstNode();
+        originalSessionIds = Map.of("0", SESSION_ID);
+
+        assertThat(requestLength(locateBlock(0, /* mayAppendWithoutNewStamp= */ false)))
+                .isZero();
+        assertThat(locateBlock(1000, /* mayAppendWithoutNewStamp= */ false).nodes())
+                .isEmpty();
+    }
+
+    @Test
+    void readerThatFailsOverToOldDiskGetsAcknowledgedLength() throws IOException {
+        token = tokens.issueWriteToken(BLOCK_ID, 5, 1, null);
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0).sendPacket(contents, 0, 5000);
+        assertThat(requestLength(1, locateBlock(0).block().length())).isEqualTo(5000);
+
+writeFinalizedReplica(2, 1000);
+        assertThat(requestLength(2, locateBlock(1000).block().length())).isEqualTo(5000);
+    }
+
+    @Test
+    void emptyMemberRefusesReaderIfServerReachesNoMember() throws IOException {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 1, 2).sendPacket(contents, 0, 5000);
+        stopAllButFirstNode();
+        addresses.set(0, addresses.getLast());
+        long numBytes = locateBlock(0).block().length();
+
+        assertThatIOException().isThrownBy(() -> requestLength(0, numBytes));
+        assertThat(requestLength(1, numBytes)).isEqualTo(5000);
     }
 
     @Test
@@ -165,7 +221,7 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
                 new LocatedBlocks(2, 0, true, List.of(silentBlock), silentBlock, false),
                 "/healthy",
                 createOpenFileStatus().locations());
-        ClientService locator = new OpenBlockLocator(new ClientService() {
+        ClientService locator = createLocator(new ClientService() {
             @Override
             @SuppressWarnings("unchecked")
             public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
@@ -237,7 +293,7 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
         FileStatus status = createOpenFileStatus();
 
         LocatedBlocks located = submitRequest(
-                OpenBlockLocator::new,
+                this::createLocator,
                 new ClientRequest.GetBlockLocations("/file", 0, Long.MAX_VALUE).withPurpose(Purpose.WHOLE_READ),
                 status.locations());
 
@@ -257,6 +313,10 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
         assertThat(requestListingEntry(createOpenFileStatus()).length()).isEqualTo(1000);
     }
 
+    private ClientService createLocator(ClientService delegate) {
+        return new OpenBlockLocator(delegate, tokens);
+    }
+
     private FileStatus createOpenFileStatus() {
         LocatedBlock block =
                 new LocatedBlock(new BlockVersion(BLOCK_ID, 1, 1000), 0, getLocations(), BlockTokenSource.NONE);
@@ -264,17 +324,17 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
         return new FileStatus(1, ByteString.EMPTY, false, 1000, 3, 1 << 20, 0, 0, 0, false, "", "", 0, located);
     }
 
-    private static FileStatus requestStatus(FileStatus recorded) {
+    private FileStatus requestStatus(FileStatus recorded) {
         return submitRequest(
-                        OpenBlockLocator::new,
+                        this::createLocator,
                         new ClientRequest.GetFileInfo("/file", false, false, true),
                         Optional.of(recorded))
                 .orElseThrow();
     }
 
-    private static FileStatus requestListingEntry(FileStatus recorded) {
+    private FileStatus requestListingEntry(FileStatus recorded) {
         return submitRequest(
-                        OpenBlockLocator::new,
+                        this::createLocator,
                         new ClientRequest.GetListing("/", ByteString.EMPTY, false, true),
                         Optional.of(new DirectoryListing(List.of(recorded), 0)))
                 .orElseThrow()
@@ -332,9 +392,18 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
         LocatedBlock block = new LocatedBlock(
                 new BlockVersion(BLOCK_ID, 1, recordedLength), 0, getLocations(), BlockTokenSource.NONE);
         return submitRequest(
-                        OpenBlockLocator::new,
+                        this::createLocator,
                         new ClientRequest.GetBlockLocations("/file", 0, 1),
-                        new LocatedBlocks(1, 0, true, List.of(block), block, false, null, mayAppendWithoutNewStamp))
+                        new LocatedBlocks(
+                                1,
+                                0,
+                                true,
+                                List.of(block),
+                                block,
+                                false,
+                                null,
+                                mayAppendWithoutNewStamp,
+                                originalSessionIds))
                 .lastBlock();
     }
 

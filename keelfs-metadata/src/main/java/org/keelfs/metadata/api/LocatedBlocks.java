@@ -1,6 +1,7 @@
 package org.keelfs.metadata.api;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param lastBlock the file's last block, whether or not {@code blocks} reaches it
  * @param sharedList if present, a list as long as {@code blocks} that has the same instance at most indexes
  * @param mayAppendWithoutNewStamp whether a writer can have extended a finalized replica of {@code lastBlock} under its stamp
+ * @param originalSessionIds by node name, the session id of each member of an open {@code lastBlock} whose process is older than the
+ *     writer's first byte under that stamp; otherwise 0 or absent
  */
 public record LocatedBlocks(
         long fileId,
@@ -19,7 +22,8 @@ public record LocatedBlocks(
         @Nullable LocatedBlock lastBlock,
         boolean lastBlockComplete,
         @Nullable SharedBlockList sharedList,
-        boolean mayAppendWithoutNewStamp) {
+        boolean mayAppendWithoutNewStamp,
+        Map<String, Long> originalSessionIds) {
     public LocatedBlocks(
             long fileId,
             long fileLength,
@@ -27,7 +31,16 @@ public record LocatedBlocks(
             List<LocatedBlock> blocks,
             @Nullable LocatedBlock lastBlock,
             boolean lastBlockComplete) {
-        this(fileId, fileLength, underConstruction, blocks, lastBlock, lastBlockComplete, null, underConstruction);
+        this(
+                fileId,
+                fileLength,
+                underConstruction,
+                blocks,
+                lastBlock,
+                lastBlockComplete,
+                null,
+                underConstruction,
+                Map.of());
     }
 
     public LocatedBlocks withBlocks(List<LocatedBlock> newBlocks, @Nullable SharedBlockList newSharedList) {
@@ -39,7 +52,8 @@ public record LocatedBlocks(
                 lastBlock,
                 lastBlockComplete,
                 newSharedList,
-                mayAppendWithoutNewStamp);
+                mayAppendWithoutNewStamp,
+                originalSessionIds);
     }
 
     public LocatedBlocks withLastBlock(LocatedBlock newLastBlock) {
@@ -51,6 +65,7 @@ public record LocatedBlocks(
                 newLastBlock,
                 lastBlockComplete,
                 sharedList,
-                mayAppendWithoutNewStamp);
+                mayAppendWithoutNewStamp,
+                originalSessionIds);
     }
 }

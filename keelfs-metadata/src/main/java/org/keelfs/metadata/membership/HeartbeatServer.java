@@ -42,6 +42,8 @@ public final class HeartbeatServer implements AutoCloseable {
                 new SeenPositions(LogPosition.getDefaultInstance(), LogPosition.getDefaultInstance());
     }
 
+    private record StartStamp(long sessionId, long stamp) {}
+
     private final NodeRuntime runtime;
     private final Roster roster;
     private final Liveness liveness;
@@ -52,6 +54,7 @@ public final class HeartbeatServer implements AutoCloseable {
     private final Duration tickInterval;
     private final Map<Long, SeenPositions> seenPositionsByNamespace = new ConcurrentHashMap<>();
 
+    private final Map<String, StartStamp> startStampsByNode = new ConcurrentHashMap<>();
     private volatile HeartbeatReply replyTemplate = HeartbeatReply.getDefaultInstance();
     private volatile FeatureVersion featureVersion = new FeatureVersion();
     private volatile Runnable registrationListener = () -> {};
@@ -87,6 +90,11 @@ public final class HeartbeatServer implements AutoCloseable {
     /** Sets the test, by node name, for a reply's {@code unreachable} field. It runs on the heartbeat thread. */
     public void setUnreachablePredicate(Predicate<String> predicate) {
         unreachablePredicate = predicate;
+    }
+
+    /** Sets the {@code start_stamp} field of replies to the node's process with {@code sessionId}. Thread-safe. */
+    public void setStartStamp(String nodeName, long sessionId, long stamp) {
+        startStampsByNode.put(nodeName, new StartStamp(sessionId, stamp));
     }
 
     public ForeignNodes getForeignNodes() {
@@ -208,8 +216,12 @@ public final class HeartbeatServer implements AutoCloseable {
             HeartbeatReply template = replyTemplate;
             highestSentTransactionId =
                     Math.max(highestSentTransactionId, template.getPosition().getCommittedTransactionId());
-            connection.send(template.toBuilder()
-                    .setUnreachable(unreachablePredicate.test(heartbeat.getNodeName()))
+            HeartbeatReply.Builder reply = template.toBuilder();
+            StartStamp start = startStampsByNode.get(heartbeat.getNodeName());
+            if (start != null && start.sessionId() == heartbeat.getSessionId()) {
+                reply.setStartStamp(start.stamp());
+            }
+            connection.send(reply.setUnreachable(unreachablePredicate.test(heartbeat.getNodeName()))
                     .setWallTimeMillis(runtime.getClock().wallTimeMillis())
                     .setSequence(heartbeat.getSequence())
                     .build());

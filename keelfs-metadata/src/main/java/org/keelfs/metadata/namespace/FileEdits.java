@@ -63,6 +63,9 @@ final class FileEdits {
             changeFile(file, () -> blocks.reopenLastBlock(file, toArray(edit.getMembersList())));
             lease.setFirstWrittenBlockIndex(inodes.getBlockCount(file) - 1)
                     .setSavedBlockLength(blocks.getLength(blocks.getLastBlock(file)));
+            if (edit.getIssuesStamp()) {
+                lease.setAppendStamp(blocks.issueGeneration(blocks.getLastBlock(file)));
+            }
         }
         leases.putLease(lease.build());
     }

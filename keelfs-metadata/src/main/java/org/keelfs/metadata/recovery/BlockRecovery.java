@@ -61,6 +61,10 @@ public final class BlockRecovery implements AutoCloseable {
         new LengthConfirmation(cluster.applyLoop(), claim, callback).start(orderSender, members);
     }
 
+    public NodeSessions getSessions() {
+        return sessions;
+    }
+
     /** Returns the blocks that stay open because closing them could lose saved bytes, each with the reason. */
     public SortedMap<Long, String> getLossRisks() {
         return Collections.unmodifiableSortedMap(lossRisksByBlockId);

@@ -1,32 +1,62 @@
 package org.keelfs.metadata.recovery;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.membership.HeartbeatServer;
 import org.keelfs.metadata.membership.NodeHeartbeat;
 import org.keelfs.metadata.replication.ClusterView;
 
 /** Orders the starts of storage processes and the issue of generation stamps, without a clock. Apply thread only. */
-final class NodeSessions implements AutoCloseable {
+public final class NodeSessions implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
-    /** Every stamp above {@code lastStamp} was issued after the process with {@code sessionId} had started. */
-    private record Session(long sessionId, long lastStamp) {}
+    /** Every stamp above {@code startStamp} was issued after the process with {@code sessionId} had started. */
+    private record Session(long sessionId, long startStamp, boolean published) {}
 
     private final ClusterView cluster;
-    private final Int2ObjectMap<Session> sessionsByNode = new Int2ObjectOpenHashMap<>();
-    private final Cancellable pollTimer;
+    private final Map<Integer, Session> sessionsByNode = new ConcurrentHashMap<>();
+    private Cancellable pollTimer = () -> {};
 
     NodeSessions(ClusterView cluster) {
         this.cluster = cluster;
-        pollTimer = cluster.applyLoop().scheduleRepeating(POLL_INTERVAL, this::recordNewSessions);
     }
 
-    /** Returns whether the node's process with {@code sessionId} is known to be older than {@code stamp}. 0 is no session. */
-    boolean isStartedBefore(int nodeIndex, long sessionId, long stamp) {
+    /** Starts to send each process its start stamp, which its heartbeats then carry to later active servers. */
+    public void startPublishing(EditLog editLog, HeartbeatServer heartbeats) {
+        recordAllSessions();
+        pollTimer = cluster.applyLoop().scheduleRepeating(POLL_INTERVAL, () -> {
+            recordAllSessions();
+            // In safe mode the stamps may be those of rolled-back metadata.
+            if (!cluster.safeMode().isOn()) {
+                publishStartStamps(editLog, heartbeats);
+            }
+        });
+    }
+
+    /** Returns the session id of the node's process if that is known to be older than {@code stamp}, or 0. Thread-safe. */
+    public long findSessionBefore(int nodeIndex, long stamp) {
         Session session = sessionsByNode.get(nodeIndex);
-        return sessionId != 0 && session != null && session.sessionId() == sessionId && session.lastStamp() < stamp;
+        return session != null && session.startStamp() < stamp ? session.sessionId() : 0;
+    }
+
+    /** Records that the node's process is older than the next stamp. */
+    public void recordSession(int nodeIndex) {
+        NodeHeartbeat heartbeat = cluster.liveness().findHeartbeat(nodeIndex);
+        Session session = sessionsByNode.get(nodeIndex);
+        if (heartbeat == null
+                || (session != null
+                        && session.sessionId() == heartbeat.message().getSessionId())) {
+            return;
+        }
+        boolean published = heartbeat.message().hasStartStamp();
+        long startStamp = published
+                ? heartbeat.message().getStartStamp()
+                : cluster.blocks().getStampCounter().getLastStamp();
+        sessionsByNode.put(nodeIndex, new Session(heartbeat.message().getSessionId(), startStamp, published));
     }
 
     @Override
@@ -34,15 +64,19 @@ final class NodeSessions implements AutoCloseable {
         pollTimer.cancel();
     }
 
-    private void recordNewSessions() {
-        long lastStamp = cluster.blocks().getStampCounter().getLastStamp();
-        for (int nodeIndex = 0; nodeIndex < cluster.roster().getNodeCount(); nodeIndex++) {
-            NodeHeartbeat heartbeat = cluster.liveness().findHeartbeat(nodeIndex);
-            long sessionId = heartbeat == null ? 0 : heartbeat.message().getSessionId();
-            Session session = sessionsByNode.get(nodeIndex);
-            if (session == null || session.sessionId() != sessionId) {
-                sessionsByNode.put(nodeIndex, new Session(sessionId, lastStamp));
+    private void recordAllSessions() {
+        IntStream.range(0, cluster.roster().getNodeCount()).forEach(this::recordSession);
+    }
+
+    /** The journal round proves that no successor had issued a higher stamp when the session was recorded. */
+    private void publishStartStamps(EditLog editLog, HeartbeatServer heartbeats) {
+        sessionsByNode.forEach((nodeIndex, session) -> {
+            if (!session.published()) {
+                sessionsByNode.put(nodeIndex, new Session(session.sessionId(), session.startStamp(), true));
+                String nodeName = cluster.roster().getNode(nodeIndex).name();
+                editLog.runWhenCommitted(
+                        () -> heartbeats.setStartStamp(nodeName, session.sessionId(), session.startStamp()));
             }
-        }
+        });
     }
 }

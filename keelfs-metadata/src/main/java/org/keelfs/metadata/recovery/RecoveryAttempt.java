@@ -168,15 +168,12 @@ final class RecoveryAttempt {
 
     /**
      * Returns whether one of {@code holders} has every acknowledged byte. An append without a new stamp leaves no trace
-     * on an old disk or outside its pipeline, so a replica from before it needs a member without a restart, or two.
+     * on an old disk or outside its pipeline, so a replica from before it needs a member without a restart.
      */
     private boolean hasCompleteReplica(List<Member> holders) {
-        List<Member> unchangedMembers = holders.stream()
-                .filter(member -> mayPredateAppend(member) && isInPipeline(member) && !member.result.getPossiblyShort())
-                .toList();
-        return holders.stream().anyMatch(member -> !member.result.getPossiblyShort() && !mayPredateAppend(member))
-                || unchangedMembers.size() >= 2
-                || unchangedMembers.stream().anyMatch(this::hasServedContinuously);
+        return holders.stream()
+                .anyMatch(member -> !member.result.getPossiblyShort()
+                        && (!mayPredateAppend(member) || (isInPipeline(member) && hasServedContinuously(member))));
     }
 
     private boolean mayPredateAppend(Member member) {
@@ -199,10 +196,10 @@ final class RecoveryAttempt {
                                 && hasServedContinuously(member));
     }
 
-    /** Returns whether the member's process and volumes have been in service since the committed stamp was issued. */
+    /** Returns whether the member's process and volumes have been in service since the opening stamp was issued. */
     private boolean hasServedContinuously(Member member) {
-        return sessions.isStartedBefore(
-                member.nodeIndex, member.result.getContinuousSessionId(), request.committedStamp());
+        long sessionId = member.result.getContinuousSessionId();
+        return sessionId != 0 && sessionId == sessions.findSessionBefore(member.nodeIndex, request.openingStamp());
     }
 
     private boolean isInPipeline(Member member) {
@@ -225,7 +222,12 @@ final class RecoveryAttempt {
                     ? "every pipeline member is lost"
                     : "the only member that answered may have an old disk";
         }
-        if (holderCount < 2 && members.stream().anyMatch(member -> member.isCorrupt() && mayBeLonger(member, length))) {
+        // A holder that an append left out says nothing about the appended bytes.
+        long omittedHolderCount = members.stream()
+                .filter(member -> !isInPipeline(member) && hasUsableReplica(member))
+                .count();
+        if (holderCount - omittedHolderCount < 2
+                && members.stream().anyMatch(member -> member.isCorrupt() && mayBeLonger(member, length))) {
             return "a corrupt replica may have more than the " + length + " usable bytes";
         }
         boolean restored = StampCounter.getIncarnation(request.committedStamp())

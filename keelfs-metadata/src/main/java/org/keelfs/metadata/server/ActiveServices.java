@@ -102,6 +102,7 @@ public final class ActiveServices implements AutoCloseable {
                         runtime.getClock(), state.blocks(), state.namespace().getInodes()::getBlockSize));
         ClusterView view = standing.getClusterView();
         recovery = new BlockRecovery(view, orders, placement);
+        recovery.getSessions().startPublishing(editLog, standing.getHeartbeatServer());
         repair = new RepairManager(
                 view,
                 context.configuration(),

@@ -55,6 +55,14 @@ final class FakeStorageCluster implements StorageCluster {
     }
 
     @Override
+    public void recordSessions(int[] nodeIndexes) {}
+
+    @Override
+    public long findSessionBefore(int nodeIndex, long stamp) {
+        return 0;
+    }
+
+    @Override
     public boolean hasUnaccountedVolume() {
         return unaccountedVolume;
     }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -116,7 +117,8 @@ public final class StorageNode implements AutoCloseable {
                 () -> transferCount.getAsInt() + copies.getTransferCount(),
                 () -> dataPathSource.get(),
                 reports.getSessionId(),
-                new AtomicReference<>(""));
+                new AtomicReference<>(""),
+                new AtomicLong(Long.MAX_VALUE));
         for (int serverIndex = 0; serverIndex < servers.size(); serverIndex++) {
             heartbeatSenders.add(new HeartbeatSender(
                     runtime,

@@ -32,6 +32,7 @@ import org.keelfs.storage.copy.ThrottledIo;
 import org.keelfs.storage.replica.FencedReplica;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
+import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.TrashedReplica;
@@ -53,7 +54,6 @@ public final class OrderExecutor {
     private final ReplicaStore store;
     private final CopyService copies;
     private final LongSupplier sessionId;
-    private final VolumeContinuity volumeContinuity;
 
     /** Clients wait for recovery, so it does not queue behind verifications and bulk deletions. */
     private final Executor recoveryWorkers;
@@ -77,7 +77,6 @@ public final class OrderExecutor {
         this.store = store;
         this.copies = copies;
         this.sessionId = sessionId;
-        volumeContinuity = new VolumeContinuity(store);
         recoveryWorkers = runtime.getWorkerPool("recovery", 8);
         cleanupWorkers = runtime.getWorkerPool("cleanup", 4);
         BandwidthLimiter limiter = new BandwidthLimiter(runtime.getClock(), loop, verifiedBytesPerSecond);
@@ -97,10 +96,7 @@ public final class OrderExecutor {
                 runRecoveryTask(
                         () -> fenceReplica(order.getFence()),
                         result -> callback.accept(result.toBuilder()
-                                .setContinuousSessionId(
-                                        volumeContinuity.isInterrupted() || store.hasDetectedMissingFile()
-                                                ? 0
-                                                : sessionId.getAsLong())
+                                .setContinuousSessionId(store.hasServedContinuously() ? sessionId.getAsLong() : 0)
                                 .build()));
             case FINALIZE ->
                 runRecoveryTask(() -> finalizeReplica(order.getFinalize().getReplica()), callback);
@@ -186,12 +182,17 @@ public final class OrderExecutor {
     }
 
     private OrderResult queryLength(QueryLengthOrder order) throws IOException {
-        OptionalLong length = store.getVisibleLength(order.getBlockId(), order.getMinStamp());
-        return length.isEmpty()
-                ? OrderProtocol.createResult(Outcome.OUTCOME_FAILED, "the acknowledged length is unknown")
-                : DONE.toBuilder()
-                        .setReplica(ReplicaVersion.newBuilder().setLength(length.getAsLong()))
-                        .build();
+        OptionalLong acknowledgedLength = store.getVisibleLength(order.getBlockId(), order.getMinStamp());
+        long length = acknowledgedLength.isPresent() ? acknowledgedLength.getAsLong() : readStoredLength(order);
+        return DONE.toBuilder()
+                .setReplica(ReplicaVersion.newBuilder().setLength(length))
+                .build();
+    }
+
+    private long readStoredLength(QueryLengthOrder order) throws IOException {
+        try (ReplicaReader reader = store.openReader(order.getBlockId(), order.getMinStamp())) {
+            return reader.getReplica().length();
+        }
     }
 
     private OrderResult finalizeReplica(ReplicaVersion replica) throws IOException {

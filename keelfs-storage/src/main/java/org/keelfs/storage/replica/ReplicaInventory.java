@@ -17,4 +17,9 @@ public interface ReplicaInventory {
 
     /** Registers a listener for all later events. */
     void addListener(InventoryListener listener);
+
+    /** Returns whether no volume has been out of service, and no replica file has disappeared, in this process. */
+    default boolean hasServedContinuously() {
+        return true;
+    }
 }

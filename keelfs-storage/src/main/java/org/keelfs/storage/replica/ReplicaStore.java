@@ -98,11 +98,6 @@ public interface ReplicaStore extends ReplicaInventory {
     /** Moves a result of {@link #listTrash} back. Fails with EXISTS if the node has a replica of the block. */
     Replica restoreReplica(TrashedReplica trashed) throws IOException;
 
-    /** Returns whether the file of any listed replica has disappeared since this store was opened. Never blocks. */
-    default boolean hasDetectedMissingFile() {
-        return false;
-    }
-
     /** Returns the bytes last passed to {@link #saveNodeState}, also before a restart; initially empty. Never blocks. */
     byte[] getNodeState();
 

@@ -1,6 +1,7 @@
 package org.keelfs.storage.report;
 
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -15,6 +16,7 @@ import org.keelfs.storage.replica.VolumeStatus;
  * The sources of a heartbeat's fields. None of them blocks.
  *
  * @param permanentRefusal why a server has refused this process for good, or empty
+ * @param startStamp the lowest start stamp in any reply, or {@link Long#MAX_VALUE}
  */
 public record HeartbeatContent(
         NodeIdentity identity,
@@ -23,7 +25,8 @@ public record HeartbeatContent(
         IntSupplier transferCount,
         Supplier<DataPathStatus> dataPath,
         long sessionId,
-        AtomicReference<String> permanentRefusal) {
+        AtomicReference<String> permanentRefusal,
+        AtomicLong startStamp) {
 
     Heartbeat.Builder createHeartbeat(long sequence, long uptimeNanos) {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
@@ -39,7 +42,11 @@ public record HeartbeatContent(
                 .setNamespaceId(positionStore.getNamespaceId())
                 .setHighestPosition(positionStore.getPosition())
                 .setDataPath(dataPath.get())
+                .setContinuityInterrupted(!inventory.hasServedContinuously())
                 .setTransferCount(transferCount.getAsInt());
+        if (startStamp.get() != Long.MAX_VALUE) {
+            heartbeat.setStartStamp(startStamp.get());
+        }
         for (VolumeStatus volume : inventory.getVolumes()) {
             if (volume.volumeId() != 0) {
                 heartbeat.addVolumes(ReportMessages.toMessage(volume));

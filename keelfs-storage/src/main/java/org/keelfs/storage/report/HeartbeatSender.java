@@ -117,6 +117,9 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
         }
         lastRefusal = reply.getRefusal();
         acknowledgedSequence = reply.getSequence();
+        if (reply.hasStartStamp()) {
+            content.startStamp().accumulateAndGet(reply.getStartStamp(), Math::min);
+        }
         if (reply.getRefusalIsPermanent()) {
             content.permanentRefusal().set(lastRefusal);
         }

@@ -45,11 +45,13 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     private final ReplicaCatalog catalog;
     private final NodeStateStore nodeState;
     private final VolumeChooser chooser;
+    private final VolumeContinuity continuity;
     private final AtomicLong copyCount = new AtomicLong();
 
     private DiskReplicaStore(NodeRuntime runtime, Configuration configuration) {
         List<Volume> volumes = new CopyOnWriteArrayList<>();
         inventory = new Inventory();
+        continuity = new VolumeContinuity(inventory);
         catalog = new ReplicaCatalog(inventory, volumes);
         nodeState = new NodeStateStore(inventory, volumes);
         chooser = new VolumeChooser(inventory, volumes);
@@ -67,6 +69,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
         DiskReplicaStore store = new DiskReplicaStore(runtime, configuration);
         try {
             store.volumeSet.start(directories);
+            store.getVolumes().forEach(store.continuity::onVolumeChanged);
             return store;
         } catch (RuntimeException e) {
             store.close();
@@ -351,8 +354,8 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     }
 
     @Override
-    public boolean hasDetectedMissingFile() {
-        return catalog.hasDetectedMissingFile();
+    public boolean hasServedContinuously() {
+        return !continuity.isInterrupted() && !catalog.hasDetectedMissingFile();
     }
 
     @Override

@@ -148,8 +148,7 @@ final class FileReader {
             LocatedBlock last = locations.lastBlock();
             return locations.lastBlockComplete()
                     ? reads
-                    : reads.thenCompose(_ -> fetchVisibleLength(
-                                    last.block(), last.nodes(), locations.mayAppendWithoutNewStamp(), new HashSet<>()))
+                    : reads.thenCompose(_ -> fetchVisibleLength(last.block(), last.nodes(), locations, new HashSet<>()))
                             .thenCompose(length -> {
                                 long blockId = last.block().blockId();
                                 long expectedLength = durableLengths.getOrDefault(blockId, 0L);
@@ -205,25 +204,28 @@ final class FileReader {
                 && (opensStream ? view.blocks() : getBlocksBefore(view, Long.MAX_VALUE)).equals(blocks);
     }
 
-    /** Asks the nodes in turn. A node that lacks a block with no recorded bytes answers 0.
-     * With {@code mayAppendWithoutNewStamp}, replicas that are finalized at the recorded length, whose nodes {@code unchangedNodes} collects, count only if there are two.
+    /**
+     * Asks the nodes in turn. A node that lacks a block with no recorded bytes answers 0. A replica that is unchanged from before an
+     * append without a new stamp needs a node that has served throughout that append, or two nodes in {@code unchangedNodes}.
      */
     private CompletableFuture<Long> fetchVisibleLength(
-            BlockVersion block,
-            List<NodeLocation> nodes,
-            boolean mayAppendWithoutNewStamp,
-            Set<NodeLocation> unchangedNodes) {
+            BlockVersion block, List<NodeLocation> nodes, LocatedBlocks locations, Set<NodeLocation> unchangedNodes) {
         if (nodes.isEmpty()) {
             return Futures.refuse("no node knows the length of " + block);
         }
         CompletableFuture<Long> length = client.callStorageNode(client.getMachine(nodes.getFirst()), process -> {
+            boolean continuous = process.store().hasServedContinuously()
+                    && process.node().getSessionId()
+                            == locations
+                                    .originalSessionIds()
+                                    .getOrDefault(nodes.getFirst().name(), 0L);
             long visibleLength = process.store()
                     .getVisibleLength(block.blockId(), block.generation())
                     .orElseThrow(() -> new IOException("the node restarted"));
             Replica replica = process.store().findReplica(block.blockId());
             if ((replica == null || replica.state() == ReplicaState.FINALIZED) && visibleLength == block.length()) {
                 unchangedNodes.add(nodes.getFirst());
-                if (mayAppendWithoutNewStamp && unchangedNodes.size() < 2) {
+                if (locations.mayAppendWithoutNewStamp() && !continuous && unchangedNodes.size() < 2) {
                     throw new IOException("the node may have an old disk");
                 }
             }
@@ -233,8 +235,7 @@ final class FileReader {
                 length,
                 refusal -> block.length() == 0 && refusal.getKind() == ErrorKind.FILE_NOT_FOUND
                         ? CompletableFuture.completedFuture(0L)
-                        : fetchVisibleLength(
-                                block, nodes.subList(1, nodes.size()), mayAppendWithoutNewStamp, unchangedNodes));
+                        : fetchVisibleLength(block, nodes.subList(1, nodes.size()), locations, unchangedNodes));
     }
 
     /** The bytes must be those of a writer no older than the one whose index {@code contentIndexes} gives. */

@@ -145,18 +145,12 @@ class RecoveryEvidenceTest {
     void distrustsAnOldDiskFromBeforeAnAppendWithoutANewStamp() throws IOException {
         startAppend(GO_CLIENT);
         for (int index : List.of(1, 2)) {
-            ReplicaWriter writer = resumeReplica(cluster.getStorageNode(index), stamp);
-            ScriptedCluster.writeBytes(writer, blockId, 1400);
-            writer.sync();
+            appendAndSync(cluster.getStorageNode(index));
             cluster.getStorageNode(index).crash();
         }
         restartNode(cluster.getStorageNode(0));
 
-        runRecovery();
-        cluster.nodes.startStoppedNodes();
-        cluster.runSeconds(15);
-
-        cluster.assertClosedWithLength("/file", 1400);
+        assertRecoveryWaitsForStoppedMembers();
     }
 
     @Test
@@ -171,14 +165,67 @@ class RecoveryEvidenceTest {
     }
 
     @Test
-    void closesAnUnusedAppendOnTwoRestartedMembers() throws IOException {
+    void closesAnUnusedAppendOnOneMemberThatRestartedJustBeforeIt() throws IOException {
+        cluster.finishFile(file, file.members(), 700);
+        restartNode(cluster.getStorageNode(0));
+        cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false));
+        restartNode(cluster.getStorageNode(1));
+        cluster.failOver();
+        cluster.runSeconds(5);
+
+        assertThat(cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1))
+                        .originalSessionIds())
+                .containsEntry("storage-1", 0L)
+                .hasEntrySatisfying(
+                        "storage-0", sessionId -> assertThat(sessionId).isNotZero());
+
+        cluster.getStorageNode(1).crash();
+        cluster.getStorageNode(2).crash();
+        runRecovery();
+
+        cluster.assertClosedWithLength("/file", 700);
+    }
+
+    @Test
+    void closesAnUnusedAppendOnTwoRestartedMembersOnceTheThirdIsLost() throws IOException {
         startAppend(GO_CLIENT);
         file.members().forEach(this::restartNode);
-        cluster.getStorageNode(2).crash();
+        cluster.killAndDeclareLost(cluster.getStorageNode(2));
 
         runRecovery();
 
         cluster.assertClosedWithLength("/file", 700);
+    }
+
+    @Test
+    void distrustsTwoOldDisksFromBeforeAnAppendWithoutANewStamp() throws IOException {
+        startAppend(GO_CLIENT);
+        appendAndSync(cluster.getStorageNode(2));
+        cluster.getStorageNode(2).crash();
+        restartNode(cluster.getStorageNode(0));
+        restartNode(cluster.getStorageNode(1));
+
+        assertRecoveryWaitsForStoppedMembers();
+    }
+
+    @Test
+    void staysOpenWhileEveryMemberOfAnAppendIsCorruptAndOnlyOtherHoldersAreUsable() throws IOException {
+        cluster.call(new ClientRequest.SetReplication("/file", 4));
+        cluster.writeReplica(cluster.getStorageNode(3), file.block(), 700).finalizeReplica();
+        cluster.finishFile(file, file.members(), 700);
+        cluster.runSeconds(1);
+        cluster.getStorageNode(2).crash();
+        cluster.getStorageNode(3).crash();
+        cluster.runSeconds(1);
+        cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false));
+        for (int index : List.of(0, 1)) {
+            appendAndSync(cluster.getStorageNode(index));
+            cluster.corruptReplica(cluster.getStorageNode(index), blockId);
+        }
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(3);
+
+        assertRecoveryBlocked("corrupt replica");
     }
 
     @Test
@@ -218,6 +265,18 @@ class RecoveryEvidenceTest {
         cluster.simulation.getNode(next.nodes().getFirst().name()).pause();
 
         assertThat(recordFlush(200)).isEqualTo(1400 + 200);
+        assertThat(recordFlush(1300)).isEqualTo(1400 + 300);
+    }
+
+    @Test
+    void recordsNoLengthOfThePreviousBlockAfterTheMembersHaveRestarted() throws IOException {
+        LocatedBlock next = addSecondBlock();
+        for (NodeLocation location : next.nodes()) {
+            SimulatedNode member = cluster.simulation.getNode(location.name());
+            cluster.writeReplica(member, next.block(), 300).sync();
+            restartNode(member);
+        }
+
         assertThat(recordFlush(1300)).isEqualTo(1400 + 300);
     }
 
@@ -503,9 +562,6 @@ class RecoveryEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "After a failover, the recovery of an unwritten block waits for a dead member",
-            withExceptions = AssertionError.class)
     void dropsAnUnwrittenBlockWithoutWaitingForADeadMemberAfterAFailover() {
         cluster.getStorageNode(0).crash();
         cluster.failOver();
@@ -540,6 +596,17 @@ class RecoveryEvidenceTest {
     private void assertRecoveryWaitsForFirstMember() throws IOException {
         cluster.writeReplica(cluster.getStorageNode(0), file.block(), 1400).sync();
         cluster.getStorageNode(0).crash();
+
+        assertRecoveryWaitsForStoppedMembers();
+    }
+
+    private void appendAndSync(SimulatedNode member) throws IOException {
+        ReplicaWriter writer = resumeReplica(member, stamp);
+        ScriptedCluster.writeBytes(writer, blockId, 1400);
+        writer.sync();
+    }
+
+    private void assertRecoveryWaitsForStoppedMembers() {
         runRecovery();
         cluster.nodes.startStoppedNodes();
         cluster.runSeconds(15);

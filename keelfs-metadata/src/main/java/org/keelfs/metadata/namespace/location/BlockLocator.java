@@ -188,7 +188,22 @@ public final class BlockLocator {
                 lastBlock,
                 !lastBlockOpen,
                 null,
-                lease != null && ClientLibrary.of(lease.getClientName()).mayAppendWithoutNewStamp());
+                lease != null && ClientLibrary.of(lease.getClientName()).mayAppendWithoutNewStamp(),
+                lease != null && lastBlockOpen ? findOriginalSessions(lease, lastBlock.block()) : Map.of());
+    }
+
+    /** Returns the latest stamp known to have been issued before the writer could send a byte under the stamp of {@code block}. */
+    public static long getOpeningStamp(Lease lease, BlockVersion block) {
+        return Math.max(lease.getAppendStamp(), block.generation());
+    }
+
+    private Map<String, Long> findOriginalSessions(Lease lease, BlockVersion block) {
+        Map<String, Long> sessionIdsByNode = new HashMap<>();
+        for (int node : blocks.getMembers(block.blockId())) {
+            sessionIdsByNode.put(
+                    cluster.getLocation(node).name(), cluster.findSessionBefore(node, getOpeningStamp(lease, block)));
+        }
+        return sessionIdsByNode;
     }
 
     /** Orders the holders: those on the client's host first, silent ones last, and the rest in an order that varies from call to call. */

@@ -153,6 +153,16 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
+    public void recordSessions(int[] nodeIndexes) {
+        Arrays.stream(nodeIndexes).forEach(recovery.getSessions()::recordSession);
+    }
+
+    @Override
+    public long findSessionBefore(int nodeIndex, long stamp) {
+        return recovery.getSessions().findSessionBefore(nodeIndex, stamp);
+    }
+
+    @Override
     public int countReconnectingNodes() {
         if (IntStream.range(0, roster.getNodeCount()).noneMatch(liveness::isResponsive)) {
             // The fault is more likely this server's own network, which a handover or its repair ends.

@@ -51,6 +51,12 @@ public interface StorageCluster {
     /** Returns when the node's process started, for comparison with other nodes. Thread-safe. */
     long getProcessStartNanos(int nodeIndex);
 
+    /** Records that the processes of {@code nodeIndexes} are older than the next generation stamp. */
+    void recordSessions(int[] nodeIndexes);
+
+    /** Returns the session id of the node's process if that is known to be older than {@code stamp}, or 0. Thread-safe. */
+    long findSessionBefore(int nodeIndex, long stamp);
+
     /** Returns the number of nodes that get no blocks now, but have not been away long enough to be called silent. */
     int countReconnectingNodes();
 

@@ -28,6 +28,7 @@ import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.location.BlockLocator;
 import org.keelfs.metadata.namespace.location.StorageCluster;
 import org.keelfs.metadata.namespace.proto.BeginRecoveryEdit;
 import org.keelfs.metadata.namespace.proto.CloseEdit;
@@ -223,6 +224,7 @@ public final class LeaseManager {
             RecoveryRequest request = new RecoveryRequest(
                     blockId,
                     blocks.getVersion(blockId).generation(),
+                    BlockLocator.getOpeningStamp(lease, blocks.getVersion(blockId)),
                     generation,
                     lease.getSavedBlockLength(),
                     blocks.getLength(blockId),

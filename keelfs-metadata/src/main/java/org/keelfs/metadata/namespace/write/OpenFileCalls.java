@@ -142,8 +142,11 @@ public final class OpenFileCalls {
                     .checkFileGrowth(
                             file,
                             (inodes.getBlockSize(file) - blocks.getLength(lastBlockId)) * inodes.getReplication(file));
-            edit.addAllMembers(IntList.of(
-                    selectAppendMembers(lastBlockId, blocks.getMinReplicaCount(file), request.clientName())));
+            int[] members = selectAppendMembers(lastBlockId, blocks.getMinReplicaCount(file), request.clientName());
+            cluster.recordSessions(members);
+            edit.addAllMembers(IntList.of(members))
+                    .setIssuesStamp(edits.isVersion3()
+                            && ClientLibrary.of(request.clientName()).mayAppendWithoutNewStamp());
         }
         return createReply(
                 call,

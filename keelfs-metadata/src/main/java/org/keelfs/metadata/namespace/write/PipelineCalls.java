@@ -106,6 +106,7 @@ public final class PipelineCalls {
                             + " storage nodes, but only " + members.length + " can take it, with "
                             + excludedNodes.length + " excluded by the client");
         }
+        cluster.recordSessions(members);
         AddBlockEdit.Builder edit = AddBlockEdit.newBuilder()
                 .setInode(file)
                 .setPreviousLength(previousLength)

@@ -1,8 +1,7 @@
-package org.keelfs.storage.order;
+package org.keelfs.storage.volume;
 
 import org.keelfs.storage.replica.InventoryListener;
 import org.keelfs.storage.replica.ReplicaChange;
-import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.VolumeState;
 import org.keelfs.storage.replica.VolumeStatus;
 
@@ -10,9 +9,8 @@ import org.keelfs.storage.replica.VolumeStatus;
 final class VolumeContinuity implements InventoryListener {
     private volatile boolean interrupted;
 
-    VolumeContinuity(ReplicaStore store) {
-        store.addListener(this);
-        store.getVolumes().forEach(this::onVolumeChanged);
+    VolumeContinuity(Inventory inventory) {
+        inventory.addListener(this);
     }
 
     boolean isInterrupted() {
