@@ -18,4 +18,5 @@ The rule covers deleted replicas. The simulator cannot run `MemberLength`, so it
 
 ## Cost
 
-None.
+A read is refused if the only answering member holds a deleted replica of exactly the recorded length. Since
+[0960](0960-start-stamps-of-storage-processes.md), that needs a member that has not served throughout the append.

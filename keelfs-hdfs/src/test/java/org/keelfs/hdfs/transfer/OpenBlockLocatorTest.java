@@ -61,7 +61,8 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
         int expectedLength = Math.max(first, second);
 
         assertThat(requestLength(locateBlock(1000))).isEqualTo(expectedLength);
-        for (int node = 1; node < 3; node++) { assertThat(readRange(node, 1, 0, expectedLength)).isEqualTo(Arrays.copyOf(contents, expectedLength));
+        for (int node = 1; node < 3; node++) {
+            assertThat(readRange(node, 1, 0, expectedLength)).isEqualTo(Arrays.copyOf(contents, expectedLength));
         }
     }
 
@@ -195,7 +196,7 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
         openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0).sendPacket(contents, 0, 5000);
         assertThat(requestLength(1, locateBlock(0).block().length())).isEqualTo(5000);
 
-writeFinalizedReplica(2, 1000);
+        writeFinalizedReplica(2, 1000);
         assertThat(requestLength(2, locateBlock(1000).block().length())).isEqualTo(5000);
     }
 

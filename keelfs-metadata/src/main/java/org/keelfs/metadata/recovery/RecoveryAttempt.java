@@ -38,6 +38,8 @@ final class RecoveryAttempt {
     /** Also how long the attempt waits for slow members that it could do without. */
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
+    private static final Duration REPORT_POLL_INTERVAL = Duration.ofMillis(5);
+
     private final ClusterView cluster;
     private final OrderSender orderSender;
     private final NodeSessions sessions;
@@ -319,13 +321,29 @@ final class RecoveryAttempt {
             int[] spareNodes = placement.chooseTargets(
                     spareCount, version.getLength(), "", holders.toIntArray(), request.members());
             copyReplica(version, holders, spareNodes, () -> {
-                finish(
-                        holders.size() < request.minimumReplicaCount()
-                                ? new RecoveryOutcome.Failed("only " + holders.size() + " of the required "
-                                        + request.minimumReplicaCount() + " nodes have the recovered replica")
-                                : new RecoveryOutcome.Recovered(version.getLength(), holders.toIntArray()));
+                if (holders.size() < request.minimumReplicaCount()) {
+                    finish(new RecoveryOutcome.Failed("only " + holders.size() + " of the required "
+                            + request.minimumReplicaCount() + " nodes have the recovered replica"));
+                } else {
+                    finishWhenReported(
+                            version, holders, cluster.runtime().getClock().nowNanos() + RETRY_INTERVAL.toNanos());
+                }
             });
         });
+    }
+
+    /** An order's result can overtake its node's report, and readers of a closed block get only the reported replicas. */
+    private void finishWhenReported(ReplicaVersion version, IntList holders, long deadlineNanos) {
+        long reportedCount = cluster.locations().getReplicas(request.blockId()).stream()
+                .filter(reported -> reported.replica().stamp() == version.getGenerationStamp())
+                .count();
+        if (reportedCount >= request.minimumReplicaCount()
+                || cluster.runtime().getClock().nowNanos() - deadlineNanos >= 0) {
+            finish(new RecoveryOutcome.Recovered(version.getLength(), holders.toIntArray()));
+        } else {
+            retryTimer = cluster.applyLoop()
+                    .schedule(REPORT_POLL_INTERVAL, () -> finishWhenReported(version, holders, deadlineNanos));
+        }
     }
 
     /** Adds those of {@code targets} that have received the replica to {@code holders}, and then runs {@code next}. */

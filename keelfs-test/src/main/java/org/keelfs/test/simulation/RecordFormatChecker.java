@@ -26,6 +26,7 @@ final class RecordFormatChecker {
         return record.getFeatureVersion() >= FeatureVersion.V3
                 || record.getSafeMode().getRollbackOverride().getFileIdOffset() != 0
                 || record.getNamespace().getAppend().getStreamId() != 0
+                || record.getNamespace().getAppend().getIssuesStamp()
                 || record.getBalancer().getMovedBytes() != 0
                 || record.getNamespace().getReclaim().getInNameOrder()
                 || record.getNamespace().hasReleaseOwnerships()
