@@ -9,4 +9,4 @@ second one's first cause.
 | A block with a replica on a decommissioned node was not repaired. | The queue took it for part of a drain. When that node was lost, its replica counted twice in the earlier shortfall. | Only draining nodes make a copy part of a drain. An event after a drain's start includes its shortfall. |
 
 `SuccessorRepairTest.repairsABlockInTheSlotOfOneThatLackedAReplica` and both cases of `repairsALossBesideADecommissionedHolder` failed before
-the change. There is no cost.
+the change. Each reproduction passed in one run. There is no cost.
