@@ -156,6 +156,10 @@ public final class OrderExecutor {
         OrderResult result = DONE;
         int deletedCount = 0;
         for (ReplicaVersion replica : replicas) {
+            if (StallScope.isInnermostStalled()) {
+                // The order has been answered, so the remaining replicas may have been confirmed as survivors.
+                return VOLUME_TIMED_OUT;
+            }
             try {
                 if (replica.getLength() > 0) {
                     FinalizedReplicas.openExactly(store, replica).close();
@@ -225,6 +229,9 @@ public final class OrderExecutor {
                         .reversed())
                 .toList();
         for (TrashedReplica trashed : newestFirst) {
+            if (StallScope.isInnermostStalled()) {
+                return VOLUME_TIMED_OUT;
+            }
             long blockId = trashed.replica().blockId();
             if ((requestedBlockIds.isEmpty() || requestedBlockIds.contains(blockId))
                     && store.findReplica(blockId) == null) {
@@ -246,39 +253,27 @@ public final class OrderExecutor {
                         .anyMatch(range -> stamp >= range.getFirst() && stamp <= range.getLast());
     }
 
-    /** Fails as soon as the task's volume times out, although its disk call has not returned, because a client waits. */
     private void runRecoveryTask(StoreTask task, Consumer<OrderResult> callback) {
-        AtomicBoolean answered = new AtomicBoolean();
-        Consumer<OrderResult> firstResultCallback = result -> {
-            if (!answered.getAndSet(true)) {
-                callback.accept(result);
-            }
-        };
-        runTask(
-                recoveryWorkers,
-                () -> {
-                    try (var _ =
-                            StallScope.open(() -> loop.execute(() -> firstResultCallback.accept(VOLUME_TIMED_OUT)))) {
-                        return task.run();
-                    }
-                },
-                firstResultCallback);
+        runTask(recoveryWorkers, task, callback);
     }
 
+    /** Fails as soon as the task's volume times out, although its disk call has not returned. */
     private void runTask(Executor workers, StoreTask task, Consumer<OrderResult> callback) {
-        workers.execute(() -> {
-            List<VolumeStatus> volumesBefore = store.getVolumes();
-            try {
-                OrderResult result = task.run();
-                loop.execute(() -> callback.accept(result));
-            } catch (IOException e) {
-                OrderResult.Builder result = describeFailure(e).toBuilder();
-                if (result.getOutcome() == Outcome.OUTCOME_VOLUME_UNAVAILABLE) {
-                    result.addAllSearchedVolumeIds(listSearchedVolumes(volumesBefore));
-                }
-                loop.execute(() -> callback.accept(result.build()));
+        workers.execute(() -> StallScope.runTask(
+                () -> computeResult(task), VOLUME_TIMED_OUT, result -> loop.execute(() -> callback.accept(result))));
+    }
+
+    private OrderResult computeResult(StoreTask task) {
+        List<VolumeStatus> volumesBefore = store.getVolumes();
+        try {
+            return task.run();
+        } catch (IOException e) {
+            OrderResult.Builder result = describeFailure(e).toBuilder();
+            if (result.getOutcome() == Outcome.OUTCOME_VOLUME_UNAVAILABLE) {
+                result.addAllSearchedVolumeIds(listSearchedVolumes(volumesBefore));
             }
-        });
+            return result.build();
+        }
     }
 
     /** If every volume served before and after the task, any of them may have caused the refusal, so none is listed. */

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,7 +20,6 @@ import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.order.proto.RestoreOrder;
-import org.keelfs.core.runtime.StallScope;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.Simulation;
 import org.keelfs.storage.replica.ReplicaState;
@@ -57,19 +55,26 @@ class OrderTest {
         assertThat(storage.store.findReplica(1)).isNotNull();
     }
 
-    /** A simulated disk call cannot block, so the test reports the stall from within one, as the watchdog would. */
     @Test
     void answersARecoveryOrderWhenItsDiskCallStalls() {
         client.runOrder(client.createOrder(1)
                 .setFence(FenceOrder.newBuilder().setBlockId(1).setRecoveryStamp(11)));
-        storage.machine
-                .getDisk()
-                .setChangeListener(
-                        _ -> Optional.ofNullable(StallScope.findInnermost()).ifPresent(StallScope::reportStall));
+        storage.stallDiskChanges();
 
         FinalizeOrder.Builder order = FinalizeOrder.newBuilder().setReplica(OrderProtocol.createVersion(1, 11, 2000));
         assertThat(client.runOrder(client.createOrder(1).setFinalize(order)))
                 .isEqualTo(Outcome.OUTCOME_VOLUME_UNAVAILABLE);
+    }
+
+    @Test
+    void answersAStalledDeletionAndDeletesNoFurtherReplica() throws IOException {
+        DeleteOrder.Builder order = deletion.toBuilder().addReplicas(storage.writeReplica(2, 11, 2000));
+        client.runOrder(client.createOrder(1).setConfirm(confirmation));
+        storage.stallDiskChanges();
+
+        assertThat(client.runOrder(client.createOrder(1).setDelete(order)))
+                .isEqualTo(Outcome.OUTCOME_VOLUME_UNAVAILABLE);
+        assertThat(storage.store.findReplica(2)).isNotNull();
     }
 
     @Test
