@@ -175,6 +175,7 @@ final class DiskReplicaReader implements ReplicaReader {
      * It is marked corrupt only if the range fails again, read afresh under the block's lock.
      */
     private IOException confirmDamage(long offset, int byteCount, IOException error) throws IOException {
+        catalog.recordReadError(replica, error);
         try (var _ = catalog.lockBlock(replica.blockId())) {
             try (DiskReplicaReader current = open(catalog, replica.blockId(), 0, Long.MAX_VALUE)) {
                 try {

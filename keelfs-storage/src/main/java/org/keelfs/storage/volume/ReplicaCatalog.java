@@ -1,5 +1,6 @@
 package org.keelfs.storage.volume;
 
+import org.keelfs.storage.replica.VolumeState;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -47,6 +48,7 @@ final class ReplicaCatalog {
     private final SequencedMap<Long, Long> fenceStamps = new LinkedHashMap<>();
     private final DuplicateFiles duplicates = new DuplicateFiles();
     private final RecentDeletions recentDeletions = new RecentDeletions();
+    private final LateReadErrors lateReadErrors = new LateReadErrors();
     private volatile boolean detectedMissingFile;
 
     ReplicaCatalog(Inventory inventory, List<Volume> volumes) {
@@ -124,6 +126,14 @@ final class ReplicaCatalog {
                     }
                 }
             }
+        }
+        lateReadErrors.applyErrors(this, scan.getVolume());
+    }
+
+    /** Keeps a failed read of {@code replica} for its volume's return, if the volume has timed out meanwhile. */
+    void recordReadError(Replica replica, IOException error) {
+        if (!(error instanceof ReplicaException) && inventory.getState(replica.volumeIndex()) == VolumeState.TIMED_OUT) {
+            lateReadErrors.addError(replica);
         }
     }
 
@@ -226,6 +236,7 @@ final class ReplicaCatalog {
                 return volume.runChecked(() -> ReplicaHeader.readSlots(file, replica.blockId()));
             } catch (IOException e) {
                 if (!volume.isServing()) {
+                    recordReadError(replica, e);
                     throw e;
                 }
                 if (attempt == 2) {

@@ -55,6 +55,7 @@ final class ReplicaReinstater {
             }
         } catch (IOException e) {
             LOG.debug("{} is still unusable: {}", suspect.replica(), e.toString());
+            catalog.recordReadError(suspect.replica(), e);
             volume.getSuspects().postponeCheck(suspect, offset.get());
         }
     }

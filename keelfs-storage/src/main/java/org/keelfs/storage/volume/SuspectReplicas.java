@@ -36,10 +36,19 @@ final class SuspectReplicas {
 
     /** Beyond the limit, a replica is checked only after the volume's next scan. */
     synchronized void addSuspect(Replica replica, ReplicaName name) {
+        addSuspect(replica, name, MIN_DELAY_NANOS);
+    }
+
+    /** Adds a corrupt replica whose check has timed the volume out, with the longest delay. */
+    synchronized void addSlowSuspect(Replica replica) {
+        addSuspect(replica, ReplicaName.of(replica), MAX_DELAY_NANOS);
+    }
+
+    private void addSuspect(Replica replica, ReplicaName name, long delayNanos) {
         long nowNanos = clock.nowNanos();
         if (suspectsByBlockId.size() < MAX_SUSPECT_COUNT) {
             suspectsByBlockId.put(
-                    replica.blockId(), new Suspect(replica, name, nowNanos, nowNanos + MIN_DELAY_NANOS, 0));
+                    replica.blockId(), new Suspect(replica, name, nowNanos, nowNanos + delayNanos, 0));
         }
     }
 

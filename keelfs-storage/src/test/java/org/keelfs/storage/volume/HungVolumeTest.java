@@ -1,5 +1,11 @@
 package org.keelfs.storage.volume;
 
+import org.keelfs.storage.replica.ReplicaState;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
+import java.io.EOFException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,6 +55,7 @@ final class HungVolumeTest {
     private final Semaphore blockedCalls = new Semaphore(0);
     private volatile CountDownLatch hangEnd = new CountDownLatch(0);
     private volatile boolean hangsOnlyInSync;
+    private final AtomicInteger failedReadCount = new AtomicInteger();
     private ProcessRuntime process;
     private NodeRuntime runtime;
     private DiskReplicaStore store;
@@ -103,6 +110,39 @@ final class HungVolumeTest {
         try (ReplicaReader reader = store.openReader(1, 1)) {
             assertThat(StoreFixture.readAll(reader)).isEqualTo(CONTENTS);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, StoreFixture.DATA_POSITION})
+    void marksReplicaCorruptIfItsBadSectorOutlastsTheTimeout(long position) throws Exception {
+        store = DiskReplicaStore.open(runtime, CONFIGURATION, DIRECTORIES);
+        waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
+        Replica replica;
+        try (ReplicaWriter writer = store.createReplica(1, 1, ChecksumFormat.DEFAULT)) {
+            StoreFixture.writeAll(writer, CONTENTS);
+            replica = writer.finalizeReplica();
+        }
+        synchronized (files) {
+            files.findFiles(HUNG_VOLUME).stream()
+                    .filter(file -> file.endsWith(ReplicaName.of(replica).toString()))
+                    .forEach(file -> files.addBadSector(file, position));
+        }
+
+        assertThatIOException().isThrownBy(() -> {
+            try (ReplicaReader reader = store.openReader(1, 1)) {
+                StoreFixture.readAll(reader);
+            }
+        });
+
+        // The check for reinstatement reads the sector once more, and is then postponed.
+        waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
+        while (failedReadCount.get() < 2) {
+            Thread.sleep(10);
+        }
+        Thread.sleep(Duration.ofSeconds(5));
+        waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
+        assertThat(failedReadCount).hasValue(2);
+        assertThat(store.findReplica(1).state()).isEqualTo(ReplicaState.CORRUPT);
     }
 
     @Test
@@ -172,6 +212,11 @@ final class HungVolumeTest {
                                     : result;
                         }
                     } catch (InvocationTargetException e) {
+                        if (method.getName().equals("readFully") && !(e.getCause() instanceof EOFException)) {
+                            // A bad sector fails only after the volume has timed out.
+                            waitForStates(VolumeState.TIMED_OUT, VolumeState.HEALTHY);
+                            failedReadCount.incrementAndGet();
+                        }
                         throw e.getCause();
                     }
                 }));
