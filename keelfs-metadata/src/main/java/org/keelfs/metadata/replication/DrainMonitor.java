@@ -34,10 +34,14 @@ final class DrainMonitor {
     /** The nodes that have joined a pipeline, or closed its block, while decommissioned. */
     private final BitSet reusedNodes = new BitSet();
 
+    /** The nodes that had a lost volume while decommissioned. No scan may have seen the replicas that return with it. */
+    private final BitSet unverifiedNodes = new BitSet();
+
     DrainMonitor(ClusterView cluster, RepairEvidence evidence, EditLog editLog) {
         this.cluster = cluster;
         this.evidence = evidence;
         this.editLog = editLog;
+        updateUnverifiedNodes();
     }
 
     boolean hasDrainingNode() {
@@ -74,13 +78,29 @@ final class DrainMonitor {
         if (cluster.safeMode().isOn()) {
             return;
         }
-        restartDraining(scan::isIndispensable);
+        restartDraining(nodeIndex -> scan.isIndispensable(nodeIndex) || hasReturnedUndrained(scan, nodeIndex));
         List<RosterNode> drainedNodes = candidatesByIndex.values().stream()
                 .filter(node -> !mayBeNeeded(scan, node)
                         && cluster.roster().getNode(node.index()).equals(node))
                 .toList();
         drainedNodes.forEach(node -> LOG.info("Storage node {} is decommissioned and can be stopped", node.name()));
         setServiceState(drainedNodes, ServiceState.DECOMMISSIONED);
+        updateUnverifiedNodes();
+    }
+
+    private void updateUnverifiedNodes() {
+        for (RosterNode node : cluster.roster().getNodes()) {
+            unverifiedNodes.set(
+                    node.index(),
+                    node.serviceState() == ServiceState.DECOMMISSIONED
+                            && (unverifiedNodes.get(node.index()) || cluster.roster().hasVolume(node, RosterVolume::isLost)));
+        }
+    }
+
+    private boolean hasReturnedUndrained(ReplicationScan scan, int nodeIndex) {
+        return unverifiedNodes.get(nodeIndex)
+                && cluster.liveness().isResponsive(nodeIndex)
+                && scan.findDependentBlock(nodeIndex) != BlockTable.NO_BLOCK;
     }
 
     private void restartDraining(IntPredicate isIndispensable) {

@@ -72,6 +72,20 @@ class ServiceStateTest {
     }
 
     @Test
+    void nodeThatWasLostWhileDrainingDrainsAgainWhenItReturns() throws IOException {
+        cluster.writeFile("/file", 5);
+        cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, firstNode);
+        cluster.killAndDeclareLost(firstNode);
+        cluster.runSeconds(15);
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DECOMMISSIONED);
+
+        cluster.nodes.startNode(firstNode);
+        cluster.runSeconds(15);
+
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DRAINING);
+    }
+
+    @Test
     void decommissionedNodeDrainsAgainWhileItHasTheOnlyPresentReplica() throws IOException {
         SimulatedNode newHolder = decommissionOnlyHolder();
 
