@@ -101,6 +101,23 @@ class WriteCallsTest extends NamespaceFixture {
     }
 
     @Test
+    void limitsTheReplacementsOfAPipelineWhoseSetupKeepsFailing() {
+        call(createRequest("/f", false));
+        BlockVersion block = addBlock("/f", null);
+        List<String> members = List.of("0", "2");
+        for (int attempt = 0; attempt < 20; attempt++) {
+            assertThat(call(new GetAdditionalNodes("/f", 0, WRITER, block, members, List.of("1"), 1)).nodes())
+                    .hasSize(attempt < 16 ? 3 : 2);
+        }
+
+        BlockVersion renewed = call(new UpdateBlockForPipeline(WRITER, block)).block();
+        call(new UpdatePipeline(WRITER, block, renewed, members));
+
+        assertThat(call(new GetAdditionalNodes("/f", 0, WRITER, renewed, members, List.of("1"), 1)).nodes())
+                .hasSize(3);
+    }
+
+    @Test
     void refusesPipelinesBelowTheMinimumAndStampsNotIssued() {
         call(createRequest("/f", false));
         assertRefused(IO, new AddBlock("/f", 0, WRITER, null, List.of("0", "1", "2", "3", "4")));

@@ -50,6 +50,7 @@ public final class PipelineCalls {
     private final QuotaTable quotas;
     private final StorageCluster cluster;
     private final BlockLocator locator;
+    private final ReplacementCounts replacements = new ReplacementCounts();
     private final LeaseManager leaseManager;
     private final CompleteCalls completions;
     private final EditWriter edits;
@@ -145,6 +146,9 @@ public final class PipelineCalls {
         Limits.checkRange(
                 ErrorKind.IO, "The number of additional nodes", request.additionalCount(), 0, Limits.MAX_REPLICATION);
         int[] existingNodes = requireNodes(request.existingNodes());
+        if (replacements.isExhausted(request.block().generation())) {
+            return locator.locateForWriting(lease, request.block(), -1, existingNodes);
+        }
         int[] newNodes = cluster.chooseTargets(
                 request.additionalCount(),
                 inodes.getBlockSize(file),
@@ -155,6 +159,7 @@ public final class PipelineCalls {
                 .toArray();
         checkNotReconnecting(
                 pipeline.length, lease.getMinReplicaCount(), existingNodes.length + request.additionalCount());
+        replacements.countReplacement(request.block().generation());
         return locator.locateForWriting(lease, request.block(), -1, pipeline);
     }
 
