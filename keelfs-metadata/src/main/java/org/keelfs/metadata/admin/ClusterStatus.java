@@ -217,8 +217,9 @@ public final class ClusterStatus {
         if (node.serviceState() == ServiceState.DECOMMISSIONED) {
             return StorageNodeStatus.State.DECOMMISSIONED;
         }
+        NodeHeartbeat heartbeat = liveness.findHeartbeat(node.index());
         if (roster.isLost(node.index())) {
-            return live ? StorageNodeStatus.State.REPORTING : StorageNodeStatus.State.LOST;
+            return live && (heartbeat == null || heartbeat.hasAnyWorkingVolume()) ? StorageNodeStatus.State.REPORTING : StorageNodeStatus.State.LOST;
         }
         if (node.serviceState() == ServiceState.MAINTENANCE) {
             return StorageNodeStatus.State.MAINTENANCE;
@@ -236,7 +237,6 @@ public final class ClusterStatus {
         if (pendingVolumes.isEmpty()) {
             return StorageNodeStatus.State.IN_SERVICE;
         }
-        NodeHeartbeat heartbeat = liveness.findHeartbeat(node.index());
         boolean volumeMissing = heartbeat != null
                 && pendingVolumes.stream().anyMatch(volume -> !heartbeat.hasWorkingVolume(volume.id()));
         return volumeMissing ? StorageNodeStatus.State.DEGRADED : StorageNodeStatus.State.REPORTING;

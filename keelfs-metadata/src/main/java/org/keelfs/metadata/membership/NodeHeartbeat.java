@@ -49,8 +49,16 @@ public record NodeHeartbeat(
     /** Returns whether the node has the volume, scanning or ready. */
     public boolean hasWorkingVolume(String volumeId) {
         return message.getVolumesList().stream()
-                .anyMatch(volume -> volume.getVolumeId().equals(volumeId)
-                        && volume.getHealth() != VolumeHealth.VOLUME_HEALTH_FAILED
-                        && volume.getHealth() != VolumeHealth.VOLUME_HEALTH_TIMED_OUT);
+                .anyMatch(volume -> volume.getVolumeId().equals(volumeId) && isWorking(volume));
+    }
+
+    /** Returns whether a volume is scanning or ready. */
+    public boolean hasAnyWorkingVolume() {
+        return message.getVolumesList().stream().anyMatch(NodeHeartbeat::isWorking);
+    }
+
+    private static boolean isWorking(VolumeStatus volume) {
+        return volume.getHealth() != VolumeHealth.VOLUME_HEALTH_FAILED
+                && volume.getHealth() != VolumeHealth.VOLUME_HEALTH_TIMED_OUT;
     }
 }

@@ -1,5 +1,7 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -136,5 +138,15 @@ class VolumeOutageTest {
         node.getDisk().hangOperations(VOLUME, 1);
         cluster.runSeconds(2);
         assertThat(cluster.findHolders(blockId)).hasSize(2);
+    }
+
+    @Test
+    void showsARunningNodeAsLostWhenAllOfItsVolumesHaveFailed() {
+        SimulatedCluster.VOLUMES.forEach(node.getDisk()::failOperations);
+        cluster.runSeconds(30);
+        cluster.applyNodeAction(NodeActionRequest.Action.DECLARE_LOST, node);
+        cluster.runSeconds(5);
+
+        assertThat(cluster.getNodeState(node)).isEqualTo(StorageNodeStatus.State.LOST);
     }
 }
