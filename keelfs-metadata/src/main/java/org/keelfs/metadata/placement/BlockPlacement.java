@@ -1,5 +1,6 @@
 package org.keelfs.metadata.placement;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -56,7 +57,11 @@ public final class BlockPlacement implements AutoCloseable {
 
     /** The nodes that accepted new replicas at {@code createdNanos}. */
     private record Topology(
-            long createdNanos, int nodeCount, int rackCount, int smallestRackSize, Map<String, IntList> nodesByHost) {}
+            long createdNanos, int nodeCount, IntSet rackIndexes, int smallestRackSize, Map<String, IntList> nodesByHost) {
+        int rackCount() {
+            return rackIndexes.size();
+        }
+    }
 
     public BlockPlacement(
             NodeRuntime runtime,
@@ -161,9 +166,9 @@ public final class BlockPlacement implements AutoCloseable {
         return writable.rackCount() > USUAL_REPLICATION ? writable.nodeCount() : writable.smallestRackSize();
     }
 
-    /** Returns the number of racks with a node that accepts new replicas. */
-    public int getWritableRackCount() {
-        return getTopology().rackCount();
+    /** Returns the racks with a node that accepts new replicas, as an immutable set. */
+    public IntSet getWritableRacks() {
+        return getTopology().rackIndexes();
     }
 
     /** Returns how many of {@code holders} are in the rack of {@code nodeIndex}. */
@@ -249,7 +254,7 @@ public final class BlockPlacement implements AutoCloseable {
             }
         }
         // An occupied rack is right only if no rack is empty, which the probes cannot tell.
-        return bestNode != NO_NODE && countInSameRack(holders, bestNode) > 0 && countRacks(holders) < rackCount
+        return bestNode != NO_NODE && countInSameRack(holders, bestNode) > 0 && countWritableRacks(holders) < rackCount
                 ? NO_NODE
                 : bestNode;
     }
@@ -275,9 +280,10 @@ public final class BlockPlacement implements AutoCloseable {
         return (placementRank << Integer.SIZE) + loadByNode.applyAsInt(nodeIndex);
     }
 
-    private long countRacks(IntList holders) {
+    private long countWritableRacks(IntList holders) {
         return holders.intStream()
                 .map(nodeIndex -> roster.getNode(nodeIndex).rackIndex())
+                .filter(getWritableRacks()::contains)
                 .distinct()
                 .count();
     }
@@ -321,7 +327,7 @@ public final class BlockPlacement implements AutoCloseable {
                 }
             }
             int smallestRackSize = sizesByRack.values().intStream().min().orElse(0);
-            topology = new Topology(nowNanos, nodeCount, sizesByRack.size(), smallestRackSize, nodesByHost);
+            topology = new Topology(nowNanos, nodeCount, IntSet.of(sizesByRack.keySet().toIntArray()), smallestRackSize, nodesByHost);
         }
         return topology;
     }

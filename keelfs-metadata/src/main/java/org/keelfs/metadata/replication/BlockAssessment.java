@@ -174,10 +174,18 @@ final class BlockAssessment {
     /** Returns whether the block has its target on fewer racks than it could, and no unreported replica can change that. */
     boolean needsAnotherRack(NodeCounts counts) {
         return getShortfall() == 0
-                && rackIndexes.size() < Math.min(target, counts.writableRackCount())
+                && rackIndexes.size() < target && countWritableRacks(counts) < counts.writableRacks().size()
                 && counts.possibleHolderCount() == 0
                 && !evidence.getUnreportedCopies().hasPossibleTarget()
                 && !counts.rackReturning();
+    }
+
+    private int countWritableRacks(NodeCounts counts) {
+        int rackCount = 0;
+        for (int position = 0; position < rackIndexes.size(); position++) {
+            rackCount += counts.writableRacks().contains(rackIndexes.getInt(position)) ? 1 : 0;
+        }
+        return rackCount;
     }
 
     /** Returns the stale and corrupt replicas on nodes that have no current one. */

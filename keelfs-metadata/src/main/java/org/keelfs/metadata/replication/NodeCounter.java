@@ -52,7 +52,7 @@ final class NodeCounter {
                 cluster.accounting().getUnaccountedNodeCount(),
                 cluster.accounting().getPossibleHolderCount(),
                 placement.getWritableNodeCount(),
-                placement.getWritableRackCount(),
+                placement.getWritableRacks(),
                 !returnDeadlinesByRack.isEmpty(),
                 barrier.getAnsweredNodes());
     }

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.replication;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 
 /**
@@ -14,6 +15,6 @@ record NodeCounts(
         int unaccountedNodeCount,
         int possibleHolderCount,
         int writableNodeCount,
-        int writableRackCount,
+        IntSet writableRacks,
         boolean rackReturning,
         BitSet answeredNodes) {}

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.replication;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,7 +67,7 @@ class ReplicationScannerTest {
         ClusterView view = RepairEvidenceTest.createView(server);
         CompletableFuture<ReplicationScan> scan = new CompletableFuture<>();
         new ReplicationScanner(view, new RepairEvidence(view, new HeapTableMemory(1 << 16)))
-                .scanBlocks(new NodeCounts(0, 0, 4, 4, false, new BitSet()), new BitSet(), 0, queue, scan::complete);
+                .scanBlocks(new NodeCounts(0, 0, 4, IntSet.of(0, 1, 2, 3), false, new BitSet()), new BitSet(), 0, queue, scan::complete);
         return cluster.simulation.awaitResult(scan);
     }
 }

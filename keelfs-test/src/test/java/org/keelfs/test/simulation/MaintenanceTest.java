@@ -56,6 +56,19 @@ class MaintenanceTest {
     }
 
     @Test
+    void copiesABlockOfOneRackWhileThatRackIsInMaintenance() throws IOException {
+        applyNodeActions(Action.START_MAINTENANCE, 1, 4, 7, 2, 5, 8);
+        long blockId = cluster.writeFile("/file", 3);
+        applyNodeActions(Action.START_MAINTENANCE, 0, 3, 6);
+
+        applyNodeActions(Action.END_MAINTENANCE, 1, 4, 7);
+        cluster.runSeconds(30);
+
+        assertThat(cluster.countRacks(blockId)).isEqualTo(2);
+        cluster.assertOrderCounts(1, 0);
+    }
+
+    @Test
     void rackSelectionSkipsADecommissionedNode() {
         cluster.applyNodeAction(Action.START_DECOMMISSION, node);
         cluster.runSeconds(10);
@@ -103,5 +116,11 @@ class MaintenanceTest {
                         .setNodes(NodeSelection.newBuilder().addRacks("rack-0"))
                         .setMaintenanceWindowMillis(60_000)
                         .build());
+    }
+
+    private void applyNodeActions(Action action, int... nodeIndexes) {
+        for (int nodeIndex : nodeIndexes) {
+            cluster.applyNodeAction(action, cluster.getStorageNode(nodeIndex));
+        }
     }
 }
