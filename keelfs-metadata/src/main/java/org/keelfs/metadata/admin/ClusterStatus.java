@@ -219,7 +219,9 @@ public final class ClusterStatus {
         }
         NodeHeartbeat heartbeat = liveness.findHeartbeat(node.index());
         if (roster.isLost(node.index())) {
-            return live && (heartbeat == null || heartbeat.hasAnyWorkingVolume()) ? StorageNodeStatus.State.REPORTING : StorageNodeStatus.State.LOST;
+            return live && (heartbeat == null || heartbeat.hasAnyWorkingVolume())
+                    ? StorageNodeStatus.State.REPORTING
+                    : StorageNodeStatus.State.LOST;
         }
         if (node.serviceState() == ServiceState.MAINTENANCE) {
             return StorageNodeStatus.State.MAINTENANCE;

@@ -1,9 +1,9 @@
 package org.keelfs.metadata.placement;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -57,7 +57,11 @@ public final class BlockPlacement implements AutoCloseable {
 
     /** The nodes that accepted new replicas at {@code createdNanos}. */
     private record Topology(
-            long createdNanos, int nodeCount, IntSet rackIndexes, int smallestRackSize, Map<String, IntList> nodesByHost) {
+            long createdNanos,
+            int nodeCount,
+            IntSet rackIndexes,
+            int smallestRackSize,
+            Map<String, IntList> nodesByHost) {
         int rackCount() {
             return rackIndexes.size();
         }
@@ -327,7 +331,8 @@ public final class BlockPlacement implements AutoCloseable {
                 }
             }
             int smallestRackSize = sizesByRack.values().intStream().min().orElse(0);
-            topology = new Topology(nowNanos, nodeCount, IntSet.of(sizesByRack.keySet().toIntArray()), smallestRackSize, nodesByHost);
+            topology = new Topology(
+                    nowNanos, nodeCount, IntSet.of(sizesByRack.keySet().toIntArray()), smallestRackSize, nodesByHost);
         }
         return topology;
     }

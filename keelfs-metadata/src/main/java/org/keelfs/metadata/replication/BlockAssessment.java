@@ -174,7 +174,8 @@ final class BlockAssessment {
     /** Returns whether the block has its target on fewer racks than it could, and no unreported replica can change that. */
     boolean needsAnotherRack(NodeCounts counts) {
         return getShortfall() == 0
-                && rackIndexes.size() < target && countWritableRacks(counts) < counts.writableRacks().size()
+                && rackIndexes.size() < target
+                && countWritableRacks(counts) < counts.writableRacks().size()
                 && counts.possibleHolderCount() == 0
                 && !evidence.getUnreportedCopies().hasPossibleTarget()
                 && !counts.rackReturning();

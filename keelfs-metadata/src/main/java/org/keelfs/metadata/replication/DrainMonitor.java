@@ -93,7 +93,8 @@ final class DrainMonitor {
             unverifiedNodes.set(
                     node.index(),
                     node.serviceState() == ServiceState.DECOMMISSIONED
-                            && (unverifiedNodes.get(node.index()) || cluster.roster().hasVolume(node, RosterVolume::isLost)));
+                            && (unverifiedNodes.get(node.index())
+                                    || cluster.roster().hasVolume(node, RosterVolume::isLost)));
         }
     }
 

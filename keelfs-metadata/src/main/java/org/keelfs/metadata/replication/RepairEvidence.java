@@ -237,6 +237,11 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         cluster.locations().removeBlockReportListener(this);
     }
 
+    /** Returns the nodes whose replica of the block a delete order may still remove. Thread-safe. */
+    public IntList getDeletingNodes(long blockId) {
+        return pendingDeletions.getNodes(blockId);
+    }
+
     PendingDeletions getPendingDeletions() {
         return pendingDeletions;
     }

@@ -123,6 +123,7 @@ public final class ActiveServices implements AutoCloseable {
                 placement,
                 standing.getNodeHealth(),
                 recovery,
+                standing.getRepairEvidence()::getDeletingNodes,
                 new PrefixCopier(orders),
                 new ReplicaVerifier(orders));
         namespace = new NamespaceService(

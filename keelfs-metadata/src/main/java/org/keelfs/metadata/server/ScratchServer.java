@@ -1,5 +1,6 @@
 package org.keelfs.metadata.server;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -130,6 +131,7 @@ public final class ScratchServer implements AutoCloseable {
                 placement,
                 health,
                 recovery,
+                _ -> IntList.of(),
                 new PrefixCopier(orders),
                 new ReplicaVerifier(orders));
         ClusterSecret secret = new ClusterSecret(

@@ -119,6 +119,11 @@ final class FakeStorageCluster implements StorageCluster {
     }
 
     @Override
+    public IntList getDeletingNodes(long blockId) {
+        return IntList.of();
+    }
+
+    @Override
     public int[] getCurrentNodes(long blockId) {
         return nodesByBlock.getOrDefault(blockId, defaultNodes).clone();
     }

@@ -106,14 +106,16 @@ class WriteCallsTest extends NamespaceFixture {
         BlockVersion block = addBlock("/f", null);
         List<String> members = List.of("0", "2");
         for (int attempt = 0; attempt < 20; attempt++) {
-            assertThat(call(new GetAdditionalNodes("/f", 0, WRITER, block, members, List.of("1"), 1)).nodes())
+            assertThat(call(new GetAdditionalNodes("/f", 0, WRITER, block, members, List.of("1"), 1))
+                            .nodes())
                     .hasSize(attempt < 16 ? 3 : 2);
         }
 
         BlockVersion renewed = call(new UpdateBlockForPipeline(WRITER, block)).block();
         call(new UpdatePipeline(WRITER, block, renewed, members));
 
-        assertThat(call(new GetAdditionalNodes("/f", 0, WRITER, renewed, members, List.of("1"), 1)).nodes())
+        assertThat(call(new GetAdditionalNodes("/f", 0, WRITER, renewed, members, List.of("1"), 1))
+                        .nodes())
                 .hasSize(3);
     }
 

@@ -1,9 +1,9 @@
 package org.keelfs.metadata.replication;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -67,7 +67,12 @@ class ReplicationScannerTest {
         ClusterView view = RepairEvidenceTest.createView(server);
         CompletableFuture<ReplicationScan> scan = new CompletableFuture<>();
         new ReplicationScanner(view, new RepairEvidence(view, new HeapTableMemory(1 << 16)))
-                .scanBlocks(new NodeCounts(0, 0, 4, IntSet.of(0, 1, 2, 3), false, new BitSet()), new BitSet(), 0, queue, scan::complete);
+                .scanBlocks(
+                        new NodeCounts(0, 0, 4, IntSet.of(0, 1, 2, 3), false, new BitSet()),
+                        new BitSet(),
+                        0,
+                        queue,
+                        scan::complete);
         return cluster.simulation.awaitResult(scan);
     }
 }

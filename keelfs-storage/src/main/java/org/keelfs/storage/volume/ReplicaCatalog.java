@@ -1,6 +1,5 @@
 package org.keelfs.storage.volume;
 
-import org.keelfs.storage.replica.VolumeState;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaException.Reason;
 import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaWriter;
+import org.keelfs.storage.replica.VolumeState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,7 +132,8 @@ final class ReplicaCatalog {
 
     /** Keeps a failed read of {@code replica} for its volume's return, if the volume has timed out meanwhile. */
     void recordReadError(Replica replica, IOException error) {
-        if (!(error instanceof ReplicaException) && inventory.getState(replica.volumeIndex()) == VolumeState.TIMED_OUT) {
+        if (!(error instanceof ReplicaException)
+                && inventory.getState(replica.volumeIndex()) == VolumeState.TIMED_OUT) {
             lateReadErrors.addError(replica);
         }
     }

@@ -47,8 +47,7 @@ final class SuspectReplicas {
     private void addSuspect(Replica replica, ReplicaName name, long delayNanos) {
         long nowNanos = clock.nowNanos();
         if (suspectsByBlockId.size() < MAX_SUSPECT_COUNT) {
-            suspectsByBlockId.put(
-                    replica.blockId(), new Suspect(replica, name, nowNanos, nowNanos + delayNanos, 0));
+            suspectsByBlockId.put(replica.blockId(), new Suspect(replica, name, nowNanos, nowNanos + delayNanos, 0));
         }
     }
 

@@ -16,6 +16,7 @@ import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus.State;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.sim.SimulatedNode;
 
 /** No node is released on account of a replica whose delete order has yet to run. */
@@ -90,6 +91,25 @@ class PendingDeletionTest {
     private long countBlocksWaitingForMaintenance() {
         return cluster.callAdmin(RepairOperations.FSCK_MAINTENANCE, FsckRequest.getDefaultInstance())
                 .getWaitingBlocks();
+    }
+
+    @Test
+    void appendGetsNoReplicaThatIsBeingDeleted() {
+        List<Long> memberBlockIds = new ArrayList<>();
+        for (int index = 0; index < FILE_COUNT; index++) {
+            LocatedBlock block = cluster.call(new ClientRequest.Append("/file-" + index, ScriptedCluster.WRITER, false))
+                    .lastBlock();
+            if (block.nodes().stream().anyMatch(node -> node.name().equals(victim.getName()))) {
+                memberBlockIds.add(block.block().blockId());
+            }
+        }
+
+        victim.resume();
+        cluster.runSeconds(5);
+
+        assertThat(blockIds).anyMatch(blockId -> !cluster.findHolders(blockId).contains(victim));
+        assertThat(memberBlockIds)
+                .allMatch(blockId -> cluster.findHolders(blockId).contains(victim));
     }
 
     private void setReplication(int replication) {

@@ -1,7 +1,5 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.metadata.admin.proto.NodeActionRequest;
-import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -12,7 +10,9 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.order.proto.Order;
+import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.ReplicaReader;

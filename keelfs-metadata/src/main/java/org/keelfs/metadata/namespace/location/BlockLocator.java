@@ -123,7 +123,10 @@ public final class BlockLocator {
 
     /** Returns the holders of a closed block, silent ones last, and fails if there are too few to change it. */
     public int[] getHoldersForChange(long blockId, int minReplicaCount) throws ClientException {
-        int[] nodes = cluster.getCurrentNodes(blockId);
+        IntList deletingNodes = cluster.getDeletingNodes(blockId);
+        int[] nodes = Arrays.stream(cluster.getCurrentNodes(blockId))
+                .filter(node -> !deletingNodes.contains(node))
+                .toArray();
         if (nodes.length >= minReplicaCount) {
             return PipelineHolders.selectHolders(
                     cluster, blockId, nodes, inodes.getReplication(blocks.findOwner(blockId)), minReplicaCount);

@@ -1,10 +1,12 @@
 package org.keelfs.metadata.namespace.location;
 
 import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.NodeAddress;
@@ -44,6 +46,7 @@ public final class LiveStorageCluster implements StorageCluster {
     private final BlockPlacement placement;
     private final NodeHealth health;
     private final BlockRecovery recovery;
+    private final LongFunction<IntList> deletingNodesByBlockId;
     private final PrefixCopier prefixCopier;
     private final ReplicaVerifier verifier;
     /** By node index. Threads race on it without harm: an entry is immutable, and a lost one is made again. */
@@ -58,6 +61,7 @@ public final class LiveStorageCluster implements StorageCluster {
             BlockPlacement placement,
             NodeHealth health,
             BlockRecovery recovery,
+            LongFunction<IntList> deletingNodesByBlockId,
             PrefixCopier prefixCopier,
             ReplicaVerifier verifier) {
         this.roster = roster;
@@ -68,6 +72,7 @@ public final class LiveStorageCluster implements StorageCluster {
         this.placement = placement;
         this.health = health;
         this.recovery = recovery;
+        this.deletingNodesByBlockId = deletingNodesByBlockId;
         this.prefixCopier = prefixCopier;
         this.verifier = verifier;
     }
@@ -171,6 +176,11 @@ public final class LiveStorageCluster implements StorageCluster {
                     .count();
         }
         return liveness.countReconnectingNodes(accounting);
+    }
+
+    @Override
+    public IntList getDeletingNodes(long blockId) {
+        return deletingNodesByBlockId.apply(blockId);
     }
 
     @Override

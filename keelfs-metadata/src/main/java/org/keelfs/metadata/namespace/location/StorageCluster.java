@@ -1,5 +1,6 @@
 package org.keelfs.metadata.namespace.location;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -62,6 +63,9 @@ public interface StorageCluster {
 
     /** Returns the nodes with a current replica of a closed block (I7), in a new array. */
     int[] getCurrentNodes(long blockId);
+
+    /** Returns the nodes whose replica of the block a delete order may still remove. */
+    IntList getDeletingNodes(long blockId);
 
     /** Returns the number of nodes that have reported a finalized replica of exactly this version of an open block. */
     int countFinalizedReplicas(BlockVersion block);
