@@ -1,5 +1,6 @@
 package org.keelfs.cli.gateway;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.FileNotFoundException;
@@ -48,7 +49,7 @@ final class GatewayHandler extends Handler.Abstract {
         try {
             guard.checkRequest(request);
             ClientConnection connection = new ClientConnection(request, response);
-            ScopedValue.where(RequestRetries.CURRENT, new RequestRetries(connection))
+            ScopedValue.where(RequestRetries.CURRENT, new RequestRetries(connection::checkOpen, () -> Duration.ofNanos(System.nanoTime() - request.getHeadersNanoTime())))
                     .run(() -> Uncheck.run(() -> routeRequest(request, response, connection)));
         } catch (IOException | RuntimeException e) {
             if (response.isCommitted()) {

@@ -100,7 +100,10 @@ final class JsonResponses {
                 "spaceQuota", usage.getSpaceQuota());
     }
 
-    static Object convertChecksum(FileChecksum checksum) {
+    static Object convertChecksum(@Nullable FileChecksum checksum) throws IOException {
+        if (checksum == null) {
+            throw new IOException("the file has no checksum, because its blocks have different checksum types");
+        }
         return Map.of(
                 "algorithm", checksum.getAlgorithmName(),
                 "bytes", HexFormat.of().formatHex(checksum.getBytes()),

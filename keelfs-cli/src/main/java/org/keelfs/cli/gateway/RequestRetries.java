@@ -1,5 +1,7 @@
 package org.keelfs.cli.gateway;
 
+import org.apache.commons.io.function.IORunnable;
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
@@ -19,13 +21,18 @@ final class RequestRetries {
     private static final String SAFE_MODE_REFUSAL = "The metadata server is in safe mode: ";
     private static final String MANUAL_SAFE_MODE_REFUSAL = SAFE_MODE_REFUSAL + "Safe mode is on until an operator";
 
-    private final ClientConnection connection;
-    private final long startNanos = System.nanoTime();
+    /** How long a query is retried for a client that has closed its sending side, which looks like a disconnect. */
+    private static final Duration MAX_UNCHECKED_QUERY_WAIT = Duration.ofSeconds(10);
+
+    private final IORunnable connectionCheck;
+    private final Supplier<Duration> requestAge;
     private boolean mayHaveEffect;
     private boolean hasEffect;
 
-    RequestRetries(ClientConnection connection) {
-        this.connection = connection;
+    /** {@code connectionCheck} fails if the client has disconnected. {@code requestAge} includes the wait for a thread. */
+    RequestRetries(IORunnable connectionCheck, Supplier<Duration> requestAge) {
+        this.connectionCheck = connectionCheck;
+        this.requestAge = requestAge;
     }
 
     /** Notes that the request has changed something, so that it can no longer be refused as a whole. */
@@ -44,8 +51,7 @@ final class RequestRetries {
             boolean unsent = failure instanceof ConnectException
                     || failure instanceof ConnectTimeoutException
                     || failure instanceof NoRouteToHostException;
-            mayHaveEffect |= !unsent && !RpcCall.isQuery(methodName);
-            checkConnection(methodName);
+            checkConnection(methodName, !unsent);
             return;
         }
         IOException refusal = remote.unwrapRemoteException(RetriableException.class, StandbyException.class);
@@ -53,22 +59,26 @@ final class RequestRetries {
             return;
         }
         String message = String.valueOf(remote.getMessage());
-        mayHaveEffect |= message.startsWith(RpcCall.UNKNOWN_OUTCOME);
-        // A refusal fences the earlier attempts, or says that they may still take effect.
-        if (!hasEffect && message.contains(hasExpired() ? SAFE_MODE_REFUSAL : MANUAL_SAFE_MODE_REFUSAL)) {
+        boolean outcomeUnknown = message.startsWith(RpcCall.UNKNOWN_OUTCOME);
+        boolean expired = requestAge.get().compareTo(MAX_SAFE_MODE_WAIT) >= 0;
+        // A server's refusal fences the earlier attempts, or says that they may still take effect. A router's answer to a ping quotes it, but ends nothing.
+        if (!hasEffect && message.startsWith(expired ? SAFE_MODE_REFUSAL : MANUAL_SAFE_MODE_REFUSAL, outcomeUnknown ? RpcCall.UNKNOWN_OUTCOME.length() : 0)) {
+            mayHaveEffect |= outcomeUnknown;
             throw refusal;
         }
-        checkConnection(methodName);
+        checkConnection(methodName, outcomeUnknown);
     }
 
-    /** A late query does no harm, and its client may have closed only the sending side. */
-    private void checkConnection(String methodName) throws IOException {
-        if (!RpcCall.isQuery(methodName) || hasExpired()) {
-            connection.checkOpen();
+    private void checkConnection(String methodName, boolean outcomeUnknown) throws IOException {
+        boolean query = RpcCall.isQuery(methodName);
+        mayHaveEffect |= outcomeUnknown && !query;
+        if (query && requestAge.get().compareTo(MAX_UNCHECKED_QUERY_WAIT) < 0) {
+            return;
         }
-    }
-
-    private boolean hasExpired() {
-        return System.nanoTime() - startNanos >= MAX_SAFE_MODE_WAIT.toNanos();
+        try {
+            connectionCheck.run();
+        } catch (IOException e) {
+            throw mayHaveEffect ? new IOException(RpcCall.UNKNOWN_OUTCOME + "The client has closed its connection", e) : e;
+        }
     }
 }
