@@ -110,7 +110,7 @@ final class ClusterClient {
 
     /** Sends one attempt, and moves to the next server if it fails with STANDBY. */
     <R> CompletableFuture<R> sendAttempt(ClientRequest<R> request, int callId, int requestHash, int retryCount) {
-        SimulatedNode machine = cluster.serverMachines.get(serverIndex);
+        SimulatedNode machine = getServerMachine();
         CallContext context = new CallContext(SimulatedCluster.SUPERUSER, 0, clientId, callId, retryCount, "clients")
                 .withOrigin(new CallOrigin(requestHash, 0, 0));
         CompletableFuture<R> attempt = cluster.remoteCalls.call(
@@ -125,6 +125,11 @@ final class ClusterClient {
             }
             return CompletableFuture.failedFuture(refusal);
         });
+    }
+
+    /** Returns the machine that gets the next attempt. */
+    SimulatedNode getServerMachine() {
+        return cluster.serverMachines.get(serverIndex);
     }
 
     private <R> CompletableFuture<R> sendUntilAnswered(

@@ -1,5 +1,9 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.sim.SimulatedNode;
+import org.keelfs.metadata.server.ServerInstance;
+import org.keelfs.metadata.server.MetadataServer;
+import org.jspecify.annotations.Nullable;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.time.Duration;
@@ -56,9 +60,11 @@ final class DuplicateWorkload {
 
     /** Retries until a server answers, even with a retryable error. Returns how many retry counts may no longer take effect. */
     private CompletableFuture<Integer> sendDelete(ClusterClient client, int callId, int retryCount) {
+        SimulatedNode machine = client.getServerMachine();
+        ServerInstance startedInstance = findStartedInstance(machine);
         return Futures.catchRefusal(
                 client.sendAttempt(DELETE, callId, 0, retryCount).thenApply(_ -> retryCount + 1),
-                refusal -> switch (isOutcomeUnknown(refusal) ? ErrorKind.STANDBY : refusal.getKind()) {
+                refusal -> switch (isOutcomeUnknown(refusal, machine, startedInstance) ? ErrorKind.STANDBY : refusal.getKind()) {
                     case STANDBY ->
                         cluster.remoteCalls
                                 .sleep(Duration.ofMillis(50))
@@ -68,8 +74,23 @@ final class DuplicateWorkload {
                 });
     }
 
-    private static boolean isOutcomeUnknown(Exception error) {
-        return String.valueOf(error.getMessage()).startsWith(AttemptNumbers.UNKNOWN_OUTCOME_PREFIX);
+    /** Only a start-up safe mode, whose fences a failover loses, may leave the outcome unknown. */
+    private boolean isOutcomeUnknown(Exception error, SimulatedNode machine, @Nullable ServerInstance startedInstance) {
+        if (!String.valueOf(error.getMessage()).startsWith(AttemptNumbers.UNKNOWN_OUTCOME_PREFIX)) {
+            return false;
+        }
+        check(
+                startedInstance == null || !startedInstance.equals(findStartedInstance(machine)),
+                "I4: a server left an outcome unknown after its start-up safe mode: %s",
+                error);
+        return true;
+    }
+
+    /** Returns the server on {@code machine} if its start-up safe mode has ended. */
+    private @Nullable ServerInstance findStartedInstance(SimulatedNode machine) {
+        MetadataServer server = cluster.findServer(machine);
+        ServerInstance instance = server == null ? null : server.getInstance();
+        return instance != null && instance.getState().safeMode().getStartupCompletion().isDone() ? instance : null;
     }
 
     private static CompletableFuture<Boolean> sendDelayedDelete(ClusterClient client, int callId, int attemptNumber) {
