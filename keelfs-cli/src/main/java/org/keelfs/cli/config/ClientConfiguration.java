@@ -142,7 +142,13 @@ public final class ClientConfiguration {
             String name = NodeKind.METADATA_SERVER.getNodeName(serverNames.size());
             serverNames.add(name);
             properties.put("dfs.namenode.rpc-address." + clusterId + "." + name, address.toString());
+            // A client of hdfs://HOST:PORT/ must also retry the error with which a router answers its ping.
+            properties.put(
+                    "dfs.client.failover.proxy.provider." + address.host(),
+                    "org.apache.hadoop.hdfs.server.namenode.ha.IPFailoverProxyProvider");
         }
+        // Those providers would also make a client of webhdfs://HOST:PORT/ repeat changes, which have no call id there.
+        properties.put("dfs.http.client.failover.max.attempts", "0");
         properties.put("dfs.nameservices", clusterId);
         properties.put("dfs.ha.namenodes." + clusterId, String.join(",", serverNames));
         // Even a single server needs this provider: only an HA client retries a call that safe mode refused.

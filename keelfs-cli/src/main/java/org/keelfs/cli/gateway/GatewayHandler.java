@@ -1,11 +1,11 @@
 package org.keelfs.cli.gateway;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Objects;
@@ -49,7 +49,11 @@ final class GatewayHandler extends Handler.Abstract {
         try {
             guard.checkRequest(request);
             ClientConnection connection = new ClientConnection(request, response);
-            ScopedValue.where(RequestRetries.CURRENT, new RequestRetries(connection::checkOpen, () -> Duration.ofNanos(System.nanoTime() - request.getHeadersNanoTime())))
+            ScopedValue.where(
+                            RequestRetries.CURRENT,
+                            new RequestRetries(
+                                    connection::checkOpen,
+                                    () -> Duration.ofNanos(System.nanoTime() - request.getHeadersNanoTime())))
                     .run(() -> Uncheck.run(() -> routeRequest(request, response, connection)));
         } catch (IOException | RuntimeException e) {
             if (response.isCommitted()) {

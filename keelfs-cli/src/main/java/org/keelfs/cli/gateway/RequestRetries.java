@@ -1,11 +1,11 @@
 package org.keelfs.cli.gateway;
 
-import org.apache.commons.io.function.IORunnable;
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
 import java.time.Duration;
+import java.util.function.Supplier;
+import org.apache.commons.io.function.IORunnable;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.ipc.RetriableException;
 import org.apache.hadoop.ipc.StandbyException;
@@ -61,8 +61,12 @@ final class RequestRetries {
         String message = String.valueOf(remote.getMessage());
         boolean outcomeUnknown = message.startsWith(RpcCall.UNKNOWN_OUTCOME);
         boolean expired = requestAge.get().compareTo(MAX_SAFE_MODE_WAIT) >= 0;
-        // A server's refusal fences the earlier attempts, or says that they may still take effect. A router's answer to a ping quotes it, but ends nothing.
-        if (!hasEffect && message.startsWith(expired ? SAFE_MODE_REFUSAL : MANUAL_SAFE_MODE_REFUSAL, outcomeUnknown ? RpcCall.UNKNOWN_OUTCOME.length() : 0)) {
+        // A server's refusal fences the earlier attempts, or says that they may still take effect. A router's answer to
+        // a ping quotes it, but ends nothing.
+        if (!hasEffect
+                && message.startsWith(
+                        expired ? SAFE_MODE_REFUSAL : MANUAL_SAFE_MODE_REFUSAL,
+                        outcomeUnknown ? RpcCall.UNKNOWN_OUTCOME.length() : 0)) {
             mayHaveEffect |= outcomeUnknown;
             throw refusal;
         }
@@ -78,7 +82,9 @@ final class RequestRetries {
         try {
             connectionCheck.run();
         } catch (IOException e) {
-            throw mayHaveEffect ? new IOException(RpcCall.UNKNOWN_OUTCOME + "The client has closed its connection", e) : e;
+            throw mayHaveEffect
+                    ? new IOException(RpcCall.UNKNOWN_OUTCOME + "The client has closed its connection", e)
+                    : e;
         }
     }
 }

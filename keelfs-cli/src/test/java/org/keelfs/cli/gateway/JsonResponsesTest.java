@@ -8,6 +8,8 @@ class JsonResponsesTest {
     /** Hadoop's client returns null for a file with CRC32 and CRC32C blocks. */
     @Test
     void explainsAMissingChecksum() {
-        assertThatIOException().isThrownBy(() -> JsonResponses.convertChecksum(null)).withMessageContaining("checksum types");
+        assertThatIOException()
+                .isThrownBy(() -> JsonResponses.convertChecksum(null))
+                .withMessageContaining("checksum types");
     }
 }

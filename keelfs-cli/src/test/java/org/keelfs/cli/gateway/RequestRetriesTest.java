@@ -13,7 +13,8 @@ import org.apache.hadoop.ipc.RetriableException;
 import org.junit.jupiter.api.Test;
 
 class RequestRetriesTest {
-    private static final String MANUAL_SAFE_MODE = "The metadata server is in safe mode: Safe mode is on until an operator leaves it";
+    private static final String MANUAL_SAFE_MODE =
+            "The metadata server is in safe mode: Safe mode is on until an operator leaves it";
 
     private boolean inputClosed;
     private Duration requestAge = Duration.ZERO;
@@ -41,7 +42,8 @@ class RequestRetriesTest {
 
         retries.checkRetry("delete", createRefusal(UNKNOWN_OUTCOME + "It is in progress. " + reason));
 
-        assertThatThrownBy(() -> retries.checkRetry("delete", createRefusal(reason))).hasMessage(reason);
+        assertThatThrownBy(() -> retries.checkRetry("delete", createRefusal(reason)))
+                .hasMessage(reason);
     }
 
     @Test
@@ -50,14 +52,18 @@ class RequestRetriesTest {
         retries.checkRetry("getBlockLocations", new ConnectException());
 
         requestAge = Duration.ofSeconds(10);
-        assertThatIOException().isThrownBy(() -> retries.checkRetry("getBlockLocations", new ConnectException())).withMessage("cancelled");
+        assertThatIOException()
+                .isThrownBy(() -> retries.checkRetry("getBlockLocations", new ConnectException()))
+                .withMessage("cancelled");
     }
 
     @Test
     void reportsAChangeAsCancelledOnlyIfNoAttemptCanRun() {
         inputClosed = true;
 
-        assertThatIOException().isThrownBy(() -> retries.checkRetry("delete", new ConnectException())).withMessage("cancelled");
+        assertThatIOException()
+                .isThrownBy(() -> retries.checkRetry("delete", new ConnectException()))
+                .withMessage("cancelled");
         assertThatIOException()
                 .isThrownBy(() -> retries.checkRetry("delete", createRefusal(UNKNOWN_OUTCOME + "It is in progress")))
                 .withMessageStartingWith(UNKNOWN_OUTCOME);

@@ -1,20 +1,20 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.sim.SimulatedNode;
-import org.keelfs.metadata.server.ServerInstance;
-import org.keelfs.metadata.server.MetadataServer;
-import org.jspecify.annotations.Nullable;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.Mkdirs;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.server.MetadataServer;
+import org.keelfs.metadata.server.ServerInstance;
+import org.keelfs.sim.SimulatedNode;
 
 /**
  * Calls whose identity occurs twice, on a directory that no other client changes: an attempt that a paused router delivers
@@ -64,7 +64,9 @@ final class DuplicateWorkload {
         ServerInstance startedInstance = findStartedInstance(machine);
         return Futures.catchRefusal(
                 client.sendAttempt(DELETE, callId, 0, retryCount).thenApply(_ -> retryCount + 1),
-                refusal -> switch (isOutcomeUnknown(refusal, machine, startedInstance) ? ErrorKind.STANDBY : refusal.getKind()) {
+                refusal -> switch (isOutcomeUnknown(refusal, machine, startedInstance)
+                        ? ErrorKind.STANDBY
+                        : refusal.getKind()) {
                     case STANDBY ->
                         cluster.remoteCalls
                                 .sleep(Duration.ofMillis(50))
@@ -90,7 +92,10 @@ final class DuplicateWorkload {
     private @Nullable ServerInstance findStartedInstance(SimulatedNode machine) {
         MetadataServer server = cluster.findServer(machine);
         ServerInstance instance = server == null ? null : server.getInstance();
-        return instance != null && instance.getState().safeMode().getStartupCompletion().isDone() ? instance : null;
+        return instance != null
+                        && instance.getState().safeMode().getStartupCompletion().isDone()
+                ? instance
+                : null;
     }
 
     private static CompletableFuture<Boolean> sendDelayedDelete(ClusterClient client, int callId, int attemptNumber) {

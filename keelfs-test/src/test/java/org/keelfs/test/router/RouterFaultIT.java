@@ -23,7 +23,6 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.SafeModeAction;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.DeleteRequestProto;
-import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.ipc.protobuf.ProtobufRpcEngine2Protos.RequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto;
@@ -118,16 +117,9 @@ class RouterFaultIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "With the generated configuration, a slow call to hdfs://HOST:PORT/ fails",
-            withExceptions = AssertionError.class)
     void callToOneAddressOutlastsTheGeneratedTimeout() throws Exception {
-        try {
-            runDuringServerPause(fileSystem -> fileSystem.exists(new Path("/")));
-        } catch (RemoteException error) {
-            assertThat(error).hasMessageNotContaining("It is in progress");
-            throw error;
-        }
+        assertThat(runDuringServerPause(fileSystem -> fileSystem.exists(new Path("/"))))
+                .isTrue();
     }
 
     @Test

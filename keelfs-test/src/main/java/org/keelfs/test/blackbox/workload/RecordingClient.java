@@ -46,6 +46,7 @@ final class RecordingClient implements Closeable {
             CallRecorder recorder, URI server, int timeoutMillis, Configuration configuration)
             throws IOException, InterruptedException {
         Configuration pinned = new Configuration(configuration);
+        pinned.unset("dfs.client.failover.proxy.provider." + server.getHost());
         pinned.setBoolean("dfs.client.retry.policy.enabled", false);
         pinned.setInt("ipc.client.connect.max.retries", 0);
         pinned.setInt("ipc.client.connect.max.retries.on.timeouts", 0);
