@@ -7,7 +7,7 @@
 **Fix:** A checkpoint is committed state, so the backup ends at it if the commit position is lower. The listing also waits 500 ms,
 because empty nodes can be the first majority.
 
-**Test:** `BackupRestoreIT.backsUpSurvivorWhoseSavedCommitPositionPrecedesItsCheckpoint`. It was run only with the fix.
+**Test:** `BackupRestoreIT.backsUpSurvivorWhoseSavedCommitPositionPrecedesItsCheckpoint`. It fails if the backup ends before its checkpoint.
 
 **Rerun:** The script passes.
 

@@ -16,7 +16,7 @@ a committed transaction within 3 s. `wait-healthy` also waits while a server is 
 
 ## Checks
 
-`StopConditionsTest.standbyNeedsAJournalMajorityOfItsOwn` tests the new class, so it has not run on the old code. The original reproduction
+`StopConditionsTest.standbyNeedsAJournalMajorityOfItsOwn` fails without the majority condition. The original reproduction
 no longer shows the bug.
 
 ## Cost

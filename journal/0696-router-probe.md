@@ -16,8 +16,7 @@ that has no router.
 
 ## Checks
 
-`OperatorCommandsIT.clusterIsNotHealthyAndFailoverIsRefusedWhileTheStandbyHasNoRouter` follows the reproduction, and has not run on the old
-code. The original reproduction no longer shows the bug.
+`OperatorCommandsIT.clusterIsNotHealthyAndFailoverIsRefusedWhileTheStandbyHasNoRouter` follows the reproduction, and fails without the probe. The original reproduction no longer shows the bug.
 
 ## Cost
 

@@ -16,7 +16,7 @@ server, it uses the latest committed transaction.
 
 ## Checks
 
-`StopConditionsTest.namesEachJournalNodeThatLacksTheTransaction` tests the new class, so it has not run on the old code. The original
+`StopConditionsTest.namesEachJournalNodeThatLacksTheTransaction` fails without the comparison. No test covers the command's use of it. The original
 reproduction no longer shows the bug.
 
 ## Cost

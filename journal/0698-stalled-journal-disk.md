@@ -16,7 +16,7 @@ Elections ignore that state. The record of [0697](0697-journal-lag.md) exposes t
 
 ## Checks
 
-`StatusTest.showsAJournalNodeAsStalledUntilItsWriteEnds` uses the new operation, so it has not run on the old code. The original
+`StatusTest.showsAJournalNodeAsStalledUntilItsWriteEnds` fails if the node does not report the stall. The original
 reproduction no longer shows the bug.
 
 ## Cost

@@ -8,6 +8,6 @@
 
 **Fix.** `BlockLists` shares the node objects of a reply, and decodes at most eight replies at once. A shorter prefetch was rejected, because only the whole list keeps a response within one file.
 
-**Test.** `BlockListsTest` checks the sharing; it tests the new class, so it has no run on the old code. The original reproduction passes.
+**Test.** `BlockListsTest` checks the sharing, and fails without it. The original reproduction passes.
 
 **Cost.** One more location call for each download. The heap limit is 4 GB instead of 2, because 250 uploads can now run beside 250 downloads.

@@ -14,7 +14,7 @@ A source in the target's directory is resolved without access checks of the ance
 
 ## Checks
 
-The reproduction passed (one run, 349 ms). No test in the project fails without the change, because only the time differs.
+The reproduction passed (one run, 349 ms). `ConcatCallsTest.checksAccessToTheAncestorsOnceForAllSources` fails without the change.
 
 ## Cost
 

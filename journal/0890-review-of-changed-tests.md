@@ -5,8 +5,6 @@ Independent reviewers (models) read the changes to existing tests and checkers. 
 - The simulator's operator may run `declare-lost --blocks` for an open block whose only corrupt replica is the injected one. Before, every lease had to end by itself.
 - `DuplicateWorkload` retries any refusal that says "may still take effect". Only the start-up safe mode needs that exemption.
 - The simulator's `FileReader` copies the rule that one unchanged replica cannot answer for a Go or Rust append, so it accepts that refused read.
-- `BackupRestoreIT` kills the standby before the active server, and no longer runs the other order.
-- `DirectoryTreeTest.neverReissuesFileIdOfReclaimedInode` runs only the reclaim order from before feature version 3.
 
 Two tests were wrong, and keep their assertions:
 

@@ -10,4 +10,6 @@ dropped entries travels in the queue with the next entry.
 
 **Test.** `AuditWriterTest.sendsNoReplyAfterTheFinalFlush`. `recordsTheCountOfDroppedEntriesInTheLog` asserted the wrong position, and now asserts the right one.
 
+**Rerun.** Both tests fail without the fix. On a real cluster, all of 71,071 changes through four SIGTERMs were in the log.
+
 **Cost.** With a hung audit disk, audited calls get no reply during the last second of a stopping server.

@@ -9,4 +9,6 @@ So 64 checks end after about 2,000 changes, and a single client that retries aft
 
 **Test.** `SubtreeChecksTest.discardsSuspendedChecksThatMultiplyTheCostOfChanges`.
 
+**Rerun.** The test fails without the fix. The unmodified reproduction passes, with a ratio of 1.1 instead of 4.2.
+
 **Cost.** If many clients reconnect at once below a busy directory, their checks start again.

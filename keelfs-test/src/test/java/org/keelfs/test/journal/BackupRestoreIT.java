@@ -1,5 +1,7 @@
 package org.keelfs.test.journal;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.keelfs.test.journal.JournalCluster.TIMEOUT;
@@ -144,13 +146,14 @@ class BackupRestoreIT {
         cluster.verifyClosedFiles();
     }
 
-    @Test
-    void recoversFromLossOfJournalMajorityAndRejectsNodeThatWasNotRestored() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoversFromLossOfJournalMajorityAndRejectsNodeThatWasNotRestored(boolean killsActiveFirst) throws IOException {
         cluster.writeFiles(5);
         cluster.runSuccessfully("backup", "create", directory.resolve("earlier").toString());
-        // A standby that outlives the active starts an epoch, whose first record only a watermark can prove.
         String activeName = cluster.nodes.getActiveServerName();
-        cluster.nodes.kill(activeName.equals("metadata-0") ? "metadata-1" : "metadata-0", activeName);
+        String standbyName = activeName.equals("metadata-0") ? "metadata-1" : "metadata-0";
+        cluster.nodes.kill(killsActiveFirst ? activeName : standbyName, killsActiveFirst ? standbyName : activeName);
         replaceJournalDisks("journal-0", "journal-1");
         cluster.nodes.pause("journal-2");
         cluster.nodes.restart("journal-0", "journal-1");
