@@ -148,6 +148,15 @@ class TrashEmptierTest extends NamespaceFixture {
         assertThat(getStatus("/user/alice")).returns("alice", FileStatus::owner).returns(0700, FileStatus::permission);
     }
 
+    @Test
+    void createsAPrivateHomeWhateverModeIsRequested() {
+        user = "alice";
+
+        makeDirectory("/user/alice/.Trash/Current", 0755);
+
+        assertThat(getStatus("/user/alice").permission()).isEqualTo(0700);
+    }
+
     private void assertExpiresAfterTenToFourteenMinutes() {
         simulation.runFor(Duration.ofMinutes(10));
         assertThat(image.blocks().getBlockCount()).isEqualTo(1);

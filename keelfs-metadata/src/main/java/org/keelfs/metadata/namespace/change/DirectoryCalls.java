@@ -28,6 +28,9 @@ import org.keelfs.metadata.namespace.tree.InodeTable;
 
 /** Creates directories and deletes subtrees. */
 public final class DirectoryCalls {
+    /** A removed file loses the protection of its directories, and only Hadoop's shell asks for a private trash. */
+    private static final int HOME_PERMISSION = 0700;
+
     private final InodeTable inodes;
     private final PathResolver resolver;
     private final Permissions permissions;
@@ -58,7 +61,8 @@ public final class DirectoryCalls {
             }
             return true;
         }
-        if (!request.createParent() || !isTrashWithoutHome(call.getUser(), path)) {
+        boolean createsHome = request.createParent() && isTrashWithoutHome(call.getUser(), path);
+        if (!createsHome) {
             permissions.checkAccess(call.getUser(), path.getExistingAncestor(), WRITE);
         } else if (path.deepestInode() == DirectoryTree.ROOT) {
             createHomeParent();
@@ -68,6 +72,9 @@ public final class DirectoryCalls {
             NewPaths.checkParentExists(path);
         }
         NewPath newPath = newPaths.planDirectory(call.getUser(), path, request);
+        if (createsHome) {
+            newPath = newPath.toBuilder().setAncestorPermission(HOME_PERMISSION).build();
+        }
         edits.appendCallEdit(
                 call,
                 NamespaceEdit.newBuilder().setMkdirs(MkdirsEdit.newBuilder().setPath(newPath)));
