@@ -1,7 +1,5 @@
 package org.keelfs.test.journal;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.keelfs.test.journal.JournalCluster.TIMEOUT;
@@ -19,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.cli.cluster.NodeProcess;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.support.ExitCode;
@@ -148,7 +148,8 @@ class BackupRestoreIT {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void recoversFromLossOfJournalMajorityAndRejectsNodeThatWasNotRestored(boolean killsActiveFirst) throws IOException {
+    void recoversFromLossOfJournalMajorityAndRejectsNodeThatWasNotRestored(boolean killsActiveFirst)
+            throws IOException {
         cluster.writeFiles(5);
         cluster.runSuccessfully("backup", "create", directory.resolve("earlier").toString());
         String activeName = cluster.nodes.getActiveServerName();
