@@ -29,6 +29,13 @@ public final class ClusterSettings {
             "cluster.journal-nodes",
             "The journal nodes, normally 3 or 5: journal-0, journal-1 and so on. Each uses 3 consecutive ports.");
 
+    /** No flag marks the packet that ends a flush, so every ack needs a sync. Block recovery reads it too. */
+    public static final ConfigKey<Boolean> SYNC_ON_FLUSH = ConfigKey.ofBoolean(
+            "transfer.sync-on-flush",
+            true,
+            "Sync every packet before acknowledging it, so that hflush saves data as hsync and close do. If false, a power"
+                    + " loss can drop flushed bytes.");
+
     public static final List<ConfigKey<?>> KEYS = List.of(CLUSTER_ID, SECRET_FILE, METADATA_SERVERS, JOURNAL_NODES);
 
     private ClusterSettings() {}

@@ -2,6 +2,7 @@ package org.keelfs.hdfs.transfer;
 
 import java.time.Duration;
 import java.util.List;
+import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.core.config.Configuration;
 
@@ -32,12 +33,7 @@ public record TransferSettings(
             "8m",
             "A read or write whose client neither sends nor receives for this long is ended.");
 
-    /** No flag marks the packet that ends a flush, so every ack needs a sync. */
-    public static final ConfigKey<Boolean> SYNC_ON_FLUSH = ConfigKey.ofBoolean(
-            "transfer.sync-on-flush",
-            true,
-            "Sync every packet before acknowledging it, so that hflush saves data as hsync and close do. If false, a power"
-                    + " loss can drop flushed bytes.");
+    public static final ConfigKey<Boolean> SYNC_ON_FLUSH = ClusterSettings.SYNC_ON_FLUSH;
 
     public static final List<ConfigKey<?>> KEYS =
             List.of(MAX_CONNECTIONS, MAX_PACKET_BYTES, PIPELINE_TIMEOUT, IDLE_TIMEOUT, SYNC_ON_FLUSH);

@@ -23,14 +23,16 @@ public final class BlockRecovery implements AutoCloseable {
     private final OrderSender orderSender;
     private final BlockPlacement placement;
     private final NodeSessions sessions;
+    private final boolean syncOnFlush;
     private final Long2ObjectMap<RecoveryAttempt> attemptsByBlockId = new Long2ObjectOpenHashMap<>();
     private final SortedMap<Long, String> lossRisksByBlockId = new TreeMap<>();
     private final LongSet lossAcceptedBlockIds = new LongOpenHashSet();
 
-    public BlockRecovery(ClusterView cluster, OrderSender orderSender, BlockPlacement placement) {
+    public BlockRecovery(ClusterView cluster, OrderSender orderSender, BlockPlacement placement, boolean syncOnFlush) {
         this.cluster = cluster;
         this.orderSender = orderSender;
         this.placement = placement;
+        this.syncOnFlush = syncOnFlush;
         sessions = new NodeSessions(cluster);
     }
 
@@ -47,6 +49,7 @@ public final class BlockRecovery implements AutoCloseable {
                 sessions,
                 placement,
                 request,
+                syncOnFlush,
                 lossAcceptedBlockIds.contains(request.blockId()),
                 outcome -> {
                     recordOutcome(request.blockId(), outcome);

@@ -45,6 +45,7 @@ final class RecoveryAttempt {
     private final NodeSessions sessions;
     private final BlockPlacement placement;
     private final RecoveryRequest request;
+    private final boolean syncOnFlush;
     private final boolean lossAccepted;
     private final Consumer<RecoveryOutcome> callback;
     private final List<Member> members;
@@ -59,6 +60,7 @@ final class RecoveryAttempt {
             NodeSessions sessions,
             BlockPlacement placement,
             RecoveryRequest request,
+            boolean syncOnFlush,
             boolean lossAccepted,
             Consumer<RecoveryOutcome> callback) {
         this.cluster = cluster;
@@ -66,6 +68,7 @@ final class RecoveryAttempt {
         this.sessions = sessions;
         this.placement = placement;
         this.request = request;
+        this.syncOnFlush = syncOnFlush;
         this.lossAccepted = lossAccepted;
         this.callback = callback;
         members = new ArrayList<>(
@@ -210,7 +213,7 @@ final class RecoveryAttempt {
 
     /** Returns why the block may have more than {@code length} saved bytes, or null. No replica is known to be complete. */
     private @Nullable String findLossRisk(int holderCount, long length) {
-        if (length < request.flushedLength()) {
+        if (length < (mayHaveLostUnsyncedFlush() ? request.minimumLength() : request.flushedLength())) {
             return "the writer recorded " + request.flushedLength() + " bytes, but the longest usable replica has "
                     + length;
         }
@@ -232,12 +235,29 @@ final class RecoveryAttempt {
                 && members.stream().anyMatch(member -> member.isCorrupt() && mayBeLonger(member, length))) {
             return "a corrupt replica may have more than the " + length + " usable bytes";
         }
-        boolean restored = StampCounter.getIncarnation(request.committedStamp())
-                < StampCounter.getIncarnation(request.recoveryStamp());
-        if (length == 0 && restored && cluster.accounting().hasUnaccountedVolume()) {
+
+        if (length == 0 && isRestored() && cluster.accounting().hasUnaccountedVolume()) {
             return "the metadata was restored, and an unreported volume may hold the block";
         }
         return null;
+    }
+
+    /** Returns whether a power loss explains that the members have less than the writer recorded, which {@code hflush} does too. */
+    private boolean mayHaveLostUnsyncedFlush() {
+        long answerCount = members.stream()
+                .filter(member -> isInPipeline(member) && member.isConclusive())
+                .filter(member -> member.result.getOutcome() == Outcome.OUTCOME_DONE
+                        || !cluster.roster()
+                                .hasVolume(
+                                        cluster.roster().getNode(member.nodeIndex),
+                                        volume -> volume.isAbsent() || volume.isLost()))
+                .count();
+        return !syncOnFlush && !isRestored() && answerCount >= Math.min(2, request.members().length);
+    }
+
+    private boolean isRestored() {
+        return StampCounter.getIncarnation(request.committedStamp())
+                < StampCounter.getIncarnation(request.recoveryStamp());
     }
 
     /** A node reports length 0 for a corrupt replica whose header it could not read. */

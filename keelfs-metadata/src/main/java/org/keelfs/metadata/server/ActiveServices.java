@@ -1,6 +1,7 @@
 package org.keelfs.metadata.server;
 
 import java.time.Duration;
+import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -101,7 +102,8 @@ public final class ActiveServices implements AutoCloseable {
                 new SpaceReservations(
                         runtime.getClock(), state.blocks(), state.namespace().getInodes()::getBlockSize));
         ClusterView view = standing.getClusterView();
-        recovery = new BlockRecovery(view, orders, placement);
+        recovery = new BlockRecovery(
+                view, orders, placement, context.configuration().get(ClusterSettings.SYNC_ON_FLUSH));
         recovery.getSessions().startPublishing(editLog, standing.getHeartbeatServer());
         repair = new RepairManager(
                 view,

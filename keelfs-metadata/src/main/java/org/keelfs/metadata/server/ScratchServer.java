@@ -121,7 +121,7 @@ public final class ScratchServer implements AutoCloseable {
                 liveness,
                 accounting,
                 state.safeMode());
-        recovery = new BlockRecovery(view, orders, placement);
+        recovery = new BlockRecovery(view, orders, placement, /* syncOnFlush= */ true);
         LiveStorageCluster cluster = new LiveStorageCluster(
                 state.roster(),
                 liveness,

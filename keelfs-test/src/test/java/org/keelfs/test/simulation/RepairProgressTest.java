@@ -3,6 +3,7 @@ package org.keelfs.test.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
+import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
@@ -139,12 +141,34 @@ class RepairProgressTest {
 
     @Test
     void copiesNothingForARestoredTargetBeforeFinalization() throws IOException {
+        assertRestoredTargetCausesNoCopy(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Restoring a replication that was lowered before finalization copies an unreported replica",
+            withExceptions = AssertionError.class)
+    void copiesNothingForATargetThatIsRestoredAcrossFinalization() throws IOException {
+        assertRestoredTargetCausesNoCopy(true);
+    }
+
+    private static void assertRestoredTargetCausesNoCopy(boolean finalizes) throws IOException {
         ScriptedCluster old = new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "2"));
         old.writeFile("/file", 3, 0, 1, 2);
         restartServersWithoutNodes(old, 2);
-
         old.call(new ClientRequest.SetReplication("/file", 2));
+        if (finalizes) {
+            // Safe mode defers the trim.
+            old.changeSafeMode(SafeModeRequest.Action.ENTER);
+            old.nodes.startStoppedNodes();
+            old.runSeconds(5);
+            old.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
+        }
         restartServersWithoutNodes(old, 2);
+        if (finalizes) {
+            old.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        }
+
         old.call(new ClientRequest.SetReplication("/file", 3));
         old.runSeconds(30);
 

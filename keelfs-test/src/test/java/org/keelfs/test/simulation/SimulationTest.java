@@ -48,6 +48,12 @@ class SimulationTest {
                 .contains("edit LOST", "edit FINISH_RECOVERY", "order COPY", "order CONFIRM", "order DELETE");
     }
 
+    /** Replay a failure with {@code bin/keelfs-simulate --sync-on-flush false --replay SEED}. */
+    @Test
+    void keepsInvariantsAndMakesProgressWithUnsyncedFlushes() {
+        LongStream.range(0, SEED_COUNT / 3).parallel().forEach(seed -> new Scenario(seed, false).run());
+    }
+
     @Test
     void plantedBugsStillMatchTheSource() throws IOException {
         for (PlantedBug bug : PlantedBug.ALL) {
