@@ -1,5 +1,8 @@
 package org.keelfs.hdfs.transfer;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Executor;
+import org.keelfs.metadata.api.ForwardingReply;
 import com.google.common.base.Throwables;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -12,9 +15,16 @@ import org.keelfs.metadata.api.Reply;
  * Passes a result to {@code reply} once {@code amendment} has completed. That keeps the result's class, or fails with a {@link
  * ClientException}. {@code failureHandler} receives a failure of the call itself.
  */
-public record AmendedReply<R>(
-        Reply<R> reply, Function<Object, CompletableFuture<?>> amendment, Consumer<ClientException> failureHandler)
-        implements Reply<R> {
+public final class AmendedReply<R> extends ForwardingReply<R> {
+    private final Function<Object, CompletableFuture<?>> amendment;
+    private final Consumer<ClientException> failureHandler;
+
+    public AmendedReply(Reply<R> reply, Function<Object, CompletableFuture<?>> amendment, Consumer<ClientException> failureHandler) {
+        super(reply);
+        this.amendment = amendment;
+        this.failureHandler = failureHandler;
+    }
+
     public AmendedReply(Reply<R> reply, Function<Object, CompletableFuture<?>> amendment) {
         this(reply, amendment, reply::fail);
     }
@@ -24,9 +34,9 @@ public record AmendedReply<R>(
     public void succeed(R result) {
         var _ = amendment.apply(result).whenComplete((value, error) -> {
             if (error == null) {
-                reply.succeed((R) value);
+                delegate.succeed((R) value);
             } else {
-                reply.fail(
+                delegate.fail(
                         Throwables.getRootCause(error) instanceof ClientException refusal
                                 ? refusal
                                 : new ClientException(ErrorKind.IO, error.toString()));
@@ -39,18 +49,9 @@ public record AmendedReply<R>(
         failureHandler.accept(error);
     }
 
+    /** A failure handler can submit the call again from another thread. */
     @Override
-    public boolean isAbandoned() {
-        return reply.isAbandoned();
-    }
-
-    @Override
-    public boolean isBackpressured() {
-        return reply.isBackpressured();
-    }
-
-    @Override
-    public void runWhenWritable(Runnable task) {
-        reply.runWhenWritable(task);
+    public @Nullable Executor findCallerThread() {
+        return null;
     }
 }
