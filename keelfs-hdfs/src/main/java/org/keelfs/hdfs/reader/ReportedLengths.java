@@ -1,7 +1,5 @@
 package org.keelfs.hdfs.reader;
 
-import java.util.Collections;
-import java.util.Set;
 import java.util.concurrent.ConcurrentMap;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
@@ -22,24 +20,32 @@ final class ReportedLengths {
      *
      * @param minEarlierLength the shortest length among the files before {@code fileId}
      */
-    private record RustStatus(long fileId, long length, long minEarlierLength) {
+    private record RustStatus(long fileId, long length, long lastBlockId, long minEarlierLength) {
         RustStatus mergeLater(RustStatus later) {
             long minLength = Math.min(minEarlierLength, later.minEarlierLength);
             return later.fileId == fileId
-                    ? new RustStatus(fileId, Math.min(length, later.length), minLength)
-                    : new RustStatus(later.fileId, later.length, Math.min(length, minLength));
+                    ? new RustStatus(
+                            fileId,
+                            Math.min(length, later.length),
+                            length <= later.length ? lastBlockId : later.lastBlockId,
+                            minLength)
+                    : new RustStatus(later.fileId, later.length, later.lastBlockId, Math.min(length, minLength));
         }
     }
 
-    private final Set<GoStatus> goStatuses = Collections.newSetFromMap(ReaderKey.createTable());
+    /** The values are those of {@link FileStatus#lastBlockId}. */
+    private final ConcurrentMap<GoStatus, Long> goStatuses = ReaderKey.createTable();
+
     private final ConcurrentMap<ReaderKey, RustStatus> rustStatuses = ReaderKey.createTable();
 
     void recordStatus(ClientLibrary library, ReaderKey key, FileStatus status) {
         if (library == ClientLibrary.GO) {
-            goStatuses.add(new GoStatus(key, status.fileId(), status.length()));
+            goStatuses.put(new GoStatus(key, status.fileId(), status.length()), status.lastBlockId());
         } else {
             rustStatuses.merge(
-                    key, new RustStatus(status.fileId(), status.length(), Long.MAX_VALUE), RustStatus::mergeLater);
+                    key,
+                    new RustStatus(status.fileId(), status.length(), status.lastBlockId(), Long.MAX_VALUE),
+                    RustStatus::mergeLater);
         }
     }
 
@@ -50,8 +56,9 @@ final class ReportedLengths {
 
     /** Go asks for exactly the length that it will read, so a missing entry can only cause a refusal. */
     void checkGoRead(ReaderKey key, GetBlockLocations request, LocatedBlocks located) throws ClientException {
-        boolean appended = request.length() < located.fileLength()
-                && goStatuses.contains(new GoStatus(key, located.fileId(), request.length()));
+        Long lastBlockId = goStatuses.get(new GoStatus(key, located.fileId(), request.length()));
+        boolean appended =
+                request.length() < located.fileLength() && lastBlockId != null && keepsBlock(located, lastBlockId);
         if (request.length() != located.fileLength() && !appended) {
             throw createChangedError(request);
         }
@@ -62,9 +69,16 @@ final class ReportedLengths {
         RustStatus status = rustStatuses.remove(key);
         if (status != null
                 && (status.minEarlierLength() < located.fileLength()
+                        || (status.length() < located.fileLength() && !keepsBlock(located, status.lastBlockId()))
                         || (status.fileId() != located.fileId() && status.length() != located.fileLength()))) {
             throw createChangedError(request);
         }
+    }
+
+    /** A truncate removes or replaces every block that ends after its new length (I6). */
+    private static boolean keepsBlock(LocatedBlocks located, long blockId) {
+        return blockId == 0
+                || located.blocks().stream().anyMatch(block -> block.block().blockId() == blockId);
     }
 
     static ClientException createChangedError(GetBlockLocations request) {

@@ -1,14 +1,14 @@
 package org.keelfs.hdfs.transfer;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Executor;
-import org.keelfs.metadata.api.ForwardingReply;
 import com.google.common.base.Throwables;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.ForwardingReply;
 import org.keelfs.metadata.api.Reply;
 
 /**
@@ -19,7 +19,10 @@ public final class AmendedReply<R> extends ForwardingReply<R> {
     private final Function<Object, CompletableFuture<?>> amendment;
     private final Consumer<ClientException> failureHandler;
 
-    public AmendedReply(Reply<R> reply, Function<Object, CompletableFuture<?>> amendment, Consumer<ClientException> failureHandler) {
+    public AmendedReply(
+            Reply<R> reply,
+            Function<Object, CompletableFuture<?>> amendment,
+            Consumer<ClientException> failureHandler) {
         super(reply);
         this.amendment = amendment;
         this.failureHandler = failureHandler;

@@ -118,10 +118,14 @@ public final class OpenBlockLocator implements ClientService {
     }
 
     private CompletableFuture<FileStatus> resolveStatus(FileStatus status) {
-        return status.locations() == null
+        LocatedBlocks recorded = status.locations();
+        return recorded == null
                 ? CompletableFuture.completedFuture(status)
-                : resolveLength(status.locations())
-                        .thenApply(located -> replaceLocations(status, null).withLength(located.fileLength()));
+                : resolveLength(recorded)
+                        .thenApply(located -> replaceLocations(status, null)
+                                .withLength(located.fileLength())
+                                .withLastBlockId(
+                                        located.fileLength() > recorded.fileLength() ? status.lastBlockId() : 0));
     }
 
     /** Presents the visible bytes of an open block as those of a closed one. */
@@ -249,6 +253,7 @@ public final class OpenBlockLocator implements ClientService {
                 status.owner(),
                 status.group(),
                 status.childCount(),
-                locations);
+                locations,
+                status.lastBlockId());
     }
 }

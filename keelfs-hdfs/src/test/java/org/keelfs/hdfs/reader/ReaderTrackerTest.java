@@ -39,6 +39,7 @@ final class ReaderTrackerTest {
     private final List<ClientRequest<?>> submittedRequests = new ArrayList<>();
     private ReaderTracker tracker = createTracker();
     private long fileId = 1;
+    private long blockId = 1;
     private long fileLength = 10_000;
     private boolean openBlockLengthUnknown;
 
@@ -67,6 +68,30 @@ final class ReaderTrackerTest {
 
         assertThat(canRead(GO, 0, 10_000)).isTrue();
         assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isTrue();
+    }
+
+    @Test
+    void refusesFileThatWasTruncatedAndHasGrownSinceItsStatus() {
+        fetchStatus(GO);
+        fetchStatus(RUST);
+        blockId++;
+        fileLength++;
+        fetchStatus(RUST);
+
+        assertThat(canRead(GO, 0, 10_000)).isFalse();
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Go's first read fails if the file has grown and the server has failed over since the open",
+            withExceptions = AssertionError.class)
+    void grantsGoAGrownFileAfterFailover() {
+        fetchStatus(GO);
+        fileLength++;
+        tracker = createTracker();
+
+        assertThat(canRead(GO, 0, 10_000)).isTrue();
     }
 
     @Test
@@ -296,6 +321,7 @@ final class ReaderTrackerTest {
 
     private void replaceFile(long newLength) {
         fileId++;
+        blockId++;
         fileLength = newLength;
     }
 
@@ -363,12 +389,12 @@ final class ReaderTrackerTest {
 
     private Object createResult(ClientRequest<?> request) {
         long offset = request instanceof GetBlockLocations locations ? locations.offset() : 0;
-        LocatedBlock block = new LocatedBlock(new BlockVersion(fileId, 1, fileLength), offset, List.of(), _ -> TOKEN);
+        LocatedBlock block = new LocatedBlock(new BlockVersion(blockId, 1, fileLength), offset, List.of(), _ -> TOKEN);
         return switch (request) {
             case GetBlockLocations _ -> new LocatedBlocks(fileId, fileLength, false, List.of(block), block, true);
             case GetFileInfo _ ->
                 Optional.of(new FileStatus(
-                        fileId, ByteString.EMPTY, false, fileLength, 3, 512, 0, 0, 0, false, "", "", 0, null));
+                        fileId, ByteString.EMPTY, false, fileLength, 3, 512, 0, 0, 0, false, "", "", 0, null, blockId));
             default -> Done.INSTANCE;
         };
     }

@@ -322,7 +322,7 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
         LocatedBlock block =
                 new LocatedBlock(new BlockVersion(BLOCK_ID, 1, 1000), 0, getLocations(), BlockTokenSource.NONE);
         LocatedBlocks located = new LocatedBlocks(1, 0, true, List.of(block), block, false);
-        return new FileStatus(1, ByteString.EMPTY, false, 1000, 3, 1 << 20, 0, 0, 0, false, "", "", 0, located);
+        return new FileStatus(1, ByteString.EMPTY, false, 1000, 3, 1 << 20, 0, 0, 0, false, "", "", 0, located, 0);
     }
 
     private FileStatus requestStatus(FileStatus recorded) {

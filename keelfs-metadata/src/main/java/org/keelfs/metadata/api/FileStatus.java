@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param name the UTF-8 name of an entry in a directory listing; otherwise empty
  * @param permission the POSIX mode bits, including the sticky bit
  * @param locations present for a file if the call asked for locations
+ * @param lastBlockId the block that holds the last byte, if the call asked for the open block; otherwise 0
  */
 public record FileStatus(
         long fileId,
@@ -24,16 +25,21 @@ public record FileStatus(
         String owner,
         String group,
         int childCount,
-        @Nullable LocatedBlocks locations) {
+        @Nullable LocatedBlocks locations,
+        long lastBlockId) {
     public FileStatus withFileId(long newFileId) {
-        return createCopy(newFileId, length);
+        return createCopy(newFileId, length, lastBlockId);
     }
 
     public FileStatus withLength(long newLength) {
-        return createCopy(fileId, newLength);
+        return createCopy(fileId, newLength, lastBlockId);
     }
 
-    private FileStatus createCopy(long newFileId, long newLength) {
+    public FileStatus withLastBlockId(long newLastBlockId) {
+        return createCopy(fileId, length, newLastBlockId);
+    }
+
+    private FileStatus createCopy(long newFileId, long newLength, long newLastBlockId) {
         return new FileStatus(
                 newFileId,
                 name,
@@ -48,6 +54,7 @@ public record FileStatus(
                 owner,
                 group,
                 childCount,
-                locations);
+                locations,
+                newLastBlockId);
     }
 }

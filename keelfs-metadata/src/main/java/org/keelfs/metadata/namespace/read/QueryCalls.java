@@ -234,7 +234,8 @@ public final class QueryCalls {
                 ownership.owner(),
                 ownership.group(),
                 directory ? inodes.getChildCount(inode) : 0,
-                locations);
+                locations,
+                0);
     }
 
     private FileStatus createEntry(
@@ -245,7 +246,10 @@ public final class QueryCalls {
         LocatedBlocks locations = located
                 ? locator.locateForScheduling(inode, needLocations ? 0 : Long.MAX_VALUE, Long.MAX_VALUE, context)
                 : null;
-        return createStatus(state, inode, name, locations);
+        FileStatus status = createStatus(state, inode, name, locations);
+        return needOpenBlock && !status.directory()
+                ? status.withLastBlockId(state.getFileBlocks().getLastBlock(inode))
+                : status;
     }
 
     private static void checkRange(GetBlockLocations request) throws ClientException {

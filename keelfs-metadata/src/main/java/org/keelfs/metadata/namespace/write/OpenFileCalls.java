@@ -115,7 +115,8 @@ public final class OpenFileCalls {
                 ownership.owner(),
                 ownership.group(),
                 0,
-                null);
+                null,
+                0);
     }
 
     public AppendResult append(Call call, Append request) throws ClientException {
