@@ -13,6 +13,10 @@ record Exchange(
         QueryParameters parameters,
         UserFileSystems.UserClient client,
         Path path) {
+    static Path getFileIdPath(long fileId) {
+        return new Path("/.reserved/.inodes/" + fileId);
+    }
+
     DistributedFileSystem fileSystem() {
         return client.sharedFileSystem();
     }

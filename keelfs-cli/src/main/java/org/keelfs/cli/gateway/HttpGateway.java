@@ -42,7 +42,7 @@ public final class HttpGateway implements AutoCloseable {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
     /** Holds two percent-encoded paths of the greatest length. */
-    private static final int MAX_HEADER_BYTES = 64 << 10;
+    private static final int MAX_HEADER_BYTES = 160 << 10;
 
     private final Server server = new Server(new QueuedThreadPool(MAX_THREAD_COUNT));
     private final ServerConnector connector;

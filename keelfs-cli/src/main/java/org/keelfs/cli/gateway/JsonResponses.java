@@ -18,12 +18,16 @@ import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.fs.ContentSummary;
 import org.apache.hadoop.fs.FileChecksum;
 import org.apache.hadoop.fs.FsServerDefaults;
+import org.apache.hadoop.fs.FsStatus;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.QuotaUsage;
 import org.apache.hadoop.fs.XAttrCodec;
 import org.apache.hadoop.fs.permission.AclEntry;
 import org.apache.hadoop.fs.permission.AclStatus;
+import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.protocol.DirectoryListing;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.security.AccessControlException;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +47,13 @@ final class JsonResponses {
 
     /** Sends a listing page by page. A failure leaves the response unfinished, so that it cannot pass for a whole one. */
     static void sendListing(Exchange exchange) throws IOException {
-        DirectoryListing page = listPage(exchange, HdfsFileStatus.EMPTY_NAME);
+        Path path = exchange.path();
+        DirectoryListing page = listPage(exchange, path, HdfsFileStatus.EMPTY_NAME);
+        if (page.hasMore()) {
+            // Another directory can take the path between two pages.
+            path = Exchange.getFileIdPath(getStatus(exchange).getFileId());
+            page = listPage(exchange, path, HdfsFileStatus.EMPTY_NAME);
+        }
         JsonWriter output = openWriter(exchange.response());
         output.beginObject()
                 .name("FileStatuses")
@@ -57,7 +67,7 @@ final class JsonResponses {
             if (!page.hasMore()) {
                 break;
             }
-            page = listPage(exchange, page.getLastName());
+            page = listPage(exchange, path, page.getLastName());
         }
         output.endArray().endObject().endObject().close();
     }
@@ -65,6 +75,7 @@ final class JsonResponses {
     static Object createListingPage(Exchange exchange) throws IOException {
         DirectoryListing page = listPage(
                 exchange,
+                exchange.path(),
                 exchange.parameters().findText("startafter").orElse("").getBytes(UTF_8));
         List<?> statuses = Arrays.stream(page.getPartialListing())
                 .map(JsonResponses::convertStatus)
@@ -76,10 +87,36 @@ final class JsonResponses {
                 page.getRemainingEntries());
     }
 
+    /** Gives an open file the length that a download would have, because fsspec reads no further than the status says. */
     static Object createStatus(Exchange exchange) throws IOException {
-        return convertStatus(requireFound(
-                exchange,
-                exchange.fileSystem().getClient().getFileInfo(exchange.path().toString())));
+        boolean open = isOpenFile(exchange);
+        HdfsFileStatus status = getStatus(exchange);
+        if (!open || status.isDirectory()) {
+            return convertStatus(status);
+        }
+        try (DFSInputStream input = exchange.fileSystem()
+                .getClient()
+                .open(Exchange.getFileIdPath(status.getFileId()).toString())) {
+            return convertStatus(status, input.getFileLength());
+        } catch (FileNotFoundException | AccessControlException _) {
+            // The user cannot read this file either.
+            return convertStatus(status);
+        }
+    }
+
+    static Object convertCapacity(FsStatus status) {
+        return Map.of("capacity", status.getCapacity(), "remaining", status.getRemaining(), "used", status.getUsed());
+    }
+
+    /** The path has no scheme, so that the client resolves it through the gateway. */
+    static Object convertTrashRoot(org.apache.hadoop.fs.FileStatus status) {
+        return Map.of(
+                "group", status.getGroup(),
+                "isdir", status.isDirectory(),
+                "modification_time", status.getModificationTime(),
+                "owner", status.getOwner(),
+                "path", status.getPath().toUri().getPath(),
+                "permission", Integer.toOctalString(status.getPermission().toShort()));
     }
 
     static Object convertSummary(ContentSummary summary) {
@@ -158,7 +195,27 @@ final class JsonResponses {
         return attributes;
     }
 
+    private static boolean isOpenFile(Exchange exchange) throws IOException {
+        try {
+            return !exchange.fileSystem()
+                    .getClient()
+                    .isFileClosed(exchange.path().toString());
+        } catch (FileNotFoundException | AccessControlException _) {
+            return false;
+        }
+    }
+
+    private static HdfsFileStatus getStatus(Exchange exchange) throws IOException {
+        return requireFound(
+                exchange,
+                exchange.fileSystem().getClient().getFileInfo(exchange.path().toString()));
+    }
+
     private static Object convertStatus(HdfsFileStatus status) {
+        return convertStatus(status, status.getLen());
+    }
+
+    private static Object convertStatus(HdfsFileStatus status, long length) {
         return Map.ofEntries(
                 entry("accessTime", status.getAccessTime()),
                 entry("aclBit", ((org.apache.hadoop.fs.FileStatus) status).hasAcl()),
@@ -166,7 +223,7 @@ final class JsonResponses {
                 entry("childrenNum", status.getChildrenNum()),
                 entry("fileId", status.getFileId()),
                 entry("group", status.getGroup()),
-                entry("length", status.getLen()),
+                entry("length", length),
                 entry("modificationTime", status.getModificationTime()),
                 entry("owner", status.getOwner()),
                 entry("pathSuffix", status.getLocalName()),
@@ -176,10 +233,8 @@ final class JsonResponses {
                 entry("type", status.isDirectory() ? "DIRECTORY" : "FILE"));
     }
 
-    private static DirectoryListing listPage(Exchange exchange, byte[] startAfter) throws IOException {
-        return requireFound(
-                exchange,
-                exchange.fileSystem().getClient().listPaths(exchange.path().toString(), startAfter));
+    private static DirectoryListing listPage(Exchange exchange, Path path, byte[] startAfter) throws IOException {
+        return requireFound(exchange, exchange.fileSystem().getClient().listPaths(path.toString(), startAfter));
     }
 
     private static <T> T requireFound(Exchange exchange, @Nullable T result) throws FileNotFoundException {

@@ -1,21 +1,30 @@
 package org.keelfs.cli.gateway;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.UUID;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.InvalidPathException;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsAction;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.io.IOUtils;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Request;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.namespace.Limits;
+import org.keelfs.metadata.namespace.access.PathResolver;
+import org.keelfs.metadata.namespace.tree.DirectoryTree;
 
 /** Stores a request's body. */
 final class Uploads {
@@ -33,7 +42,7 @@ final class Uploads {
         QueryParameters parameters = exchange.parameters();
         Path path = exchange.path();
         checkTarget(exchange);
-        Path temporaryPath = new Path(path.getParent(), "." + UUID.randomUUID() + "._COPYING_");
+        Path temporaryPath = prepareTemporaryPath(exchange);
         RequestRetries retries = RequestRetries.CURRENT.get();
         Path cleanupPath = temporaryPath;
         OutputStream output = null;
@@ -42,7 +51,7 @@ final class Uploads {
             retries.markEffect();
             // The file's own id would name the target after a rename whose reply was lost.
             long directoryId = ((HdfsFileStatus) fileSystem.getFileStatus(path.getParent())).getFileId();
-            cleanupPath = new Path("/.reserved/.inodes/" + directoryId, temporaryPath.getName());
+            cleanupPath = new Path(Exchange.getFileIdPath(directoryId), temporaryPath.getName());
             copyBody(exchange, Request.asInputStream(exchange.request()), output);
             exchange.connection().checkOpen();
             fileSystem.rename(
@@ -58,6 +67,24 @@ final class Uploads {
         exchange.response().setStatus(HttpStatus.CREATED_201);
     }
 
+    /** Names the directory by its file id, and so creates it first, if the temporary name would make the path too long. */
+    private static Path prepareTemporaryPath(Exchange exchange) throws IOException {
+        Path directory = exchange.path().getParent();
+        Path path = new Path(directory, "." + UUID.randomUUID() + "._COPYING_");
+        if (path.toString().length() <= Limits.MAX_PATH_CHARACTERS) {
+            return path;
+        }
+        if (createsParent(exchange.parameters())) {
+            exchange.fileSystem().mkdirs(directory, new FsPermission("755"));
+        }
+        long directoryId = ((HdfsFileStatus) exchange.fileSystem().getFileStatus(directory)).getFileId();
+        return new Path(Exchange.getFileIdPath(directoryId), path.getName());
+    }
+
+    private static boolean createsParent(QueryParameters parameters) {
+        return parameters.findText("createparent").isEmpty() || parameters.getBoolean("createparent");
+    }
+
     private static OutputStream createTemporaryFile(Exchange exchange, Path temporaryPath) throws IOException {
         DistributedFileSystem fileSystem = exchange.fileSystem();
         QueryParameters parameters = exchange.parameters();
@@ -67,7 +94,7 @@ final class Uploads {
                         temporaryPath.toString(),
                         parameters.getCreatePermission("644"),
                         EnumSet.of(CreateFlag.CREATE),
-                        parameters.findText("createparent").isEmpty() || parameters.getBoolean("createparent"),
+                        createsParent(parameters),
                         parameters.getReplication(fileSystem.getDefaultReplication()),
                         parameters.getLong("blocksize", fileSystem.getDefaultBlockSize()),
                         null,
@@ -84,6 +111,22 @@ final class Uploads {
                 throw new FileAlreadyExistsException(exchange.path() + " already exists");
             }
             exchange.fileSystem().access(exchange.path(), FsAction.WRITE);
+        } else {
+            checkNewPath(exchange.path());
+        }
+    }
+
+    /** The server would see {@code path} only in the rename, after the temporary file has created its parents. */
+    private static void checkNewPath(Path path) {
+        if (!DFSUtilClient.isValidName(path.toString())) {
+            throw new InvalidPathException(path.toString());
+        }
+        try {
+            PathResolver.checkPathLength(path.toString());
+            PathResolver.checkNewNames(
+                    path.depth() == 1 ? DirectoryTree.ROOT : 0, List.of(ByteString.copyFromUtf8(path.getName())));
+        } catch (ClientException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
         }
     }
 

@@ -2,8 +2,10 @@ package org.keelfs.cli.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.regex.Pattern;
 import org.apache.commons.codec.DecoderException;
 import org.apache.commons.codec.net.PercentCodec;
 
@@ -11,7 +13,14 @@ import org.apache.commons.codec.net.PercentCodec;
 final class UrlText {
     private static final String INVALID_URL = "a URL must be percent-encoded UTF-8, got '%s'";
 
+    private static final Pattern NON_ASCII = Pattern.compile("\\P{ASCII}+");
+
     private UrlText() {}
+
+    /** Makes {@code url} fit for a header, in which Jetty writes a character above U+00FF as a space. */
+    static String escapeNonAscii(String url) {
+        return NON_ASCII.matcher(url).replaceAll(match -> URLEncoder.encode(match.group(), UTF_8));
+    }
 
     static String decodeEscapes(String text) {
         // Jetty has already replaced unescaped bytes that are malformed.

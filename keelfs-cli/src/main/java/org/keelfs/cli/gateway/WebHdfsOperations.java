@@ -1,9 +1,11 @@
 package org.keelfs.cli.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.keelfs.cli.gateway.JsonResponses.sendValue;
 
 import com.google.gson.Gson;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -54,9 +56,13 @@ final class WebHdfsOperations {
 
     private static void sendDataLocation(Exchange exchange) throws IOException {
         HttpURI uri = exchange.request().getHttpURI();
-        String location = HttpURI.build(uri)
-                .query(DATA_PARAMETER + "=true&" + uri.getQuery())
-                .asString();
+        String query = DATA_PARAMETER + "=true&" + uri.getQuery();
+        // A client need not send the same credentials to the location.
+        if (exchange.request().getHeaders().contains(HttpHeader.AUTHORIZATION)
+                && exchange.parameters().findText("user.name").isEmpty()) {
+            query += "&user.name=" + URLEncoder.encode(exchange.client().user().getUserName(), UTF_8);
+        }
+        String location = UrlText.escapeNonAscii(HttpURI.build(uri).query(query).asString());
         if (exchange.parameters().getBoolean("noredirect")) {
             sendValue(exchange.response(), "Location", location);
         } else {
@@ -72,7 +78,8 @@ final class WebHdfsOperations {
         Path path = exchange.path();
         switch (operation) {
             case "GET OPEN" -> Downloads.sendRange(exchange);
-            case "GET GETFILESTATUS" -> sendValue(response, "FileStatus", JsonResponses.createStatus(exchange));
+            case "GET GETFILESTATUS", "GET GETFILELINKSTATUS" ->
+                sendValue(response, "FileStatus", JsonResponses.createStatus(exchange));
             case "GET LISTSTATUS" -> JsonResponses.sendListing(exchange);
             case "GET LISTSTATUS_BATCH" ->
                 sendValue(response, "DirectoryListing", JsonResponses.createListingPage(exchange));
@@ -88,6 +95,25 @@ final class WebHdfsOperations {
                         "BlockLocations",
                         JsonResponses.convertLocations(fileSystem.getFileBlockLocations(
                                 path, parameters.getLong("offset", 0), parameters.getLong("length", Long.MAX_VALUE))));
+            case "GET GET_BLOCK_LOCATIONS" ->
+                sendValue(
+                        response,
+                        "LocatedBlocks",
+                        LocatedBlocksJson.convertBlocks(fileSystem
+                                .getClient()
+                                .getLocatedBlocks(
+                                        path.toString(),
+                                        parameters.getLong("offset", 0),
+                                        parameters.getLong("length", Long.MAX_VALUE))));
+            case "GET GETSTATUS" ->
+                sendValue(response, "FsStatus", JsonResponses.convertCapacity(fileSystem.getStatus(path)));
+            case "GET GETTRASHROOTS" ->
+                sendValue(
+                        response,
+                        "Paths",
+                        fileSystem.getTrashRoots(parameters.getBoolean("allusers")).stream()
+                                .map(JsonResponses::convertTrashRoot)
+                                .toList());
             case "GET GETHOMEDIRECTORY" ->
                 sendValue(
                         response, "Path", fileSystem.getHomeDirectory().toUri().getPath());

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.reference.ChildProcess;
 
 /** Uses the archive as a new user would: outside the checkout, through a symbolic link, and without privileges. */
@@ -64,6 +65,26 @@ class ReleaseArchiveIT {
                 .as(output)
                 .hasSize(2);
         assertThat(output).contains("M%FCller is not valid UTF-8", "exit code 1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "'keelfs fs -text' of an LZ4 file ends with NoClassDefFoundError",
+            withExceptions = AssertionError.class)
+    void shellHasTheLz4Codec() throws Exception {
+        String script = """
+                cd "$1" && printf 'not LZ4' >file.lz4
+                printf 'cluster.id = test\\ncluster.metadata-servers = 127.0.0.1:8020\\n' >keelfs.conf
+                "$0" fs --config keelfs.conf -fs file:/// -text file.lz4 || true
+                """;
+
+        assertThat(runProcess(List.of(
+                        "sh",
+                        "-c",
+                        script,
+                        unpackArchive().resolve("bin/keelfs").toString(),
+                        directory.toString())))
+                .doesNotContain("NoClassDefFoundError");
     }
 
     private Path unpackArchive() throws Exception {

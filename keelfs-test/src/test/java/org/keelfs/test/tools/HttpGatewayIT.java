@@ -8,10 +8,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.gson.Gson;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.reflect.Method;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -29,7 +31,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.commons.io.function.Uncheck;
+import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -37,9 +42,12 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.SafeModeAction;
 import org.apache.hadoop.fs.permission.AclEntry;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.hdfs.protocol.OpenFileEntry;
 import org.apache.hadoop.hdfs.protocol.OpenFilesIterator.OpenFilesType;
+import org.apache.hadoop.hdfs.web.JsonUtilClient;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.junit.jupiter.api.AutoClose;
@@ -49,6 +57,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.gateway.HttpGateway;
@@ -146,6 +155,126 @@ class HttpGatewayIT {
         assertThat(webHdfs.getFileStatus(file).hasAcl()).isTrue();
         assertThat(webHdfs.truncate(file, 10)).isTrue();
         assertThat(webHdfs.delete(file, false)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "&user.name=micha\u0142, Accept: */*, user.name=micha%C5%82",
+        "'', Authorization: Basic YW5hOng=, user.name=ana"
+    })
+    void locationOfAnUploadKeepsTheUser(String query, String header, String expectedParameter) throws IOException {
+        assertThat(sendRawRequest("PUT /webhdfs/v1/new?op=CREATE" + query + " HTTP/1.1\r\nHost: localhost\r\n" + header
+                        + "\r\n\r\n"))
+                .contains("/new?data=true&op=CREATE&" + expectedParameter + "\r\n");
+    }
+
+    @Test
+    void statusOfAnOpenFileIncludesItsSyncedBytes() throws IOException {
+        Path file = new Path("/user/ana/synced");
+        try (FSDataOutputStream output = hdfs.create(file)) {
+            for (int index = 0; index < 3; index++) {
+                output.write(CONTENT, 0, 1000);
+                output.hsync();
+            }
+            assertThat(webHdfs.getFileStatus(file).getLen()).isEqualTo(3000);
+            hdfs.setPermission(file, new FsPermission("600"));
+            assertThat(webHdfs.exists(file)).isTrue();
+        }
+    }
+
+    @Test
+    void listingContinuesInADirectoryThatIsReplaced() throws Exception {
+        Path results = new Path("/results");
+        // With escapes, the listing takes about 12 MB, which exceeds the socket buffers.
+        IntStream.range(0, 7000)
+                .parallel()
+                .forEach(index -> Uncheck.get(() -> hdfs.mkdirs(new Path(results, index + "\u0001".repeat(250)))));
+        try (Socket socket = new Socket()) {
+            socket.setReceiveBufferSize(64 << 10);
+            socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), gateway.getPort()));
+            socket.getOutputStream()
+                    .write("GET /webhdfs/v1/results?op=LISTSTATUS HTTP/1.0\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+            hdfs.rename(results, new Path("/results.old"));
+            hdfs.mkdirs(new Path(results, "new"));
+
+            String response = new String(socket.getInputStream().readAllBytes(), UTF_8);
+
+            assertThat(Pattern.compile("pathSuffix").matcher(response).results().count())
+                    .isEqualTo(7000);
+        }
+    }
+
+    @Test
+    void uploadWithAnInvalidNameCreatesNoDirectory() throws Exception {
+        for (String name : List.of("x".repeat(256), "a:b", ".snapshot")) {
+            assertThat(sendRequest("PUT", "/webhdfs/v1/user/ana/refused/" + name + "?op=CREATE&data=true&user.name=ana")
+                            .statusCode())
+                    .isEqualTo(400);
+            assertThat(hdfs.exists(new Path("/user/ana/refused"))).isFalse();
+        }
+    }
+
+    @Test
+    void uploadsToAPathOfTheGreatestLength() throws Exception {
+        String path = "/user/ana" + ("/" + "\u4e00".repeat(84)).repeat(94) + "x";
+
+        String response = sendRequest("PUT", "/webhdfs/v1" + path + "?op=CREATE&data=true&user.name=ana")
+                .body();
+
+        assertThat(path).hasSize(8000);
+        assertThat(hdfs.exists(new Path(path))).as(response).isTrue();
+    }
+
+    @Test
+    void servesLinkStatusCapacityTrashRootsAndLocatedBlocks() throws Exception {
+        Path trash = new Path("/user/ana/.Trash");
+        webHdfs.mkdirs(trash);
+
+        assertThat(webHdfs.getFileLinkStatus(new Path("/public")).getLen()).isEqualTo(CONTENT.length);
+        assertThat(webHdfs.getStatus(trash).getCapacity()).isPositive();
+        assertThat(webHdfs.getTrashRoots(false)).extracting(FileStatus::getPath).containsExactly(trash);
+        String json =
+                sendRequest("GET", "/webhdfs/v1/public?op=GET_BLOCK_LOCATIONS").body();
+        Method parser = JsonUtilClient.class.getDeclaredMethod("toLocatedBlocks", Map.class);
+        parser.setAccessible(true);
+        LocatedBlocks blocks = (LocatedBlocks) parser.invoke(null, new Gson().fromJson(json, Map.class));
+        assertThat(DFSUtilClient.locatedBlocks2Locations(blocks))
+                .hasSize(3)
+                .allSatisfy(location -> assertThat(location.getHosts()).isNotEmpty());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An interrupted fsspec upload replaces the old file by its first part",
+            withExceptions = AssertionError.class)
+    void uploadInSeveralRequestsKeepsTheOldFileUntilItsEnd() throws Exception {
+        Path file = writeOldFile("/user/ana/fsspec/file");
+
+        sendRequest("PUT", "/webhdfs/v1" + file + "?op=CREATE&data=true&overwrite=true&user.name=ana");
+        sendRequest("POST", "/webhdfs/v1" + file + "?op=APPEND&user.name=ana");
+
+        assertThat(hdfs.getFileStatus(file).getLen()).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An overwrite through the gateway fails in a directory at its quota",
+            withExceptions = AssertionError.class)
+    void overwritesAFileAtTheNameQuota() throws Exception {
+        Path file = writeOldFile("/user/ana/at-quota/file");
+        ((DistributedFileSystem) hdfs).setQuota(file.getParent(), 2, Long.MAX_VALUE);
+
+        assertThat(sendRequest("PUT", "/webhdfs/v1" + file + "?op=CREATE&data=true&overwrite=true&user.name=ana")
+                        .statusCode())
+                .isEqualTo(201);
+    }
+
+    private static Path writeOldFile(String path) throws IOException {
+        try (OutputStream output = webHdfs.create(new Path(path))) {
+            output.write(1);
+        }
+        return new Path(path);
     }
 
     @Test
