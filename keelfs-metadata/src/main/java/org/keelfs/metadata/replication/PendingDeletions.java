@@ -100,6 +100,7 @@ final class PendingDeletions {
                                     .contains(nodeIndex))) {
                 removeEntry();
             } else if (cluster.liveness().isResponsive(nodeIndex)
+                    && !isVolumeAbsent()
                     && !cluster.safeMode().isOn()) {
                 orders.sendConfirmOrder(
                         nodeIndex,
@@ -109,6 +110,12 @@ final class PendingDeletions {
             } else {
                 scheduleCheck();
             }
+        }
+
+        private boolean isVolumeAbsent() {
+            return cluster.locations().getReplicas(blockId).stream()
+                    .anyMatch(classified -> classified.nodeIndex() == nodeIndex
+                            && !cluster.isVolumeStreaming(classified.replica().volumeIndex()));
         }
 
         /** A node refuses every earlier order once it has admitted a confirmation, which fails while a deletion runs. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus.State;
@@ -110,6 +111,19 @@ class PendingDeletionTest {
         assertThat(blockIds).anyMatch(blockId -> !cluster.findHolders(blockId).contains(victim));
         assertThat(memberBlockIds)
                 .allMatch(blockId -> cluster.findHolders(blockId).contains(victim));
+    }
+
+    @Test
+    void sendsNoConfirmationToAnAbsentVolume() {
+        victim.getDisk().hangOperations(SimulatedCluster.VOLUMES.getFirst(), 1);
+        victim.resume();
+        cluster.runSeconds(20);
+        assertThat(cluster.getStatus().getRepair().getPendingDeletions()).isPositive();
+        int confirmationCount = cluster.getOrders(Order.KindCase.CONFIRM).size();
+
+        cluster.runSeconds(60);
+
+        assertThat(cluster.getOrders(Order.KindCase.CONFIRM).size()).isEqualTo(confirmationCount);
     }
 
     private void setReplication(int replication) {
