@@ -1,5 +1,6 @@
 package org.keelfs.metadata.admin;
 
+import org.keelfs.metadata.block.Verdict;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
@@ -48,7 +49,12 @@ final class AppendedBlockRestore {
     /** The blocks with a replica of a skipped incarnation that the operator has not named. */
     private final LongSortedSet unverifiedBlockIds = new LongAVLTreeSet();
 
-    private int runningCount;
+    /** The readable blocks that lack replicas. Repair cannot use the nodes with newer replicas until such a block has a new id. */
+private final Queue<Long> underReplicatedBlockIds = new ArrayDeque<>();
+
+private final LongSortedSet renumberedBlockIds = new LongAVLTreeSet();
+
+private int runningCount;
 
     AppendedBlockRestore(ClusterView cluster, EditLog editLog, BlockReplacer replacer, Reply<ActionResult> reply) {
         this.cluster = cluster;
@@ -69,6 +75,7 @@ final class AppendedBlockRestore {
             cluster.applyLoop().execute(() -> {
                 if (editLog.isOpen()) {
                     queueSources(selectSources(replicas, Set.copyOf(request.getBlockIdsList())));
+replicas.stream().filter(classified -> classified.verdict() == Verdict.UNKNOWN).map(classified -> classified.replica().blockId()).distinct().filter(this::isUnderReplicated).forEach(underReplicatedBlockIds::add);
                     startCopies();
                 }
             });
@@ -112,7 +119,11 @@ final class AppendedBlockRestore {
         waitingSources.forEach(entry -> blockIds.add(entry.getKey().blockId()));
     }
 
-    private void startCopies() {
+    private boolean isUnderReplicated(long blockId) {
+return replacer.isClosed(blockId) && !replacer.isUnreadable(blockId) && cluster.locations().getCurrentNodes(blockId).length < cluster.blocks().getReplication(blockId);
+}
+
+private void startCopies() {
         while (runningCount < MAX_RUNNING_COUNT && !waitingSources.isEmpty()) {
             Map.Entry<Source, Set<Integer>> entry = waitingSources.remove();
             Source source = entry.getKey();
@@ -122,7 +133,14 @@ final class AppendedBlockRestore {
                 runningCount++;
             }
         }
-        if (runningCount == 0) {
+        while (runningCount < MAX_RUNNING_COUNT && !underReplicatedBlockIds.isEmpty()) {
+long blockId = underReplicatedBlockIds.remove();
+if (isUnderReplicated(blockId) && replacer.tryRenumberBlock(blockId, this::finishCopy)) {
+renumberedBlockIds.add(blockId);
+runningCount++;
+}
+}
+if (runningCount == 0) {
             sendReply();
         }
     }
@@ -134,7 +152,8 @@ final class AppendedBlockRestore {
 
     private void sendReply() {
         long[] failedIds = blockIds.longStream().filter(replacer::isUnreadable).toArray();
-        String summary = "Restored " + (blockIds.size() - failedIds.length) + " appended blocks";
+        long renumberedCount = renumberedBlockIds.longStream().filter(blockId -> !replacer.isClosed(blockId)).count();
+String summary = "Restored " + (blockIds.size() + renumberedCount - failedIds.length) + " appended blocks";
         long[] unverifiedIds =
                 unverifiedBlockIds.longStream().filter(replacer::isUnreadable).toArray();
         if (failedIds.length == 0 && unverifiedIds.length == 0) {

@@ -10,7 +10,7 @@ import org.keelfs.metadata.namespace.location.StorageCluster;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.ReplaceBlockEdit;
 
-/** Replaces a block that has no current replica with a copy of the same bytes from a longer one. Apply thread only. */
+/** Replaces a block with a copy of the same bytes under a new id. Apply thread only. */
 public final class BlockReplacer {
     private final FileBlocks blocks;
     private final StorageCluster cluster;
@@ -26,19 +26,28 @@ public final class BlockReplacer {
 
     /** Returns whether {@code blockId}, which may be any value, is a file's closed block with no current replica. */
     public boolean isUnreadable(long blockId) {
-        return blocks.findOwner(blockId) != 0
-                && !blocks.isOpen(blockId)
-                && cluster.getCurrentNodes(blockId).length == 0;
-    }
+        return isClosed(blockId) && cluster.getCurrentNodes(blockId).length == 0;
+}
+
+/** Returns whether {@code blockId}, which may be any value, is a file's closed block. */
+public boolean isClosed(long blockId) {
+return blocks.findOwner(blockId) != 0 && !blocks.isOpen(blockId);
+}
+
+/** Like {@link #tryReplaceBlock}, for a block that has current replicas, which are the sources. */
+public boolean tryRenumberBlock(long blockId, Runnable callback) {
+return isClosed(blockId) && !isUnreadable(blockId) && tryStartCopy(blockId, blocks.getVersion(blockId).generation(), cluster.getCurrentNodes(blockId), callback);
+}
 
     /**
      * Starts a copy from the replicas with {@code sourceStamp} on {@code nodeIndexes}. Returns false if the block is not
      * unreadable or the block table is full. Otherwise {@code callback} runs after the attempt, unless the epoch ends.
      */
     public boolean tryReplaceBlock(long blockId, long sourceStamp, int[] nodeIndexes, Runnable callback) {
-        if (!isUnreadable(blockId)) {
-            return false;
-        }
+        return isUnreadable(blockId) && tryStartCopy(blockId, sourceStamp, nodeIndexes, callback);
+}
+
+private boolean tryStartCopy(long blockId, long sourceStamp, int[] nodeIndexes, Runnable callback) {
         BlockVersion version = blocks.getVersion(blockId);
         BlockVersion prefix = new BlockVersion(blockId, sourceStamp, version.length());
         try {
@@ -52,11 +61,10 @@ public final class BlockReplacer {
         }
     }
 
-    /** One holder is enough, because the block has none now. Repair adds the others. */
+    /** The copy needs as many holders as the block has now, and at least one. Repair adds the others. */
     private void adoptCopy(BlockVersion version, PrefixCopies.Copy copy) {
         long blockId = version.blockId();
-        if (copy.holders().length > 0
-                && isUnreadable(blockId)
+        if (copy.holders().length > 0 && isClosed(blockId) && copy.holders().length >= cluster.getCurrentNodes(blockId).length
                 && blocks.getVersion(blockId).equals(version)) {
             edits.appendServerEdit(NamespaceEdit.newBuilder()
                     .setReplaceBlock(ReplaceBlockEdit.newBuilder()
