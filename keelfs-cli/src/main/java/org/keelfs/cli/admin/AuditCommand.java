@@ -1,5 +1,6 @@
 package org.keelfs.cli.admin;
 
+import org.keelfs.cli.client.AdminException;
 import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,7 +20,13 @@ import picocli.CommandLine.Command;
 final class AuditCommand extends AdminSubcommand {
     @Override
     int run(AdminClient client) throws IOException {
-        output.print(client.call(AdminOperation.AUDIT, Empty.getDefaultInstance(), ""), AuditCommand::formatLog);
+        try {
+output.print(client.call(AdminOperation.AUDIT, Empty.getDefaultInstance(), ""), AuditCommand::formatLog);
+} catch (AdminException e) {
+// The command still fails, because an unreachable successor may have committed later actions.
+client.findAuditLogWithoutMajority().ifPresent(log -> output.print(log, _ -> formatLog(log) + "\nThe server has no journal majority, so later actions may be missing."));
+throw e;
+}
         return ExitCode.SUCCESS;
     }
 

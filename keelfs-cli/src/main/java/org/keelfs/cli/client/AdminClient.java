@@ -1,5 +1,8 @@
 package org.keelfs.cli.client;
 
+import org.keelfs.cli.config.NodeKind;
+import org.keelfs.metadata.admin.proto.AuditLog;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.time.Duration;
 import java.util.Comparator;
@@ -31,11 +34,13 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
 
-    private final List<NodeAddress> servers;
+    private final Configuration configuration;
+private final List<NodeAddress> servers;
     private final ProcessRuntime runtime;
     private final AdminService clusterService;
 
     public AdminClient(Configuration configuration) {
+this.configuration = configuration;
         servers = configuration.get(ClusterSettings.METADATA_SERVERS);
         runtime = new ProcessRuntime(configuration);
         clusterService = new ClusterAdminService(runtime, servers, DEFAULT_SEARCH_TIMEOUT, CALL_TIMEOUT);
@@ -98,7 +103,17 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    public NodeAddress getServerAddress(int serverIndex) {
+    /** Returns the committed actions that an active server without a journal majority knows, if that is the best server now. */
+public Optional<AuditLog> findAuditLogWithoutMajority() { try {
+ServerStatus status = getStatus(false);
+if (status.getRole() != ServerStatus.Role.NO_MAJORITY) {
+return Optional.empty();
+}
+NodeAddress address = servers.get(NodeKind.METADATA_SERVER.parseIndex(status.getServer(), configuration));
+return Optional.of(getResult(submit(new RemoteAdminService(runtime, address, QUERY_TIMEOUT), AdminOperation.AUDIT, Empty.getDefaultInstance(), ""))); } catch (AdminException e) { return Optional.empty(); }
+}
+
+public NodeAddress getServerAddress(int serverIndex) {
         return servers.get(serverIndex);
     }
 

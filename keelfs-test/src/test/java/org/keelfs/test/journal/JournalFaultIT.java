@@ -1,5 +1,6 @@
 package org.keelfs.test.journal;
 
+import org.keelfs.cli.support.ExitCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -82,6 +83,21 @@ class JournalFaultIT {
     }
 
     @Test
+void auditListsCommittedActionsWithoutAMajority() throws IOException {
+cluster.runSuccessfully("admin", "safemode", "leave", "--reason", "before the outage", "--yes");
+cluster.nodes.kill("journal-0");
+// The server lists an action from its next snapshot on, or from its promotion.
+cluster.nodes.kill(cluster.nodes.getActiveServerName());
+cluster.writeFiles(1);
+cluster.nodes.kill("journal-1");
+
+var result = cluster.runCommand("admin", "audit");
+
+assertThat(result.output()).contains("before the outage", "later actions may be missing");
+assertThat(result.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+}
+
+@Test
     void restartedNodeNeedsOperatorWhileJournalNodeAndServerAreDown() throws Exception {
         cluster.writeFiles(1);
         cluster.nodes.kill("journal-2");
