@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class HeartbeatServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatServer.class);
     private static final int TICKS_PER_SILENCE_TIMEOUT = 40;
-    private static final int MAX_NAME_LENGTH = 255;
+    static final int MAX_NAME_LENGTH = 255;
 
     /**
      * The highest log positions that the nodes of one namespace have seen.
@@ -56,7 +56,8 @@ public final class HeartbeatServer implements AutoCloseable {
 
     private final Map<String, StartStamp> startStampsByNode = new ConcurrentHashMap<>();
     private volatile HeartbeatReply replyTemplate = HeartbeatReply.getDefaultInstance();
-    private volatile FeatureVersion featureVersion = new FeatureVersion();
+    private volatile long announcementLimit = Long.MAX_VALUE;
+private volatile FeatureVersion featureVersion = new FeatureVersion();
     private volatile Runnable registrationListener = () -> {};
     private volatile Predicate<String> unreachablePredicate = _ -> false;
     private Listener listener = () -> {};
@@ -97,7 +98,20 @@ public final class HeartbeatServer implements AutoCloseable {
         startStampsByNode.put(nodeName, new StartStamp(sessionId, stamp));
     }
 
-    public ForeignNodes getForeignNodes() {
+    /** Sets the highest transaction id that the replies of later templates state. */
+public void setAnnouncementLimit(long transactionId) {
+announcementLimit = transactionId;
+}
+
+long getAnnouncementLimit() {
+return announcementLimit;
+}
+
+public boolean hasRosteredNodes() {
+return roster.getNodeCount() > 0;
+}
+
+public ForeignNodes getForeignNodes() {
         return foreignNodes;
     }
 
@@ -249,7 +263,7 @@ public final class HeartbeatServer implements AutoCloseable {
             connection.send(HeartbeatReply.newBuilder()
                     .setSequence(heartbeat.getSequence())
                     .setRefusal(refusal.reason())
-                    .setRefusalIsPermanent(refusal.permanent() && replyTemplate.getActive())
+                    .setRefusalIsPermanent(refusal.permanent() && replyTemplate.getActive()).setAssignedName(replyTemplate.getActive() ? refusal.assignedName() : "")
                     .build());
         }
 

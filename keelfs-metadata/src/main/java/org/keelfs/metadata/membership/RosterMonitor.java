@@ -367,7 +367,7 @@ public final class RosterMonitor implements AutoCloseable {
                 .setPosition(LogPosition.newBuilder()
                         .setIncarnation(stamps.getIncarnation())
                         .setEpoch(editLog.getEpoch())
-                        .setCommittedTransactionId(editLog.getLastAppliedTransactionId()))
+                        .setCommittedTransactionId(Math.min(editLog.getLastAppliedTransactionId(), heartbeatServer.getAnnouncementLimit())))
                 .build();
         editLog.runWhenCommitted(() -> {
             if (!closed) {

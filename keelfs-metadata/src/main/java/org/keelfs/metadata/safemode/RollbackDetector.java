@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A deposed server sees the same evidence. It refuses changes too, but journals nothing, because the journal round
  * that has to confirm the evidence first never completes.
+ *
+ * <p>The log can grow past a rollback before the nodes connect. So until they have, they are told of no transaction after the
+ * promotion, and that limit is journaled: a successor then compares their positions with the same transaction.
  */
 public final class RollbackDetector implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackDetector.class);
@@ -50,7 +53,10 @@ public final class RollbackDetector implements AutoCloseable {
         this.stamps = stamps;
         this.updater = updater;
         this.heartbeatServer = heartbeatServer;
-        promotionTransactionId = editLog.getLastAppliedTransactionId();
+        long inheritedLimit = safeMode.getAnnouncementLimit();
+promotionTransactionId = inheritedLimit != 0 ? inheritedLimit : editLog.getLastAppliedTransactionId();
+boolean limited = inheritedLimit != 0 || (awaitsNodes() && editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3));
+setAnnouncementLimit(limited ? promotionTransactionId : 0);
         safeMode.setRollbackEvidenceSource(this::findEvidence);
         checkTimer = applyLoop.scheduleRepeating(CHECK_INTERVAL, this::checkEvidence);
     }
@@ -83,7 +89,21 @@ public final class RollbackDetector implements AutoCloseable {
         safeMode.setRollbackEvidenceSource(() -> null);
     }
 
-    private void checkEvidence() {
+    private boolean awaitsNodes() {
+return heartbeatServer.hasRosteredNodes() && (!safeMode.getStartupCompletion().isDone() || heartbeatServer.getSeenPositions().overall().getEpoch() == 0);
+}
+
+private void setAnnouncementLimit(long transactionId) {
+if (transactionId != safeMode.getAnnouncementLimit()) {
+editLog.append(EditRecord.newBuilder().setSafeMode(SafeModeEdit.newBuilder().setAnnouncementLimit(transactionId)));
+}
+heartbeatServer.setAnnouncementLimit(transactionId == 0 ? Long.MAX_VALUE : transactionId);
+}
+
+private void checkEvidence() {
+if (editLog.isOpen() && !awaitsNodes() && findEvidence() == null) {
+setAnnouncementLimit(0);
+}
         if (!safeMode.isRollbackJournaled() && findEvidence() != null) {
             editLog.runWhenCommitted(this::journalEvidence);
         }

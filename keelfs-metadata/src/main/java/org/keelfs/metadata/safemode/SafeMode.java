@@ -59,7 +59,8 @@ public final class SafeMode implements DurableState, AutoCloseable {
     private BooleanSupplier allVolumesAccounted = () -> false;
     private IntSupplier foreignMajorityCount = () -> 0;
     private BooleanSupplier awaitsFirstNode = () -> false;
-    private boolean foreignNodesIgnored;
+    private long announcementLimit;
+private boolean foreignNodesIgnored;
     private boolean applyingInheritedRecords;
     private volatile boolean endingSoon;
 
@@ -140,7 +141,12 @@ public final class SafeMode implements DurableState, AutoCloseable {
         this.endingSoon = endingSoon;
     }
 
-    public StartupPhase getStartupPhase() {
+    /** Returns the highest transaction id that a storage node may be told, or 0 for no limit. */
+public long getAnnouncementLimit() {
+return announcementLimit;
+}
+
+public StartupPhase getStartupPhase() {
         return startupPhase;
     }
 
@@ -198,7 +204,8 @@ public final class SafeMode implements DurableState, AutoCloseable {
                 edit.getBlocksDeclaredLost().getBlockIdsList().forEach(blocks::declareLost);
             case DECLARED_LOSS_WITHDRAWN ->
                 edit.getDeclaredLossWithdrawn().getBlockIdsList().forEach(blocks::withdrawDeclaredLoss);
-            case CHANGE_NOT_SET -> throw new IllegalStateException("safe mode edit has no known change: " + edit);
+            case ANNOUNCEMENT_LIMIT -> announcementLimit = edit.getAnnouncementLimit();
+case CHANGE_NOT_SET -> throw new IllegalStateException("safe mode edit has no known change: " + edit);
         }
         listeners.forEach(Runnable::run);
     }
@@ -210,7 +217,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
 
     @Override
     public ByteString saveSection() {
-        SafeModeSection.Builder section = SafeModeSection.newBuilder();
+        SafeModeSection.Builder section = SafeModeSection.newBuilder().setAnnouncementLimit(announcementLimit);
         if (manualEntry != null) {
             section.setManualEntry(manualEntry);
         }
@@ -223,6 +230,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
     @Override
     public void loadSection(ByteString bytes) throws InvalidProtocolBufferException {
         SafeModeSection section = SafeModeSection.parseFrom(bytes);
+announcementLimit = section.getAnnouncementLimit();
         manualEntry = section.hasManualEntry() ? section.getManualEntry() : null;
         journaledRollbackEvidence =
                 section.hasRollback() ? section.getRollback().getEvidence() : null;

@@ -1,5 +1,6 @@
 package org.keelfs.metadata.server;
 
+import org.keelfs.metadata.proto.SafeModeEdit;
 import java.util.List;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.Clock;
@@ -87,7 +88,10 @@ public record MetadataState(
             undoLog.beginRecord(transactionId);
             if (record.hasRoster()) {
                 roster.saveAbsencesForUndo(undoLog);
-            } else if (record.hasBalancer()) {
+            } else if (record.hasSafeMode()) {
+SafeModeEdit oldLimit = SafeModeEdit.newBuilder().setAnnouncementLimit(safeMode.getAnnouncementLimit()).build();
+undoLog.addAction(() -> safeMode.apply(oldLimit));
+} else if (record.hasBalancer()) {
                 BalancerPolicy oldPolicy = balancer.getPolicy();
                 undoLog.addAction(() -> balancer.apply(oldPolicy));
             } else {
@@ -103,6 +107,7 @@ public record MetadataState(
         return !record.hasOperatorAction()
                 && switch (record.getEditCase()) {
                     case NAMESPACE, BALANCER -> true;
+case SAFE_MODE -> record.getSafeMode().hasAnnouncementLimit();
                     case ROSTER ->
                         switch (record.getRoster().getChangeCase()) {
                             case ABSENT, CORRELATED, RETURNED, COPY_TARGETS, CHANGE_NOT_SET -> true;

@@ -194,10 +194,6 @@ class SafeModeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A short rollback goes unnoticed if the log grows past it and a failover follows before any node connects",
-            withExceptions = AssertionError.class)
     void detectsRollbackAfterTheLogHasGrownBeforeAFailover() {
         verifyRollbackAfterLogGrowth(true);
     }
