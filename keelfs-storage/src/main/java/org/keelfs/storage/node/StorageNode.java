@@ -48,7 +48,8 @@ import org.keelfs.storage.scrub.Scrubber;
 public final class StorageNode implements AutoCloseable {
     private final EventLoop heartbeatLoop;
     private final EventLoop controlLoop;
-    private final ReadGate readGate = new ReadGate();
+    private final NodeAddress address;
+private final ReadGate readGate = new ReadGate();
     private final FeatureVersion featureVersion = new FeatureVersion();
     private final LogPositionStore positionStore;
     private final ReportService reports;
@@ -59,7 +60,8 @@ public final class StorageNode implements AutoCloseable {
     private final DuplicateRemover duplicateRemover;
     private final CopyService copies;
     private final Listener orderListener;
-    private volatile Supplier<DataPathStatus> dataPathSource = DataPathStatus::getDefaultInstance;
+    private volatile String nodeName;
+private volatile Supplier<DataPathStatus> dataPathSource = DataPathStatus::getDefaultInstance;
     private volatile LongConsumer heartbeatLatencyListener = _ -> {};
     private volatile Consumer<Boolean> unreachableListener = _ -> {};
 
@@ -72,10 +74,13 @@ public final class StorageNode implements AutoCloseable {
             EventLoop controlLoop)
             throws IOException {
         this.controlLoop = controlLoop;
+nodeName = identity.name();
+address = identity.address();
         heartbeatLoop = runtime.getEventLoop("heartbeat");
         heartbeatLoop.raisePriority();
         positionStore = new LogPositionStore(runtime, controlLoop, store);
         tokenClock = new TokenClock(runtime.getClock(), configuration.get(BlockTokens.LIFETIME));
+tokenClock.restoreLag(positionStore.getTokenLag());
         orderLog = new OrderLog(runtime.getClock());
         List<NodeAddress> servers = configuration.get(ClusterSettings.METADATA_SERVERS);
         Duration heartbeatInterval = configuration.get(StorageNodeSettings.HEARTBEAT_INTERVAL);
@@ -90,12 +95,11 @@ public final class StorageNode implements AutoCloseable {
         copies = new CopyService(runtime, controlLoop, store, identity.address(), repairBytesPerSecond);
         OrderExecutor orderExecutor =
                 new OrderExecutor(runtime, controlLoop, store, copies, repairBytesPerSecond, this::getSessionId);
-        OrderReceiver orderReceiver = new OrderReceiver(identity.name(), positionStore, orderExecutor, orderLog);
+        OrderReceiver orderReceiver = new OrderReceiver(() -> nodeName, positionStore, orderExecutor, orderLog);
         reports = new ReportService(
                 new ReportContext(
                         runtime,
-                        controlLoop,
-                        identity.name(),
+                        controlLoop, () -> nodeName,
                         store,
                         positionStore::getNamespaceId,
                         readGate,
@@ -111,7 +115,7 @@ public final class StorageNode implements AutoCloseable {
             throw e;
         }
         HeartbeatContent content = new HeartbeatContent(
-                identity,
+                identity, () -> nodeName,
                 store,
                 positionStore,
                 () -> transferCount.getAsInt() + copies.getTransferCount(),
@@ -232,7 +236,14 @@ public final class StorageNode implements AutoCloseable {
         });
     }
 
-    /** Hands the events of one heartbeat connection over to the control loop. */
+    private void assumeName(String name) {
+if (!name.equals(nodeName)) {
+nodeName = name;
+heartbeatSenders.forEach(sender -> sender.reconnect("this node continues as '" + name + "'"));
+}
+}
+
+/** Hands the events of one heartbeat connection over to the control loop. */
     private final class ServerEvents implements HeartbeatSender.Events {
         private final int serverIndex;
 
@@ -250,11 +261,19 @@ public final class StorageNode implements AutoCloseable {
             heartbeatLatencyListener.accept(latencyNanos);
             if (reply.hasWallTimeMillis()) {
                 tokenClock.recordServerTime(serverIndex, reply.getWallTimeMillis());
-            }
+controlLoop.execute(() -> positionStore.setTokenLag(tokenClock.getLag()));
+}
+if (!reply.getAssignedName().isEmpty()) {
+heartbeatLoop.execute(() -> assumeName(reply.getAssignedName()));
+}
             if (reply.getActive() && reply.getRefusal().isEmpty()) {
                 unreachableListener.accept(reply.getUnreachable());
                 featureVersion.raiseTo(reply.getFeatureVersion());
-                controlLoop.execute(() -> positionStore.observePosition(reply.getNamespaceId(), reply.getPosition()));
+                controlLoop.execute(() -> {
+if (positionStore.observePosition(reply.getNamespaceId(), reply.getPosition()) && featureVersion.isAtLeast(FeatureVersion.V3)) {
+positionStore.recordAdmission(address);
+}
+});
             }
         }
     }

@@ -1,5 +1,6 @@
 package org.keelfs.storage.node;
 
+import org.keelfs.storage.order.TokenLag;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,7 +13,10 @@ import org.keelfs.core.runtime.Clock;
  * server has had within a token's lifetime. So a token stays valid whichever clock is wrong or is corrected. Thread-safe.
  */
 final class TokenClock implements Clock {
-    private final Clock localClock;
+    /** Smaller differences between two offsets of a server come from delayed replies. */
+private static final long MIN_CORRECTION_MILLIS = 60_000;
+
+private final Clock localClock;
 
     private final long lifetimeMillis;
 
@@ -38,7 +42,25 @@ final class TokenClock implements Clock {
         removeExpiredOffsets(monotonicMillis);
     }
 
-    @Override
+    /** Returns the lag of the lowest earlier offset, unless a server still has that offset. */
+synchronized TokenLag getLag() {
+Map.Entry<Long, Long> lowest = expiryMillisByOffset.firstEntry();
+if (lowest == null || offsetMillisByServer.values().stream().anyMatch(offsetMillis -> offsetMillis < lowest.getKey() + MIN_CORRECTION_MILLIS)) {
+return TokenLag.NONE;
+}
+long localOffsetMillis = getLocalOffsetMillis();
+return new TokenLag(Math.ceilDiv(localOffsetMillis - lowest.getKey(), 1000), Math.ceilDiv(localOffsetMillis + lowest.getValue(), 1000));
+}
+
+/** Continues with the lag of this node's previous process, for at most one token lifetime. */
+synchronized void restoreLag(TokenLag lag) {
+if (!lag.equals(TokenLag.NONE)) {
+long localOffsetMillis = getLocalOffsetMillis();
+expiryMillisByOffset.put(localOffsetMillis - lag.seconds() * 1000, Math.min(lag.expirySeconds() * 1000 - localOffsetMillis, getMonotonicMillis() + lifetimeMillis));
+}
+}
+
+@Override
     public long nowNanos() {
         return localClock.nowNanos();
     }
@@ -63,7 +85,11 @@ final class TokenClock implements Clock {
         }
     }
 
-    private long getMonotonicMillis() {
+    private long getLocalOffsetMillis() {
+return localClock.wallTimeMillis() - getMonotonicMillis();
+}
+
+private long getMonotonicMillis() {
         return Math.floorDiv(nowNanos(), 1_000_000);
     }
 }

@@ -1,5 +1,9 @@
 package org.keelfs.storage.order;
 
+import org.keelfs.core.net.NodeAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.UUID;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,7 +78,29 @@ public final class LogPositionStore {
                 .build();
     }
 
-    /** Records an active server's position. Returns false if it is from another namespace or an earlier epoch. */
+    /** Returns whether an active server has last admitted these volumes at {@code address}. */
+public boolean wasAdmittedAt(NodeAddress address) {
+return current.getAdmittedAddressHash() == hashAddress(address);
+}
+
+public void recordAdmission(NodeAddress address) {
+if (!wasAdmittedAt(address)) {
+current = current.toBuilder().setAdmittedAddressHash(hashAddress(address)).build();
+saveIfChanged();
+}
+}
+
+public TokenLag getTokenLag() {
+SavedLogPosition position = current;
+return new TokenLag(position.getTokenLagSeconds(), position.getTokenLagExpirySeconds());
+}
+
+/** Sets the lag that the next periodic save stores. */
+public void setTokenLag(TokenLag lag) {
+current = current.toBuilder().setTokenLagSeconds(lag.seconds()).setTokenLagExpirySeconds(lag.expirySeconds()).build();
+}
+
+/** Records an active server's position. Returns false if it is from another namespace or an earlier epoch. */
     public boolean observePosition(long namespaceId, LogPosition position) {
         SavedLogPosition known = current;
         if ((known.getNamespaceId() != 0 && known.getNamespaceId() != namespaceId)
@@ -83,7 +109,7 @@ public final class LogPositionStore {
         }
         SavedLogPosition floor =
                 position.getIncarnation() == known.getIncarnation() ? known : SavedLogPosition.getDefaultInstance();
-        current = SavedLogPosition.newBuilder()
+        current = known.toBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setNamespaceId(namespaceId)
                 .setIncarnation(position.getIncarnation())
@@ -144,10 +170,8 @@ public final class LogPositionStore {
         saved = position;
         if (haveSameEpoch(saved, current)) {
             releaseWaiters(true);
-            saveListener.run();
-        } else {
-            saveIfChanged();
-        }
+            saveListener.run(); }
+if (!haveSameEpoch(saved, current) || saved.getAdmittedAddressHash() != current.getAdmittedAddressHash()) { saveIfChanged(); }
     }
 
     private void releaseWaiters(boolean isSaved) {
@@ -156,7 +180,11 @@ public final class LogPositionStore {
         waiters.forEach(waiter -> waiter.accept(isSaved));
     }
 
-    private static boolean haveSameEpoch(SavedLogPosition first, SavedLogPosition second) {
+    private static long hashAddress(NodeAddress address) {
+return UUID.nameUUIDFromBytes(address.toString().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+}
+
+private static boolean haveSameEpoch(SavedLogPosition first, SavedLogPosition second) {
         return first.getNamespaceId() == second.getNamespaceId()
                 && first.getIncarnation() == second.getIncarnation()
                 && first.getEpoch() == second.getEpoch();

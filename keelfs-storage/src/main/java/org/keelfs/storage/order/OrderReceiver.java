@@ -1,5 +1,6 @@
 package org.keelfs.storage.order;
 
+import java.util.function.Supplier;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Optional;
@@ -20,13 +21,13 @@ public final class OrderReceiver {
     /** Keeps a barrier's answer within the size limit of a report message. */
     private static final int MAX_RUNNING_ORDERS_BYTES = 512 << 10;
 
-    private final String nodeName;
+    private final Supplier<String> nodeName;
     private final LogPositionStore positionStore;
     private final OrderExecutor executor;
     private final OrderLog orderLog;
     private Order lastAdmitted = Order.getDefaultInstance();
 
-    public OrderReceiver(String nodeName, LogPositionStore positionStore, OrderExecutor executor, OrderLog orderLog) {
+    public OrderReceiver(Supplier<String> nodeName, LogPositionStore positionStore, OrderExecutor executor, OrderLog orderLog) {
         this.nodeName = nodeName;
         this.positionStore = positionStore;
         this.executor = executor;
@@ -47,8 +48,8 @@ public final class OrderReceiver {
 
     /** Returns why the order is refused, or empty after admitting it. */
     private Optional<String> admitOrder(Order order) {
-        if (!order.getNodeName().equals(nodeName)) {
-            return Optional.of("the order is for node '" + order.getNodeName() + "', and this is '" + nodeName + "'");
+        if (!order.getNodeName().equals(nodeName.get())) {
+            return Optional.of("the order is for node '" + order.getNodeName() + "', and this is '" + nodeName.get() + "'");
         }
         LogPosition position = LogPosition.newBuilder()
                 .setIncarnation(order.getIncarnation())
@@ -86,7 +87,7 @@ public final class OrderReceiver {
 
         @Override
         public void onMessage(Order order) {
-            orderLog.logOrder(order, nodeName);
+            orderLog.logOrder(order, nodeName.get());
             Optional<String> refusal = admitOrder(order);
             if (refusal.isPresent()) {
                 sendResult(order, OrderProtocol.createResult(Outcome.OUTCOME_REFUSED, refusal.get()));

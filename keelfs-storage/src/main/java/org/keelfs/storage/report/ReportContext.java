@@ -1,5 +1,6 @@
 package org.keelfs.storage.report;
 
+import java.util.function.Supplier;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -19,7 +20,7 @@ import org.keelfs.storage.replica.ReplicaInventory;
 public record ReportContext(
         NodeRuntime runtime,
         EventLoop loop,
-        String nodeName,
+        Supplier<String> nodeName,
         ReplicaInventory inventory,
         LongSupplier namespaceId,
         ReadGate readGate,

@@ -217,9 +217,6 @@ class ReportTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A node that restarts after a server's clock was corrected takes earlier tokens for expired",
-            withExceptions = AssertionError.class)
     void keepsTheTimeOfACorrectedServerClockAcrossARestart() throws IOException {
         long startMillis = storage.node.getTokenClock().wallTimeMillis();
         long wrongMillis = startMillis - Duration.ofDays(1).toMillis();

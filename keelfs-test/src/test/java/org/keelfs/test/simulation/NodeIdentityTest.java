@@ -1,5 +1,7 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.membership.RosterNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -71,9 +73,6 @@ class NodeIdentityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A copy that starts while its storage node is silent displaces it, and hides its later replicas",
-            withExceptions = AssertionError.class)
     void servesReplicasOfOriginalThatWasSilentWhenItsCopyStarted() throws IOException {
         copyDisk();
         long blockId = cluster.writeFile("/file", 1, 0);
@@ -88,6 +87,34 @@ class NodeIdentityTest {
     }
 
     @Test
+void displacedOriginalStaysASeparateNodeAcrossRestarts() throws IOException {
+copyDisk();
+long originalBlockId = cluster.writeFile("/original", 1, 0);
+cluster.runSeconds(3);
+original.crash();
+startOther(original.getName());
+cluster.runSeconds(20);
+
+for (int restartCount = 0; restartCount < 2; restartCount++) {
+cluster.nodes.startNode(original);
+cluster.runSeconds(20);
+assertHolder(originalBlockId, original.getAddress());
+RosterNode copy = getState().roster().findNode(original.getName());
+assertThat(copy.address()).isEqualTo(other.getAddress());
+assertThat(getState().roster().isAbsent(copy.index())).isFalse();
+assertThat(getState().roster().getNodeCount()).isEqualTo(4);
+original.crash();
+cluster.restartServers();
+}
+
+cluster.nodes.startNode(original);
+cluster.runSeconds(20);
+cluster.call(new ClientRequest.Delete("/original", false));
+cluster.runSeconds(30);
+assertThat(cluster.findHolders(originalBlockId)).isEmpty();
+}
+
+@Test
     void admitsNodeThatHasMoved() throws IOException {
         long blockId = cluster.writeFile("/file", 1, 0);
         original.losePower();
