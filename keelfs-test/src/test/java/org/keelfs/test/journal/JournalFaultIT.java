@@ -92,6 +92,7 @@ cluster.writeFiles(1);
 cluster.nodes.kill("journal-1");
 
 var result = cluster.runCommand("admin", "audit");
+cluster.nodes.startAll();
 
 assertThat(result.output()).contains("before the outage", "later actions may be missing");
 assertThat(result.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
