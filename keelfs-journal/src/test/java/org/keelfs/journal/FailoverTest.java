@@ -1,5 +1,6 @@
 package org.keelfs.journal;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -341,4 +342,54 @@ class FailoverTest {
         unequal.simulation.runUntil(() -> !victim.isRunning());
         unequal.simulation.getNodes().forEach(SimulatedNode::losePower);
     }
+
+@Test
+void laggingNodeThatOnlyServersReachCatchesUp() {
+cluster.journalMachines.get(2).crash();
+cluster.writeRecords(100);
+
+restartThirdNodeWithoutPeers();
+
+assertThat(cluster.isCaughtUp(2)).isTrue();
+}
+
+@Test
+@ExpectedToFail(value = "A journal node that reaches no peer does not catch up once their logs are trimmed", withExceptions = AssertionError.class)
+void nodeThatOnlyServersReachCatchesUpWithTrimmedLogs() {
+cluster.journalMachines.get(2).crash();
+for (int index = 0; index < 2; index++) {
+cluster.writeRecords(50);
+cluster.simulation.awaitResult(cluster.getServer(0).writeCheckpoint());
+}
+cluster.runPastTimeouts();
+
+restartThirdNodeWithoutPeers();
+
+assertThat(cluster.isCaughtUp(2)).isTrue();
+}
+
+/** Without metadata-2's watermark, only a server that reaches every restarted node can win. */
+@Test
+void preferredServerThatCannotWinDoesNotStarveAnother() {
+SimulatedJournal journal = new SimulatedJournal(1, 3, 3);
+journal.startStoppedNodes();
+journal.runPastTimeouts();
+journal.simulation.getNodes().forEach(SimulatedNode::crash);
+journal.simulation.getNetwork().partition(journal.serverMachines.subList(0, 1), journal.journalMachines.subList(2, 3));
+
+journal.startStoppedJournalNodes();
+journal.startServer(0);
+journal.startServer(1);
+journal.simulation.runFor(Duration.ofSeconds(15));
+
+assertThat(journal.getServer(1).isActive()).isTrue();
+}
+
+private void restartThirdNodeWithoutPeers() {
+cluster.serverMachines.get(0).crash();
+cluster.awaitActiveServer();
+cluster.simulation.getNetwork().partition(cluster.journalMachines.subList(0, 2), cluster.journalMachines.subList(2, 3));
+cluster.startJournalNode(2);
+cluster.runPastTimeouts();
+}
 }

@@ -47,10 +47,10 @@ final class CandidacyPolicy {
         lossCount = 0;
     }
 
-    /** A server that keeps losing waits longer than any other's delay, so that it cannot starve them. */
-    void onElectionLost() {
+    /** A server that keeps losing, or whose election has {@code timedOut}, waits longer than any other's delay, so that it cannot starve them. */
+    void onElectionLost(boolean timedOut) {
         backoffTickCount = random.nextInt(1, 4);
-        if (++lossCount % MAX_CONSECUTIVE_LOSS_COUNT == 0) {
+        if (++lossCount % MAX_CONSECUTIVE_LOSS_COUNT == 0 || timedOut) {
             backoffTickCount += 2 * MIN_DELAY_TICK_COUNT;
         }
         restartDelay();

@@ -95,7 +95,12 @@ final class Election {
         updatePhase();
     }
 
-    /** Describes why the election is lost. */
+    /** Returns whether the election has held its promises for the longest time allowed. */
+boolean hasExpired() {
+return tickCount > TIMEOUT_TICK_COUNT;
+}
+
+/** Describes why the election is lost. */
     String getFailureReason() {
         if (phase == Phase.LOST && watermark.isFailing() && !isEpochRecorded()) {
             return "this server cannot save its watermark, and not every journal node promised it";
@@ -202,7 +207,7 @@ final class Election {
                 links.count(NodeLink::isReachable) == links.getAll().size()
                         || links.count(link -> link.getReport().getWatermarkEpoch() >= epoch) > 0
                         || links.count(link -> link.getReport().getAdmitted() && !admitted.get(link.getIndex())) > 0;
-        return tickCount > TIMEOUT_TICK_COUNT || (retryCanHelp && (!isQuorum(possibleVoters) || watermark.isFailing()));
+        return hasExpired() || (retryCanHelp && (!isQuorum(possibleVoters) || watermark.isFailing()));
     }
 
     /** Returns whether {@code answered} would be a quorum if the reports of the other nodes were current. */

@@ -48,7 +48,8 @@ final class RoleMachine {
     private final WatermarkStore watermark;
     private final NodeLinks links;
     private final LogReader reader;
-    private final Tailer tailer;
+    private final List<LogRelay> relays;
+private final Tailer tailer;
     private final CandidacyPolicy candidacy;
     private final HealthExchange health;
     private final HandoverPolicy handover;
@@ -83,6 +84,7 @@ final class RoleMachine {
                 runtime, eventLoop, stateDirectory, marks, Ticks.getInterval(configuration), watermark::probeDisk);
         links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new EventDispatcher());
         reader = new LogReader(links);
+relays = links.getAll().stream().map(link -> new LogRelay(link, reader)).toList();
         tailer = new Tailer(reader, listener, this::advanceRole, this::handleTailingFailure);
         candidacy = new CandidacyPolicy(links, serverIndex, runtime.createRandom());
         handover = new HandoverPolicy(Ticks.getInterval(configuration));
@@ -254,7 +256,7 @@ final class RoleMachine {
 
     private void abandonElection(long epoch, String reason) {
         LOG.info("Giving up epoch {}: {}", epoch, reason);
-        candidacy.onElectionLost();
+        candidacy.onElectionLost(role instanceof Candidate candidate && candidate.election.hasExpired());
         role = new Standby();
         links.sendHeartbeats();
     }
@@ -537,6 +539,9 @@ final class RoleMachine {
             watermark.onTick();
             candidacy.onTick();
             role.onTick();
+if (role instanceof WritingRole writing) {
+relays.forEach(relay -> relay.onTick(writing.writer));
+}
             checkHealth();
             publishStatus();
             advanceRole();
