@@ -1,6 +1,5 @@
 package org.keelfs.journal;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -14,6 +13,7 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.journal.client.Journal;
 import org.keelfs.journal.client.Readiness;
 import org.keelfs.journal.proto.LogRequest;
@@ -343,53 +343,59 @@ class FailoverTest {
         unequal.simulation.getNodes().forEach(SimulatedNode::losePower);
     }
 
-@Test
-void laggingNodeThatOnlyServersReachCatchesUp() {
-cluster.journalMachines.get(2).crash();
-cluster.writeRecords(100);
+    @Test
+    void laggingNodeThatOnlyServersReachCatchesUp() {
+        cluster.journalMachines.get(2).crash();
+        cluster.writeRecords(100);
 
-restartThirdNodeWithoutPeers();
+        restartThirdNodeWithoutPeers();
 
-assertThat(cluster.isCaughtUp(2)).isTrue();
-}
+        assertThat(cluster.isCaughtUp(2)).isTrue();
+    }
 
-@Test
-@ExpectedToFail(value = "A journal node that reaches no peer does not catch up once their logs are trimmed", withExceptions = AssertionError.class)
-void nodeThatOnlyServersReachCatchesUpWithTrimmedLogs() {
-cluster.journalMachines.get(2).crash();
-for (int index = 0; index < 2; index++) {
-cluster.writeRecords(50);
-cluster.simulation.awaitResult(cluster.getServer(0).writeCheckpoint());
-}
-cluster.runPastTimeouts();
+    @Test
+    @ExpectedToFail(
+            value = "A journal node that reaches no peer does not catch up once their logs are trimmed",
+            withExceptions = AssertionError.class)
+    void nodeThatOnlyServersReachCatchesUpWithTrimmedLogs() {
+        cluster.journalMachines.get(2).crash();
+        for (int index = 0; index < 2; index++) {
+            cluster.writeRecords(50);
+            cluster.simulation.awaitResult(cluster.getServer(0).writeCheckpoint());
+        }
+        cluster.runPastTimeouts();
 
-restartThirdNodeWithoutPeers();
+        restartThirdNodeWithoutPeers();
 
-assertThat(cluster.isCaughtUp(2)).isTrue();
-}
+        assertThat(cluster.isCaughtUp(2)).isTrue();
+    }
 
-/** Without metadata-2's watermark, only a server that reaches every restarted node can win. */
-@Test
-void preferredServerThatCannotWinDoesNotStarveAnother() {
-SimulatedJournal journal = new SimulatedJournal(1, 3, 3);
-journal.startStoppedNodes();
-journal.runPastTimeouts();
-journal.simulation.getNodes().forEach(SimulatedNode::crash);
-journal.simulation.getNetwork().partition(journal.serverMachines.subList(0, 1), journal.journalMachines.subList(2, 3));
+    /** Without metadata-2's watermark, only a server that reaches every restarted node can win. */
+    @Test
+    void preferredServerThatCannotWinDoesNotStarveAnother() {
+        SimulatedJournal journal = new SimulatedJournal(1, 3, 3);
+        journal.startStoppedNodes();
+        journal.runPastTimeouts();
+        journal.simulation.getNodes().forEach(SimulatedNode::crash);
+        journal.simulation
+                .getNetwork()
+                .partition(journal.serverMachines.subList(0, 1), journal.journalMachines.subList(2, 3));
 
-journal.startStoppedJournalNodes();
-journal.startServer(0);
-journal.startServer(1);
-journal.simulation.runFor(Duration.ofSeconds(15));
+        journal.startStoppedJournalNodes();
+        journal.startServer(0);
+        journal.startServer(1);
+        journal.simulation.runFor(Duration.ofSeconds(15));
 
-assertThat(journal.getServer(1).isActive()).isTrue();
-}
+        assertThat(journal.getServer(1).isActive()).isTrue();
+    }
 
-private void restartThirdNodeWithoutPeers() {
-cluster.serverMachines.get(0).crash();
-cluster.awaitActiveServer();
-cluster.simulation.getNetwork().partition(cluster.journalMachines.subList(0, 2), cluster.journalMachines.subList(2, 3));
-cluster.startJournalNode(2);
-cluster.runPastTimeouts();
-}
+    private void restartThirdNodeWithoutPeers() {
+        cluster.serverMachines.get(0).crash();
+        cluster.awaitActiveServer();
+        cluster.simulation
+                .getNetwork()
+                .partition(cluster.journalMachines.subList(0, 2), cluster.journalMachines.subList(2, 3));
+        cluster.startJournalNode(2);
+        cluster.runPastTimeouts();
+    }
 }

@@ -1,11 +1,11 @@
 package org.keelfs.cli.admin;
 
-import org.keelfs.cli.client.AdminException;
 import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.keelfs.cli.client.AdminClient;
+import org.keelfs.cli.client.AdminException;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.StatusText;
 import org.keelfs.cli.support.Text;
@@ -21,12 +21,16 @@ final class AuditCommand extends AdminSubcommand {
     @Override
     int run(AdminClient client) throws IOException {
         try {
-output.print(client.call(AdminOperation.AUDIT, Empty.getDefaultInstance(), ""), AuditCommand::formatLog);
-} catch (AdminException e) {
-// The command still fails, because an unreachable successor may have committed later actions.
-client.findAuditLogWithoutMajority().ifPresent(log -> output.print(log, _ -> formatLog(log) + "\nThe server has no journal majority, so later actions may be missing."));
-throw e;
-}
+            output.print(client.call(AdminOperation.AUDIT, Empty.getDefaultInstance(), ""), AuditCommand::formatLog);
+        } catch (AdminException e) {
+            // The command still fails, because an unreachable successor may have committed later actions.
+            client.findAuditLogWithoutMajority()
+                    .ifPresent(log -> output.print(
+                            log,
+                            _ -> formatLog(log)
+                                    + "\nThe server has no journal majority, so later actions may be missing."));
+            throw e;
+        }
         return ExitCode.SUCCESS;
     }
 

@@ -1,7 +1,5 @@
 package org.keelfs.cli.client;
 
-import org.keelfs.cli.config.NodeKind;
-import org.keelfs.metadata.admin.proto.AuditLog;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.time.Duration;
@@ -13,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.keelfs.cli.config.NodeKind;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.NodeAddress;
@@ -23,6 +22,7 @@ import org.keelfs.metadata.admin.CallbackReply;
 import org.keelfs.metadata.admin.ClusterAdminService;
 import org.keelfs.metadata.admin.Operator;
 import org.keelfs.metadata.admin.RemoteAdminService;
+import org.keelfs.metadata.admin.proto.AuditLog;
 import org.keelfs.metadata.admin.proto.ServerStatus;
 import org.keelfs.metadata.admin.proto.StatusRequest;
 import org.keelfs.metadata.api.ClientException;
@@ -35,12 +35,12 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(2);
 
     private final Configuration configuration;
-private final List<NodeAddress> servers;
+    private final List<NodeAddress> servers;
     private final ProcessRuntime runtime;
     private final AdminService clusterService;
 
     public AdminClient(Configuration configuration) {
-this.configuration = configuration;
+        this.configuration = configuration;
         servers = configuration.get(ClusterSettings.METADATA_SERVERS);
         runtime = new ProcessRuntime(configuration);
         clusterService = new ClusterAdminService(runtime, servers, DEFAULT_SEARCH_TIMEOUT, CALL_TIMEOUT);
@@ -104,16 +104,24 @@ this.configuration = configuration;
     }
 
     /** Returns the committed actions that an active server without a journal majority knows, if that is the best server now. */
-public Optional<AuditLog> findAuditLogWithoutMajority() { try {
-ServerStatus status = getStatus(false);
-if (status.getRole() != ServerStatus.Role.NO_MAJORITY) {
-return Optional.empty();
-}
-NodeAddress address = servers.get(NodeKind.METADATA_SERVER.parseIndex(status.getServer(), configuration));
-return Optional.of(getResult(submit(new RemoteAdminService(runtime, address, QUERY_TIMEOUT), AdminOperation.AUDIT, Empty.getDefaultInstance(), ""))); } catch (AdminException e) { return Optional.empty(); }
-}
+    public Optional<AuditLog> findAuditLogWithoutMajority() {
+        try {
+            ServerStatus status = getStatus(false);
+            if (status.getRole() != ServerStatus.Role.NO_MAJORITY) {
+                return Optional.empty();
+            }
+            NodeAddress address = servers.get(NodeKind.METADATA_SERVER.parseIndex(status.getServer(), configuration));
+            return Optional.of(getResult(submit(
+                    new RemoteAdminService(runtime, address, QUERY_TIMEOUT),
+                    AdminOperation.AUDIT,
+                    Empty.getDefaultInstance(),
+                    "")));
+        } catch (AdminException e) {
+            return Optional.empty();
+        }
+    }
 
-public NodeAddress getServerAddress(int serverIndex) {
+    public NodeAddress getServerAddress(int serverIndex) {
         return servers.get(serverIndex);
     }
 

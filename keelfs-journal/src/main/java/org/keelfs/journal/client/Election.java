@@ -96,11 +96,11 @@ final class Election {
     }
 
     /** Returns whether the election has held its promises for the longest time allowed. */
-boolean hasExpired() {
-return tickCount > TIMEOUT_TICK_COUNT;
-}
+    boolean hasExpired() {
+        return tickCount > TIMEOUT_TICK_COUNT;
+    }
 
-/** Describes why the election is lost. */
+    /** Describes why the election is lost. */
     String getFailureReason() {
         if (phase == Phase.LOST && watermark.isFailing() && !isEpochRecorded()) {
             return "this server cannot save its watermark, and not every journal node promised it";

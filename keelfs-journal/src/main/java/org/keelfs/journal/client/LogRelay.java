@@ -29,12 +29,13 @@ final class LogRelay {
         NodeReport report = link.getReport();
         boolean advanced = !report.getDurable().equals(durable);
         durable = report.getDurable();
-        boolean lagging = link.isReachable() && !report.getDiskStalled() && Positions.isBefore(durable, writer.getCommitted());
+        boolean lagging =
+                link.isReachable() && !report.getDiskStalled() && Positions.isBefore(durable, writer.getCommitted());
         stalledTickCount = lagging && !advanced ? stalledTickCount + 1 : 0;
         if (stalledTickCount > STALL_TICK_COUNT || (lagging && advanced && durable.equals(lastRelayed))) {
             stalledTickCount = 0;
             Position committed = durable.equals(lastRelayed) ? durable : report.getCommitted();
-reader.readCommitted(committed.getTransactionId() + 1, reply -> sendBatches(writer.getEpoch(), reply));
+            reader.readCommitted(committed.getTransactionId() + 1, reply -> sendBatches(writer.getEpoch(), reply));
         }
     }
 
@@ -42,7 +43,12 @@ reader.readCommitted(committed.getTransactionId() + 1, reply -> sendBatches(writ
     private void sendBatches(long epoch, ReadReply reply) {
         if (reply.getBatchesCount() > 0 && link.isReachable()) {
             lastRelayed = Positions.getEnd(reply.getBatchesList().getLast());
-            link.send(LogRequest.newBuilder().setAppend(Append.newBuilder().setEpoch(epoch).addAllBatches(reply.getBatchesList()).setCommitted(lastRelayed)).build());
+            link.send(LogRequest.newBuilder()
+                    .setAppend(Append.newBuilder()
+                            .setEpoch(epoch)
+                            .addAllBatches(reply.getBatchesList())
+                            .setCommitted(lastRelayed))
+                    .build());
         }
     }
 }

@@ -49,7 +49,7 @@ final class RoleMachine {
     private final NodeLinks links;
     private final LogReader reader;
     private final List<LogRelay> relays;
-private final Tailer tailer;
+    private final Tailer tailer;
     private final CandidacyPolicy candidacy;
     private final HealthExchange health;
     private final HandoverPolicy handover;
@@ -84,7 +84,7 @@ private final Tailer tailer;
                 runtime, eventLoop, stateDirectory, marks, Ticks.getInterval(configuration), watermark::probeDisk);
         links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new EventDispatcher());
         reader = new LogReader(links);
-relays = links.getAll().stream().map(link -> new LogRelay(link, reader)).toList();
+        relays = links.getAll().stream().map(link -> new LogRelay(link, reader)).toList();
         tailer = new Tailer(reader, listener, this::advanceRole, this::handleTailingFailure);
         candidacy = new CandidacyPolicy(links, serverIndex, runtime.createRandom());
         handover = new HandoverPolicy(Ticks.getInterval(configuration));
@@ -539,9 +539,9 @@ relays = links.getAll().stream().map(link -> new LogRelay(link, reader)).toList(
             watermark.onTick();
             candidacy.onTick();
             role.onTick();
-if (role instanceof WritingRole writing) {
-relays.forEach(relay -> relay.onTick(writing.writer));
-}
+            if (role instanceof WritingRole writing) {
+                relays.forEach(relay -> relay.onTick(writing.writer));
+            }
             checkHealth();
             publishStatus();
             advanceRole();

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.admin;
 
-import org.keelfs.metadata.block.Verdict;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
@@ -23,6 +22,7 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.ReplicaScanner;
+import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.write.BlockReplacer;
 import org.keelfs.metadata.replication.ClusterView;
@@ -50,11 +50,11 @@ final class AppendedBlockRestore {
     private final LongSortedSet unverifiedBlockIds = new LongAVLTreeSet();
 
     /** The readable blocks that lack replicas. Repair cannot use the nodes with newer replicas until such a block has a new id. */
-private final Queue<Long> underReplicatedBlockIds = new ArrayDeque<>();
+    private final Queue<Long> underReplicatedBlockIds = new ArrayDeque<>();
 
-private final LongSortedSet renumberedBlockIds = new LongAVLTreeSet();
+    private final LongSortedSet renumberedBlockIds = new LongAVLTreeSet();
 
-private int runningCount;
+    private int runningCount;
 
     AppendedBlockRestore(ClusterView cluster, EditLog editLog, BlockReplacer replacer, Reply<ActionResult> reply) {
         this.cluster = cluster;
@@ -75,7 +75,12 @@ private int runningCount;
             cluster.applyLoop().execute(() -> {
                 if (editLog.isOpen()) {
                     queueSources(selectSources(replicas, Set.copyOf(request.getBlockIdsList())));
-replicas.stream().filter(classified -> classified.verdict() == Verdict.UNKNOWN).map(classified -> classified.replica().blockId()).distinct().filter(this::isUnderReplicated).forEach(underReplicatedBlockIds::add);
+                    replicas.stream()
+                            .filter(classified -> classified.verdict() == Verdict.UNKNOWN)
+                            .map(classified -> classified.replica().blockId())
+                            .distinct()
+                            .filter(this::isUnderReplicated)
+                            .forEach(underReplicatedBlockIds::add);
                     startCopies();
                 }
             });
@@ -120,10 +125,13 @@ replicas.stream().filter(classified -> classified.verdict() == Verdict.UNKNOWN).
     }
 
     private boolean isUnderReplicated(long blockId) {
-return replacer.isClosed(blockId) && !replacer.isUnreadable(blockId) && cluster.locations().getCurrentNodes(blockId).length < cluster.blocks().getReplication(blockId);
-}
+        return replacer.isClosed(blockId)
+                && !replacer.isUnreadable(blockId)
+                && cluster.locations().getCurrentNodes(blockId).length
+                        < cluster.blocks().getReplication(blockId);
+    }
 
-private void startCopies() {
+    private void startCopies() {
         while (runningCount < MAX_RUNNING_COUNT && !waitingSources.isEmpty()) {
             Map.Entry<Source, Set<Integer>> entry = waitingSources.remove();
             Source source = entry.getKey();
@@ -134,13 +142,13 @@ private void startCopies() {
             }
         }
         while (runningCount < MAX_RUNNING_COUNT && !underReplicatedBlockIds.isEmpty()) {
-long blockId = underReplicatedBlockIds.remove();
-if (isUnderReplicated(blockId) && replacer.tryRenumberBlock(blockId, this::finishCopy)) {
-renumberedBlockIds.add(blockId);
-runningCount++;
-}
-}
-if (runningCount == 0) {
+            long blockId = underReplicatedBlockIds.remove();
+            if (isUnderReplicated(blockId) && replacer.tryRenumberBlock(blockId, this::finishCopy)) {
+                renumberedBlockIds.add(blockId);
+                runningCount++;
+            }
+        }
+        if (runningCount == 0) {
             sendReply();
         }
     }
@@ -152,8 +160,11 @@ if (runningCount == 0) {
 
     private void sendReply() {
         long[] failedIds = blockIds.longStream().filter(replacer::isUnreadable).toArray();
-        long renumberedCount = renumberedBlockIds.longStream().filter(blockId -> !replacer.isClosed(blockId)).count();
-String summary = "Restored " + (blockIds.size() + renumberedCount - failedIds.length) + " appended blocks";
+        long renumberedCount = renumberedBlockIds
+                .longStream()
+                .filter(blockId -> !replacer.isClosed(blockId))
+                .count();
+        String summary = "Restored " + (blockIds.size() + renumberedCount - failedIds.length) + " appended blocks";
         long[] unverifiedIds =
                 unverifiedBlockIds.longStream().filter(replacer::isUnreadable).toArray();
         if (failedIds.length == 0 && unverifiedIds.length == 0) {

@@ -57,7 +57,7 @@ public final class HeartbeatServer implements AutoCloseable {
     private final Map<String, StartStamp> startStampsByNode = new ConcurrentHashMap<>();
     private volatile HeartbeatReply replyTemplate = HeartbeatReply.getDefaultInstance();
     private volatile long announcementLimit = Long.MAX_VALUE;
-private volatile FeatureVersion featureVersion = new FeatureVersion();
+    private volatile FeatureVersion featureVersion = new FeatureVersion();
     private volatile Runnable registrationListener = () -> {};
     private volatile Predicate<String> unreachablePredicate = _ -> false;
     private Listener listener = () -> {};
@@ -99,19 +99,19 @@ private volatile FeatureVersion featureVersion = new FeatureVersion();
     }
 
     /** Sets the highest transaction id that the replies of later templates state. */
-public void setAnnouncementLimit(long transactionId) {
-announcementLimit = transactionId;
-}
+    public void setAnnouncementLimit(long transactionId) {
+        announcementLimit = transactionId;
+    }
 
-long getAnnouncementLimit() {
-return announcementLimit;
-}
+    long getAnnouncementLimit() {
+        return announcementLimit;
+    }
 
-public boolean hasRosteredNodes() {
-return roster.getNodeCount() > 0;
-}
+    public boolean hasRosteredNodes() {
+        return roster.getNodeCount() > 0;
+    }
 
-public ForeignNodes getForeignNodes() {
+    public ForeignNodes getForeignNodes() {
         return foreignNodes;
     }
 
@@ -263,7 +263,8 @@ public ForeignNodes getForeignNodes() {
             connection.send(HeartbeatReply.newBuilder()
                     .setSequence(heartbeat.getSequence())
                     .setRefusal(refusal.reason())
-                    .setRefusalIsPermanent(refusal.permanent() && replyTemplate.getActive()).setAssignedName(replyTemplate.getActive() ? refusal.assignedName() : "")
+                    .setRefusalIsPermanent(refusal.permanent() && replyTemplate.getActive())
+                    .setAssignedName(replyTemplate.getActive() ? refusal.assignedName() : "")
                     .build());
         }
 

@@ -23,14 +23,14 @@ import org.keelfs.core.runtime.Clock;
  */
 final class NodeAdmission {
     /**
- * @param permanent whether the process must stay refused after its rival has stopped
- * @param assignedName the name under which the process is admitted instead, or empty
- */
-record Refusal(String reason, boolean permanent, String assignedName) {
-Refusal(String reason, boolean permanent) {
-this(reason, permanent, "");
-}
-}
+     * @param permanent whether the process must stay refused after its rival has stopped
+     * @param assignedName the name under which the process is admitted instead, or empty
+     */
+    record Refusal(String reason, boolean permanent, String assignedName) {
+        Refusal(String reason, boolean permanent) {
+            this(reason, permanent, "");
+        }
+    }
 
     private record Identifier(String kind, String value) {}
 
@@ -71,10 +71,10 @@ this(reason, permanent, "");
             return new Refusal(heartbeat.getPermanentRefusal(), true);
         }
         if (heartbeat.getAdmittedBefore() && roster.findNode(createSeparateName(heartbeat)) != null) {
-removeClaim(claim);
-return assignSeparateName(heartbeat);
-}
-boolean changed = claim.identifiers.isEmpty() || !hasSameRegistration(claim.heartbeat, heartbeat);
+            removeClaim(claim);
+            return assignSeparateName(heartbeat);
+        }
+        boolean changed = claim.identifiers.isEmpty() || !hasSameRegistration(claim.heartbeat, heartbeat);
         claim.heartbeat = heartbeat;
         claim.receivedNanos = liveness.getListeningNanos();
         claim.processStartNanos = Math.min(
@@ -86,9 +86,9 @@ boolean changed = claim.identifiers.isEmpty() || !hasSameRegistration(claim.hear
         for (Map.Entry<Claim, Long> conflict : claim.conflictSequences.entrySet()) {
             Refusal refusal = resolveConflict(claim, conflict.getKey(), conflict.getValue());
             if (refusal != null) {
-if (!refusal.assignedName().isEmpty()) {
-removeClaim(claim);
-}
+                if (!refusal.assignedName().isEmpty()) {
+                    removeClaim(claim);
+                }
                 return refusal;
             }
         }
@@ -152,10 +152,13 @@ removeClaim(claim);
         // The rival has received a reply that was sent after this process had started, so it is not a predecessor.
         boolean concurrent =
                 ours.getSessionId() != theirs.getSessionId() && theirs.getAcknowledgedSequence() > conflictSequence;
-        if (concurrent && ours.getAdmittedBefore() && !hasSameAddress(ours, theirs) && createSeparateName(ours).length() <= HeartbeatServer.MAX_NAME_LENGTH) {
-return assignSeparateName(ours);
-}
-if (concurrent) {
+        if (concurrent
+                && ours.getAdmittedBefore()
+                && !hasSameAddress(ours, theirs)
+                && createSeparateName(ours).length() <= HeartbeatServer.MAX_NAME_LENGTH) {
+            return assignSeparateName(ours);
+        }
+        if (concurrent) {
 
             return new Refusal(
                     reason + "; stop this duplicate, or restart it with its own name and empty volumes", true);
@@ -166,15 +169,19 @@ if (concurrent) {
     }
 
     private static Refusal assignSeparateName(Heartbeat heartbeat) {
-String name = createSeparateName(heartbeat);
-return new Refusal("a copy of node '%s' has taken its name, so the process at %s continues as node '%s'".formatted(heartbeat.getNodeName(), formatAddress(heartbeat), name), false, name);
-}
+        String name = createSeparateName(heartbeat);
+        return new Refusal(
+                "a copy of node '%s' has taken its name, so the process at %s continues as node '%s'"
+                        .formatted(heartbeat.getNodeName(), formatAddress(heartbeat), name),
+                false,
+                name);
+    }
 
-private static String createSeparateName(Heartbeat heartbeat) {
-return heartbeat.getNodeName() + "@" + formatAddress(heartbeat);
-}
+    private static String createSeparateName(Heartbeat heartbeat) {
+        return heartbeat.getNodeName() + "@" + formatAddress(heartbeat);
+    }
 
-private boolean matchesRoster(Heartbeat heartbeat) {
+    private boolean matchesRoster(Heartbeat heartbeat) {
         RosterNode node = roster.findNode(heartbeat.getNodeName());
         return node != null && roster.hasAddressAndVolumes(node, heartbeat);
     }

@@ -367,7 +367,8 @@ public final class RosterMonitor implements AutoCloseable {
                 .setPosition(LogPosition.newBuilder()
                         .setIncarnation(stamps.getIncarnation())
                         .setEpoch(editLog.getEpoch())
-                        .setCommittedTransactionId(Math.min(editLog.getLastAppliedTransactionId(), heartbeatServer.getAnnouncementLimit())))
+                        .setCommittedTransactionId(Math.min(
+                                editLog.getLastAppliedTransactionId(), heartbeatServer.getAnnouncementLimit())))
                 .build();
         editLog.runWhenCommitted(() -> {
             if (!closed) {

@@ -54,9 +54,10 @@ public final class RollbackDetector implements AutoCloseable {
         this.updater = updater;
         this.heartbeatServer = heartbeatServer;
         long inheritedLimit = safeMode.getAnnouncementLimit();
-promotionTransactionId = inheritedLimit != 0 ? inheritedLimit : editLog.getLastAppliedTransactionId();
-boolean limited = inheritedLimit != 0 || (awaitsNodes() && editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3));
-setAnnouncementLimit(limited ? promotionTransactionId : 0);
+        promotionTransactionId = inheritedLimit != 0 ? inheritedLimit : editLog.getLastAppliedTransactionId();
+        boolean limited = inheritedLimit != 0
+                || (awaitsNodes() && editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3));
+        setAnnouncementLimit(limited ? promotionTransactionId : 0);
         safeMode.setRollbackEvidenceSource(this::findEvidence);
         checkTimer = applyLoop.scheduleRepeating(CHECK_INTERVAL, this::checkEvidence);
     }
@@ -90,20 +91,23 @@ setAnnouncementLimit(limited ? promotionTransactionId : 0);
     }
 
     private boolean awaitsNodes() {
-return heartbeatServer.hasRosteredNodes() && (!safeMode.getStartupCompletion().isDone() || heartbeatServer.getSeenPositions().overall().getEpoch() == 0);
-}
+        return heartbeatServer.hasRosteredNodes()
+                && (!safeMode.getStartupCompletion().isDone()
+                        || heartbeatServer.getSeenPositions().overall().getEpoch() == 0);
+    }
 
-private void setAnnouncementLimit(long transactionId) {
-if (transactionId != safeMode.getAnnouncementLimit()) {
-editLog.append(EditRecord.newBuilder().setSafeMode(SafeModeEdit.newBuilder().setAnnouncementLimit(transactionId)));
-}
-heartbeatServer.setAnnouncementLimit(transactionId == 0 ? Long.MAX_VALUE : transactionId);
-}
+    private void setAnnouncementLimit(long transactionId) {
+        if (transactionId != safeMode.getAnnouncementLimit()) {
+            editLog.append(EditRecord.newBuilder()
+                    .setSafeMode(SafeModeEdit.newBuilder().setAnnouncementLimit(transactionId)));
+        }
+        heartbeatServer.setAnnouncementLimit(transactionId == 0 ? Long.MAX_VALUE : transactionId);
+    }
 
-private void checkEvidence() {
-if (editLog.isOpen() && !awaitsNodes() && findEvidence() == null) {
-setAnnouncementLimit(0);
-}
+    private void checkEvidence() {
+        if (editLog.isOpen() && !awaitsNodes() && findEvidence() == null) {
+            setAnnouncementLimit(0);
+        }
         if (!safeMode.isRollbackJournaled() && findEvidence() != null) {
             editLog.runWhenCommitted(this::journalEvidence);
         }

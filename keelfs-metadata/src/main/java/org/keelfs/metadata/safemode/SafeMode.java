@@ -60,7 +60,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
     private IntSupplier foreignMajorityCount = () -> 0;
     private BooleanSupplier awaitsFirstNode = () -> false;
     private long announcementLimit;
-private boolean foreignNodesIgnored;
+    private boolean foreignNodesIgnored;
     private boolean applyingInheritedRecords;
     private volatile boolean endingSoon;
 
@@ -142,11 +142,11 @@ private boolean foreignNodesIgnored;
     }
 
     /** Returns the highest transaction id that a storage node may be told, or 0 for no limit. */
-public long getAnnouncementLimit() {
-return announcementLimit;
-}
+    public long getAnnouncementLimit() {
+        return announcementLimit;
+    }
 
-public StartupPhase getStartupPhase() {
+    public StartupPhase getStartupPhase() {
         return startupPhase;
     }
 
@@ -205,7 +205,7 @@ public StartupPhase getStartupPhase() {
             case DECLARED_LOSS_WITHDRAWN ->
                 edit.getDeclaredLossWithdrawn().getBlockIdsList().forEach(blocks::withdrawDeclaredLoss);
             case ANNOUNCEMENT_LIMIT -> announcementLimit = edit.getAnnouncementLimit();
-case CHANGE_NOT_SET -> throw new IllegalStateException("safe mode edit has no known change: " + edit);
+            case CHANGE_NOT_SET -> throw new IllegalStateException("safe mode edit has no known change: " + edit);
         }
         listeners.forEach(Runnable::run);
     }
@@ -230,7 +230,7 @@ case CHANGE_NOT_SET -> throw new IllegalStateException("safe mode edit has no kn
     @Override
     public void loadSection(ByteString bytes) throws InvalidProtocolBufferException {
         SafeModeSection section = SafeModeSection.parseFrom(bytes);
-announcementLimit = section.getAnnouncementLimit();
+        announcementLimit = section.getAnnouncementLimit();
         manualEntry = section.hasManualEntry() ? section.getManualEntry() : null;
         journaledRollbackEvidence =
                 section.hasRollback() ? section.getRollback().getEvidence() : null;

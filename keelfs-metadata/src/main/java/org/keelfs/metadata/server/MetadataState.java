@@ -1,6 +1,5 @@
 package org.keelfs.metadata.server;
 
-import org.keelfs.metadata.proto.SafeModeEdit;
 import java.util.List;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.runtime.Clock;
@@ -13,6 +12,7 @@ import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.proto.BalancerPolicy;
 import org.keelfs.metadata.proto.EditRecord;
+import org.keelfs.metadata.proto.SafeModeEdit;
 import org.keelfs.metadata.replication.BalancerState;
 import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.table.TableMemory;
@@ -89,9 +89,11 @@ public record MetadataState(
             if (record.hasRoster()) {
                 roster.saveAbsencesForUndo(undoLog);
             } else if (record.hasSafeMode()) {
-SafeModeEdit oldLimit = SafeModeEdit.newBuilder().setAnnouncementLimit(safeMode.getAnnouncementLimit()).build();
-undoLog.addAction(() -> safeMode.apply(oldLimit));
-} else if (record.hasBalancer()) {
+                SafeModeEdit oldLimit = SafeModeEdit.newBuilder()
+                        .setAnnouncementLimit(safeMode.getAnnouncementLimit())
+                        .build();
+                undoLog.addAction(() -> safeMode.apply(oldLimit));
+            } else if (record.hasBalancer()) {
                 BalancerPolicy oldPolicy = balancer.getPolicy();
                 undoLog.addAction(() -> balancer.apply(oldPolicy));
             } else {
@@ -107,7 +109,7 @@ undoLog.addAction(() -> safeMode.apply(oldLimit));
         return !record.hasOperatorAction()
                 && switch (record.getEditCase()) {
                     case NAMESPACE, BALANCER -> true;
-case SAFE_MODE -> record.getSafeMode().hasAnnouncementLimit();
+                    case SAFE_MODE -> record.getSafeMode().hasAnnouncementLimit();
                     case ROSTER ->
                         switch (record.getRoster().getChangeCase()) {
                             case ABSENT, CORRELATED, RETURNED, COPY_TARGETS, CHANGE_NOT_SET -> true;

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.checkpoint.DurableState;

@@ -49,7 +49,7 @@ public final class StorageNode implements AutoCloseable {
     private final EventLoop heartbeatLoop;
     private final EventLoop controlLoop;
     private final NodeAddress address;
-private final ReadGate readGate = new ReadGate();
+    private final ReadGate readGate = new ReadGate();
     private final FeatureVersion featureVersion = new FeatureVersion();
     private final LogPositionStore positionStore;
     private final ReportService reports;
@@ -61,7 +61,7 @@ private final ReadGate readGate = new ReadGate();
     private final CopyService copies;
     private final Listener orderListener;
     private volatile String nodeName;
-private volatile Supplier<DataPathStatus> dataPathSource = DataPathStatus::getDefaultInstance;
+    private volatile Supplier<DataPathStatus> dataPathSource = DataPathStatus::getDefaultInstance;
     private volatile LongConsumer heartbeatLatencyListener = _ -> {};
     private volatile Consumer<Boolean> unreachableListener = _ -> {};
 
@@ -74,13 +74,13 @@ private volatile Supplier<DataPathStatus> dataPathSource = DataPathStatus::getDe
             EventLoop controlLoop)
             throws IOException {
         this.controlLoop = controlLoop;
-nodeName = identity.name();
-address = identity.address();
+        nodeName = identity.name();
+        address = identity.address();
         heartbeatLoop = runtime.getEventLoop("heartbeat");
         heartbeatLoop.raisePriority();
         positionStore = new LogPositionStore(runtime, controlLoop, store);
         tokenClock = new TokenClock(runtime.getClock(), configuration.get(BlockTokens.LIFETIME));
-tokenClock.restoreLag(positionStore.getTokenLag());
+        tokenClock.restoreLag(positionStore.getTokenLag());
         orderLog = new OrderLog(runtime.getClock());
         List<NodeAddress> servers = configuration.get(ClusterSettings.METADATA_SERVERS);
         Duration heartbeatInterval = configuration.get(StorageNodeSettings.HEARTBEAT_INTERVAL);
@@ -99,7 +99,8 @@ tokenClock.restoreLag(positionStore.getTokenLag());
         reports = new ReportService(
                 new ReportContext(
                         runtime,
-                        controlLoop, () -> nodeName,
+                        controlLoop,
+                        () -> nodeName,
                         store,
                         positionStore::getNamespaceId,
                         readGate,
@@ -115,7 +116,8 @@ tokenClock.restoreLag(positionStore.getTokenLag());
             throw e;
         }
         HeartbeatContent content = new HeartbeatContent(
-                identity, () -> nodeName,
+                identity,
+                () -> nodeName,
                 store,
                 positionStore,
                 () -> transferCount.getAsInt() + copies.getTransferCount(),
@@ -237,13 +239,13 @@ tokenClock.restoreLag(positionStore.getTokenLag());
     }
 
     private void assumeName(String name) {
-if (!name.equals(nodeName)) {
-nodeName = name;
-heartbeatSenders.forEach(sender -> sender.reconnect("this node continues as '" + name + "'"));
-}
-}
+        if (!name.equals(nodeName)) {
+            nodeName = name;
+            heartbeatSenders.forEach(sender -> sender.reconnect("this node continues as '" + name + "'"));
+        }
+    }
 
-/** Hands the events of one heartbeat connection over to the control loop. */
+    /** Hands the events of one heartbeat connection over to the control loop. */
     private final class ServerEvents implements HeartbeatSender.Events {
         private final int serverIndex;
 
@@ -261,19 +263,20 @@ heartbeatSenders.forEach(sender -> sender.reconnect("this node continues as '" +
             heartbeatLatencyListener.accept(latencyNanos);
             if (reply.hasWallTimeMillis()) {
                 tokenClock.recordServerTime(serverIndex, reply.getWallTimeMillis());
-controlLoop.execute(() -> positionStore.setTokenLag(tokenClock.getLag()));
-}
-if (!reply.getAssignedName().isEmpty()) {
-heartbeatLoop.execute(() -> assumeName(reply.getAssignedName()));
-}
+                controlLoop.execute(() -> positionStore.setTokenLag(tokenClock.getLag()));
+            }
+            if (!reply.getAssignedName().isEmpty()) {
+                heartbeatLoop.execute(() -> assumeName(reply.getAssignedName()));
+            }
             if (reply.getActive() && reply.getRefusal().isEmpty()) {
                 unreachableListener.accept(reply.getUnreachable());
                 featureVersion.raiseTo(reply.getFeatureVersion());
                 controlLoop.execute(() -> {
-if (positionStore.observePosition(reply.getNamespaceId(), reply.getPosition()) && featureVersion.isAtLeast(FeatureVersion.V3)) {
-positionStore.recordAdmission(address);
-}
-});
+                    if (positionStore.observePosition(reply.getNamespaceId(), reply.getPosition())
+                            && featureVersion.isAtLeast(FeatureVersion.V3)) {
+                        positionStore.recordAdmission(address);
+                    }
+                });
             }
         }
     }

@@ -1,12 +1,12 @@
 package org.keelfs.storage.node;
 
-import org.keelfs.storage.order.TokenLag;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.keelfs.core.runtime.Clock;
+import org.keelfs.storage.order.TokenLag;
 
 /**
  * The time at which a node checks the expiry of block tokens: the earliest of its own wall clock and any that a metadata
@@ -14,9 +14,9 @@ import org.keelfs.core.runtime.Clock;
  */
 final class TokenClock implements Clock {
     /** Smaller differences between two offsets of a server come from delayed replies. */
-private static final long MIN_CORRECTION_MILLIS = 60_000;
+    private static final long MIN_CORRECTION_MILLIS = 60_000;
 
-private final Clock localClock;
+    private final Clock localClock;
 
     private final long lifetimeMillis;
 
@@ -43,24 +43,30 @@ private final Clock localClock;
     }
 
     /** Returns the lag of the lowest earlier offset, unless a server still has that offset. */
-synchronized TokenLag getLag() {
-Map.Entry<Long, Long> lowest = expiryMillisByOffset.firstEntry();
-if (lowest == null || offsetMillisByServer.values().stream().anyMatch(offsetMillis -> offsetMillis < lowest.getKey() + MIN_CORRECTION_MILLIS)) {
-return TokenLag.NONE;
-}
-long localOffsetMillis = getLocalOffsetMillis();
-return new TokenLag(Math.ceilDiv(localOffsetMillis - lowest.getKey(), 1000), Math.ceilDiv(localOffsetMillis + lowest.getValue(), 1000));
-}
+    synchronized TokenLag getLag() {
+        Map.Entry<Long, Long> lowest = expiryMillisByOffset.firstEntry();
+        if (lowest == null
+                || offsetMillisByServer.values().stream()
+                        .anyMatch(offsetMillis -> offsetMillis < lowest.getKey() + MIN_CORRECTION_MILLIS)) {
+            return TokenLag.NONE;
+        }
+        long localOffsetMillis = getLocalOffsetMillis();
+        return new TokenLag(
+                Math.ceilDiv(localOffsetMillis - lowest.getKey(), 1000),
+                Math.ceilDiv(localOffsetMillis + lowest.getValue(), 1000));
+    }
 
-/** Continues with the lag of this node's previous process, for at most one token lifetime. */
-synchronized void restoreLag(TokenLag lag) {
-if (!lag.equals(TokenLag.NONE)) {
-long localOffsetMillis = getLocalOffsetMillis();
-expiryMillisByOffset.put(localOffsetMillis - lag.seconds() * 1000, Math.min(lag.expirySeconds() * 1000 - localOffsetMillis, getMonotonicMillis() + lifetimeMillis));
-}
-}
+    /** Continues with the lag of this node's previous process, for at most one token lifetime. */
+    synchronized void restoreLag(TokenLag lag) {
+        if (!lag.equals(TokenLag.NONE)) {
+            long localOffsetMillis = getLocalOffsetMillis();
+            expiryMillisByOffset.put(
+                    localOffsetMillis - lag.seconds() * 1000,
+                    Math.min(lag.expirySeconds() * 1000 - localOffsetMillis, getMonotonicMillis() + lifetimeMillis));
+        }
+    }
 
-@Override
+    @Override
     public long nowNanos() {
         return localClock.nowNanos();
     }
@@ -86,10 +92,10 @@ expiryMillisByOffset.put(localOffsetMillis - lag.seconds() * 1000, Math.min(lag.
     }
 
     private long getLocalOffsetMillis() {
-return localClock.wallTimeMillis() - getMonotonicMillis();
-}
+        return localClock.wallTimeMillis() - getMonotonicMillis();
+    }
 
-private long getMonotonicMillis() {
+    private long getMonotonicMillis() {
         return Math.floorDiv(nowNanos(), 1_000_000);
     }
 }

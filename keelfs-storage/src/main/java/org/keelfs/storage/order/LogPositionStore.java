@@ -1,15 +1,15 @@
 package org.keelfs.storage.order;
 
-import org.keelfs.core.net.NodeAddress;
-import java.nio.charset.StandardCharsets;
-import java.util.Locale;
-import java.util.UUID;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.report.proto.LogPosition;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
@@ -79,28 +79,33 @@ public final class LogPositionStore {
     }
 
     /** Returns whether an active server has last admitted these volumes at {@code address}. */
-public boolean wasAdmittedAt(NodeAddress address) {
-return current.getAdmittedAddressHash() == hashAddress(address);
-}
+    public boolean wasAdmittedAt(NodeAddress address) {
+        return current.getAdmittedAddressHash() == hashAddress(address);
+    }
 
-public void recordAdmission(NodeAddress address) {
-if (!wasAdmittedAt(address)) {
-current = current.toBuilder().setAdmittedAddressHash(hashAddress(address)).build();
-saveIfChanged();
-}
-}
+    public void recordAdmission(NodeAddress address) {
+        if (!wasAdmittedAt(address)) {
+            current = current.toBuilder()
+                    .setAdmittedAddressHash(hashAddress(address))
+                    .build();
+            saveIfChanged();
+        }
+    }
 
-public TokenLag getTokenLag() {
-SavedLogPosition position = current;
-return new TokenLag(position.getTokenLagSeconds(), position.getTokenLagExpirySeconds());
-}
+    public TokenLag getTokenLag() {
+        SavedLogPosition position = current;
+        return new TokenLag(position.getTokenLagSeconds(), position.getTokenLagExpirySeconds());
+    }
 
-/** Sets the lag that the next periodic save stores. */
-public void setTokenLag(TokenLag lag) {
-current = current.toBuilder().setTokenLagSeconds(lag.seconds()).setTokenLagExpirySeconds(lag.expirySeconds()).build();
-}
+    /** Sets the lag that the next periodic save stores. */
+    public void setTokenLag(TokenLag lag) {
+        current = current.toBuilder()
+                .setTokenLagSeconds(lag.seconds())
+                .setTokenLagExpirySeconds(lag.expirySeconds())
+                .build();
+    }
 
-/** Records an active server's position. Returns false if it is from another namespace or an earlier epoch. */
+    /** Records an active server's position. Returns false if it is from another namespace or an earlier epoch. */
     public boolean observePosition(long namespaceId, LogPosition position) {
         SavedLogPosition known = current;
         if ((known.getNamespaceId() != 0 && known.getNamespaceId() != namespaceId)
@@ -170,8 +175,11 @@ current = current.toBuilder().setTokenLagSeconds(lag.seconds()).setTokenLagExpir
         saved = position;
         if (haveSameEpoch(saved, current)) {
             releaseWaiters(true);
-            saveListener.run(); }
-if (!haveSameEpoch(saved, current) || saved.getAdmittedAddressHash() != current.getAdmittedAddressHash()) { saveIfChanged(); }
+            saveListener.run();
+        }
+        if (!haveSameEpoch(saved, current) || saved.getAdmittedAddressHash() != current.getAdmittedAddressHash()) {
+            saveIfChanged();
+        }
     }
 
     private void releaseWaiters(boolean isSaved) {
@@ -181,10 +189,12 @@ if (!haveSameEpoch(saved, current) || saved.getAdmittedAddressHash() != current.
     }
 
     private static long hashAddress(NodeAddress address) {
-return UUID.nameUUIDFromBytes(address.toString().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
-}
+        return UUID.nameUUIDFromBytes(
+                        address.toString().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.UTF_8))
+                .getLeastSignificantBits();
+    }
 
-private static boolean haveSameEpoch(SavedLogPosition first, SavedLogPosition second) {
+    private static boolean haveSameEpoch(SavedLogPosition first, SavedLogPosition second) {
         return first.getNamespaceId() == second.getNamespaceId()
                 && first.getIncarnation() == second.getIncarnation()
                 && first.getEpoch() == second.getEpoch();

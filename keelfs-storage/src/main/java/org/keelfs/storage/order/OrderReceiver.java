@@ -1,9 +1,9 @@
 package org.keelfs.storage.order;
 
-import java.util.function.Supplier;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.order.OrderProtocol;
@@ -27,7 +27,8 @@ public final class OrderReceiver {
     private final OrderLog orderLog;
     private Order lastAdmitted = Order.getDefaultInstance();
 
-    public OrderReceiver(Supplier<String> nodeName, LogPositionStore positionStore, OrderExecutor executor, OrderLog orderLog) {
+    public OrderReceiver(
+            Supplier<String> nodeName, LogPositionStore positionStore, OrderExecutor executor, OrderLog orderLog) {
         this.nodeName = nodeName;
         this.positionStore = positionStore;
         this.executor = executor;
@@ -49,7 +50,8 @@ public final class OrderReceiver {
     /** Returns why the order is refused, or empty after admitting it. */
     private Optional<String> admitOrder(Order order) {
         if (!order.getNodeName().equals(nodeName.get())) {
-            return Optional.of("the order is for node '" + order.getNodeName() + "', and this is '" + nodeName.get() + "'");
+            return Optional.of(
+                    "the order is for node '" + order.getNodeName() + "', and this is '" + nodeName.get() + "'");
         }
         LogPosition position = LogPosition.newBuilder()
                 .setIncarnation(order.getIncarnation())

@@ -20,7 +20,8 @@ import org.keelfs.storage.replica.VolumeStatus;
  * @param startStamp the lowest start stamp in any reply, or {@link Long#MAX_VALUE}
  */
 public record HeartbeatContent(
-        NodeIdentity identity, Supplier<String> nodeName,
+        NodeIdentity identity,
+        Supplier<String> nodeName,
         ReplicaInventory inventory,
         LogPositionStore positionStore,
         IntSupplier transferCount,
@@ -36,7 +37,9 @@ public record HeartbeatContent(
                 .setSessionId(sessionId)
                 .setPermanentRefusal(permanentRefusal.get())
                 .setUptimeMillis(TimeUnit.NANOSECONDS.toMillis(uptimeNanos))
-                .setNodeName(nodeName.get()).setNameAssigned(!nodeName.get().equals(identity.name())).setAdmittedBefore(positionStore.wasAdmittedAt(identity.address()))
+                .setNodeName(nodeName.get())
+                .setNameAssigned(!nodeName.get().equals(identity.name()))
+                .setAdmittedBefore(positionStore.wasAdmittedAt(identity.address()))
                 .setRack(identity.rack())
                 .setHost(identity.address().host())
                 .setPort(identity.address().port())

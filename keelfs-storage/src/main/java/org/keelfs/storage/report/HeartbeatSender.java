@@ -87,13 +87,13 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
     }
 
     /** Replaces an open connection, and with it the report stream. */
-public void reconnect(String reason) {
-if (connected) {
-onClosed(reason);
-}
-}
+    public void reconnect(String reason) {
+        if (connected) {
+            onClosed(reason);
+        }
+    }
 
-public void close() {
+    public void close() {
         timer.cancel();
         if (connection != null) {
             connection.close();

@@ -15,7 +15,6 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.report.ReplicaDigest;

@@ -32,7 +32,8 @@ final class RecordFormatChecker {
                 || record.getNamespace().hasReleaseOwnerships()
                 || record.getRoster().getServiceState().getMaintenanceEndClockMillis() != 0
                 || record.getRoster().getServiceState().getRestartsAbsences()
-                || record.getSafeMode().hasDeclaredLossWithdrawn() || record.getSafeMode().hasAnnouncementLimit()
+                || record.getSafeMode().hasDeclaredLossWithdrawn()
+                || record.getSafeMode().hasAnnouncementLimit()
                 || record.getNamespace().getSetAttributes().getAccessTime() < 0
                 || record.getNamespace().getAppend().hasFileLength()
                 || record.getCall().getRequestHash() != 0

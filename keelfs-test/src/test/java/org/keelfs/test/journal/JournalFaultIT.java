@@ -1,6 +1,5 @@
 package org.keelfs.test.journal;
 
-import org.keelfs.cli.support.ExitCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelfs.cli.config.NodeKind;
+import org.keelfs.cli.support.ExitCode;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.net.Port;
 
@@ -83,22 +83,22 @@ class JournalFaultIT {
     }
 
     @Test
-void auditListsCommittedActionsWithoutAMajority() throws IOException {
-cluster.runSuccessfully("admin", "safemode", "leave", "--reason", "before the outage", "--yes");
-cluster.nodes.kill("journal-0");
-// The server lists an action from its next snapshot on, or from its promotion.
-cluster.nodes.kill(cluster.nodes.getActiveServerName());
-cluster.writeFiles(1);
-cluster.nodes.kill("journal-1");
+    void auditListsCommittedActionsWithoutAMajority() throws IOException {
+        cluster.runSuccessfully("admin", "safemode", "leave", "--reason", "before the outage", "--yes");
+        cluster.nodes.kill("journal-0");
+        // The server lists an action from its next snapshot on, or from its promotion.
+        cluster.nodes.kill(cluster.nodes.getActiveServerName());
+        cluster.writeFiles(1);
+        cluster.nodes.kill("journal-1");
 
-var result = cluster.runCommand("admin", "audit");
-cluster.nodes.startAll();
+        var result = cluster.runCommand("admin", "audit");
+        cluster.nodes.startAll();
 
-assertThat(result.output()).contains("before the outage", "later actions may be missing");
-assertThat(result.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
-}
+        assertThat(result.output()).contains("before the outage", "later actions may be missing");
+        assertThat(result.exitCode()).isEqualTo(ExitCode.UNAVAILABLE);
+    }
 
-@Test
+    @Test
     void restartedNodeNeedsOperatorWhileJournalNodeAndServerAreDown() throws Exception {
         cluster.writeFiles(1);
         cluster.nodes.kill("journal-2");

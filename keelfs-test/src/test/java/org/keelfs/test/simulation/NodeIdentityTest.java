@@ -1,7 +1,5 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.metadata.api.ClientRequest;
-import org.keelfs.metadata.membership.RosterNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
@@ -22,6 +19,8 @@ import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.HeartbeatReply;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.server.MetadataState;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.node.StorageNode;
@@ -87,34 +86,34 @@ class NodeIdentityTest {
     }
 
     @Test
-void displacedOriginalStaysASeparateNodeAcrossRestarts() throws IOException {
-copyDisk();
-long originalBlockId = cluster.writeFile("/original", 1, 0);
-cluster.runSeconds(3);
-original.crash();
-startOther(original.getName());
-cluster.runSeconds(20);
+    void displacedOriginalStaysASeparateNodeAcrossRestarts() throws IOException {
+        copyDisk();
+        long originalBlockId = cluster.writeFile("/original", 1, 0);
+        cluster.runSeconds(3);
+        original.crash();
+        startOther(original.getName());
+        cluster.runSeconds(20);
 
-for (int restartCount = 0; restartCount < 2; restartCount++) {
-cluster.nodes.startNode(original);
-cluster.runSeconds(20);
-assertHolder(originalBlockId, original.getAddress());
-RosterNode copy = getState().roster().findNode(original.getName());
-assertThat(copy.address()).isEqualTo(other.getAddress());
-assertThat(getState().roster().isAbsent(copy.index())).isFalse();
-assertThat(getState().roster().getNodeCount()).isEqualTo(4);
-original.crash();
-cluster.restartServers();
-}
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            cluster.nodes.startNode(original);
+            cluster.runSeconds(20);
+            assertHolder(originalBlockId, original.getAddress());
+            RosterNode copy = getState().roster().findNode(original.getName());
+            assertThat(copy.address()).isEqualTo(other.getAddress());
+            assertThat(getState().roster().isAbsent(copy.index())).isFalse();
+            assertThat(getState().roster().getNodeCount()).isEqualTo(4);
+            original.crash();
+            cluster.restartServers();
+        }
 
-cluster.nodes.startNode(original);
-cluster.runSeconds(20);
-cluster.call(new ClientRequest.Delete("/original", false));
-cluster.runSeconds(30);
-assertThat(cluster.findHolders(originalBlockId)).isEmpty();
-}
+        cluster.nodes.startNode(original);
+        cluster.runSeconds(20);
+        cluster.call(new ClientRequest.Delete("/original", false));
+        cluster.runSeconds(30);
+        assertThat(cluster.findHolders(originalBlockId)).isEmpty();
+    }
 
-@Test
+    @Test
     void admitsNodeThatHasMoved() throws IOException {
         long blockId = cluster.writeFile("/file", 1, 0);
         original.losePower();

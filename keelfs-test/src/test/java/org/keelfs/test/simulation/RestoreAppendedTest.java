@@ -132,30 +132,30 @@ class RestoreAppendedTest {
         assertThat(cluster.getOrders(Order.KindCase.COPY_PREFIX)).isEmpty();
 
         assertThat(restoreAppended(blockId)).isEqualTo("Restored 1 appended blocks");
-cluster.runSeconds(1);
+        cluster.runSeconds(1);
         cluster.assertReplicas(
                 getBlockIds("/file").getFirst(), 1, ScriptedCluster.createContents(blockId, BLOCK_LENGTH));
     }
 
     @Test
     void restoresReplicationOfABlockWhoseOtherNodesHaveNewerReplicas() throws IOException {
-long blockId = cluster.writeFile("/file", 3);
-appendToReplicas(blockId, LATER_STAMP, 0, 1);
-overrideRollback();
+        long blockId = cluster.writeFile("/file", 3);
+        appendToReplicas(blockId, LATER_STAMP, 0, 1);
+        overrideRollback();
 
-assertThat(restoreAppended()).isEqualTo("Restored 1 appended blocks");
+        assertThat(restoreAppended()).isEqualTo("Restored 1 appended blocks");
 
-cluster.runSeconds(30);
-assertCopied(blockId, getBlockIds("/file").getFirst());
-cluster.assertReplicas(blockId, 2, 2 * BLOCK_LENGTH);
-}
+        cluster.runSeconds(30);
+        assertCopied(blockId, getBlockIds("/file").getFirst());
+        cluster.assertReplicas(blockId, 2, 2 * BLOCK_LENGTH);
+    }
 
-@Test
-void keepsABlockThatHasItsReplication() throws IOException {
-long blockId = cluster.writeFile("/file", 3);
-appendToReplicas(blockId, LATER_STAMP, 0, 1);
-overrideRollback();
-cluster.call(new ClientRequest.SetReplication("/file", 1));
+    @Test
+    void keepsABlockThatHasItsReplication() throws IOException {
+        long blockId = cluster.writeFile("/file", 3);
+        appendToReplicas(blockId, LATER_STAMP, 0, 1);
+        overrideRollback();
+        cluster.call(new ClientRequest.SetReplication("/file", 1));
 
         assertThat(restoreAppended()).isEqualTo("Restored 0 appended blocks");
         assertThat(getBlockIds("/file")).containsExactly(blockId);

@@ -27,17 +27,20 @@ public final class BlockReplacer {
     /** Returns whether {@code blockId}, which may be any value, is a file's closed block with no current replica. */
     public boolean isUnreadable(long blockId) {
         return isClosed(blockId) && cluster.getCurrentNodes(blockId).length == 0;
-}
+    }
 
-/** Returns whether {@code blockId}, which may be any value, is a file's closed block. */
-public boolean isClosed(long blockId) {
-return blocks.findOwner(blockId) != 0 && !blocks.isOpen(blockId);
-}
+    /** Returns whether {@code blockId}, which may be any value, is a file's closed block. */
+    public boolean isClosed(long blockId) {
+        return blocks.findOwner(blockId) != 0 && !blocks.isOpen(blockId);
+    }
 
-/** Like {@link #tryReplaceBlock}, for a block that has current replicas, which are the sources. */
-public boolean tryRenumberBlock(long blockId, Runnable callback) {
-return isClosed(blockId) && !isUnreadable(blockId) && tryStartCopy(blockId, blocks.getVersion(blockId).generation(), cluster.getCurrentNodes(blockId), callback);
-}
+    /** Like {@link #tryReplaceBlock}, for a block that has current replicas, which are the sources. */
+    public boolean tryRenumberBlock(long blockId, Runnable callback) {
+        return isClosed(blockId)
+                && !isUnreadable(blockId)
+                && tryStartCopy(
+                        blockId, blocks.getVersion(blockId).generation(), cluster.getCurrentNodes(blockId), callback);
+    }
 
     /**
      * Starts a copy from the replicas with {@code sourceStamp} on {@code nodeIndexes}. Returns false if the block is not
@@ -45,9 +48,9 @@ return isClosed(blockId) && !isUnreadable(blockId) && tryStartCopy(blockId, bloc
      */
     public boolean tryReplaceBlock(long blockId, long sourceStamp, int[] nodeIndexes, Runnable callback) {
         return isUnreadable(blockId) && tryStartCopy(blockId, sourceStamp, nodeIndexes, callback);
-}
+    }
 
-private boolean tryStartCopy(long blockId, long sourceStamp, int[] nodeIndexes, Runnable callback) {
+    private boolean tryStartCopy(long blockId, long sourceStamp, int[] nodeIndexes, Runnable callback) {
         BlockVersion version = blocks.getVersion(blockId);
         BlockVersion prefix = new BlockVersion(blockId, sourceStamp, version.length());
         try {
@@ -64,7 +67,9 @@ private boolean tryStartCopy(long blockId, long sourceStamp, int[] nodeIndexes, 
     /** The copy needs as many holders as the block has now, and at least one. Repair adds the others. */
     private void adoptCopy(BlockVersion version, PrefixCopies.Copy copy) {
         long blockId = version.blockId();
-        if (copy.holders().length > 0 && isClosed(blockId) && copy.holders().length >= cluster.getCurrentNodes(blockId).length
+        if (copy.holders().length > 0
+                && isClosed(blockId)
+                && copy.holders().length >= cluster.getCurrentNodes(blockId).length
                 && blocks.getVersion(blockId).equals(version)) {
             edits.appendServerEdit(NamespaceEdit.newBuilder()
                     .setReplaceBlock(ReplaceBlockEdit.newBuilder()
