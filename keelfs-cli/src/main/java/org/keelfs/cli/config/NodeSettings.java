@@ -55,7 +55,7 @@ public final class NodeSettings {
     public static final ConfigKey<Boolean> KILL_IF_HUNG = ConfigKey.ofBoolean(
             "storage.kill-if-hung",
             false,
-            "Lets the active metadata server kill this storage process if it hangs, which frees its clients within 3 s"
+            "Lets the active metadata server kill this storage process if it hangs, which frees its clients in seconds"
                     + " instead of minutes. It is off because something must then restart the node; the systemd unit and"
                     + " a local cluster turn it on (journal/0441-hung-storage-processes.md).");
 
