@@ -18,7 +18,7 @@ public final class AuditSettings {
     static final ConfigKey<Boolean> READS = ConfigKey.ofBoolean(
             "audit.reads",
             false,
-            "Whether the file audit log also records successful opens, listings and stats. Changes and denials are always recorded.");
+            "Whether the file audit log also records successful opens, listings and stats. Changes and denials need no setting.");
 
     public static final List<ConfigKey<?>> KEYS = List.of(MAX_SIZE, READS);
 
