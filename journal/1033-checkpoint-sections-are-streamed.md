@@ -11,6 +11,6 @@ them paused the active server for 379 and 465 ms, and the standby was elected du
 
 **Rerun.** In `namespace/open-files-exhaust-heap`, `admin checkpoint` returned 0 with no election. The standby stored a checkpoint of all 990,000
 leases too, and both servers loaded it in about 10 s. The active server's pauses were 3 to 72 ms, except the first, of 243 ms. One of 251 ms had come
-while the files were being opened. The machine's load was about 70.
+while the files were being opened. The machine's load was about 70. It returned 0 in two more runs.
 
 **Cost.** Two more passes over the leases compute the section's size. Loading still holds the whole section.

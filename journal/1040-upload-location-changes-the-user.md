@@ -7,6 +7,6 @@ The file then belonged to another user, or to `dr.who`.
 
 **Fix.** The location is percent-encoded, and names that user.
 
-**Test.** `HttpGatewayIT.locationOfAnUploadKeepsTheUser` fails without the fix.
+**Test.** `HttpGatewayIT.locationOfAnUploadKeepsTheUser` fails without the fix. The reproduction passes.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** The gateway opens a file that is being written, and reports the length that a download has. Listings keep the recorded length.
 
-**Test.** `HttpGatewayIT.statusOfAnOpenFileIncludesItsSyncedBytes` fails without the fix.
+**Test.** `HttpGatewayIT.statusOfAnOpenFileIncludesItsSyncedBytes` fails without the fix. The reproduction passes.
 
 **Cost.** One more call for each status. The status of an open file fails while its open does.

@@ -6,6 +6,6 @@
 
 **Fix.** A listing of several pages names its directory by file id.
 
-**Test.** `HttpGatewayIT.listingContinuesInADirectoryThatIsReplaced` fails without the fix.
+**Test.** `HttpGatewayIT.listingContinuesInADirectoryThatIsReplaced` fails without the fix. The reproduction passes.
 
 **Cost.** Its first page is fetched twice, and the audit log has the id for later pages.

@@ -6,6 +6,6 @@
 
 **Fix.** It has mode 700.
 
-**Test.** `TrashEmptierTest.createsAPrivateHomeWhateverModeIsRequested` fails without the fix.
+**Test.** `TrashEmptierTest.createsAPrivateHomeWhateverModeIsRequested` fails without the fix. The reproduction passes.
 
 **Cost.** Existing homes keep their mode.

@@ -6,6 +6,6 @@
 
 **Fix.** The gateway first applies the server's checks of names and paths.
 
-**Test.** `HttpGatewayIT.uploadWithAnInvalidNameCreatesNoDirectory` fails without the fix.
+**Test.** `HttpGatewayIT.uploadWithAnInvalidNameCreatesNoDirectory` fails without the fix. The reproduction passes.
 
 **Cost.** None.

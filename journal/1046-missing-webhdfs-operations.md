@@ -6,6 +6,6 @@
 
 **Fix.** It serves them.
 
-**Test.** `HttpGatewayIT.servesLinkStatusCapacityTrashRootsAndLocatedBlocks` fails without the fix.
+**Test.** `HttpGatewayIT.servesLinkStatusCapacityTrashRootsAndLocatedBlocks` fails without the fix. The reproduction passes.
 
 **Cost.** None.

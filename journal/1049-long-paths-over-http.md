@@ -6,6 +6,6 @@
 
 **Fix.** A header may have 160 KiB. If the temporary path is too long, it names its directory by file id.
 
-**Test.** `HttpGatewayIT.uploadsToAPathOfTheGreatestLength`.
+**Test.** `HttpGatewayIT.uploadsToAPathOfTheGreatestLength`. The reproduction passes.
 
 **Cost.** The missing parents of such a path get mode 755.
