@@ -15,6 +15,9 @@ A router remembers each Java change that it left with an unknown outcome (`Unres
 refusal of a copy whose original took effect. The same request under another call id gets a retryable error. Every other provider answers
 that with a retry count, and then runs. Without one, the call fails after 2 s with "The call may still take effect".
 
+The 2 s first counted for the whole JVM. The black-box test then failed a retrying file system's first attempt, after one that retries nothing had sent the
+same request. They now count for each connection (`CallForwarderTest.failsNoFirstAttemptForTheMissingRetryOfAnotherConnection`).
+
 **Test.** `RetriedCallsTest.runsOneOfTheHedgedCopiesAcrossAFailover`, formerly an expected failure, and
 `CallForwarderTest.neverSendsARetryThatHasANewCallId`.
 
@@ -22,8 +25,8 @@ that with a retry count, and then runs. Without one, the call fails after 2 s wi
 
 **Cost.** Up to 20 bytes for each entry of the retry cache, and a second hash lookup for each Java or Rust change (not measured). The
 hedging client gets an error for a change that outlasts a ping. A client that retries nothing cannot repeat a change of unknown outcome
-for 2 s and one more call.
+for 2 s and one more call on its connection, or at most 30 s.
 
 **Still open.** A retry through a router that has restarted since the first attempt is byte for byte a new call from the same client to
-the same address. So is one after a response that the network lost. A copy more than 64 call ids from its original is not paired, because each
+the same address. So is one after a response that the network lost, and one over 30 s late. A copy more than 64 call ids from its original is not paired, because each
 wider window fails more calls of clients that retry nothing. `RetriedCallsTest.recognizesHedgedRetryThroughARestartedRouter` is expected to fail.

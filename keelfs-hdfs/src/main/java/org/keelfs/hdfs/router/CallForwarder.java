@@ -126,7 +126,7 @@ final class CallForwarder {
     /** Drops the calls of a client that has left, here and on the servers (I14). */
     void removeSession(Session session) {
         sessionsById.remove(session.id);
-        session.callsById.values().forEach(unresolvedChanges::addCall);
+        session.callsById.values().forEach(call -> unresolvedChanges.addCall(call, nanoClock.getAsLong()));
         List.copyOf(session.callsById.values()).forEach(this::removeCall);
         session.openServers.stream().forEach(serverIndex -> servers.closeSession(serverIndex, session));
         session.account.close();
@@ -508,7 +508,7 @@ final class CallForwarder {
     }
 
     private void sendError(RoutedCall call, ErrorKind kind, String message) {
-        unresolvedChanges.addCall(call);
+        unresolvedChanges.addCall(call, nanoClock.getAsLong());
         boolean mayTakeEffect = call.detached || call.mayTakeEffect();
         call.session.client.sendError(call, kind, (mayTakeEffect ? RpcCall.UNKNOWN_OUTCOME : "") + message);
     }

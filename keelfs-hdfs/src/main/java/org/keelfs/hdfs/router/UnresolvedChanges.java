@@ -1,5 +1,7 @@
 package org.keelfs.hdfs.router;
 
+import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
@@ -12,8 +14,11 @@ import org.keelfs.metadata.api.ErrorKind;
  * error. Any other provider then sends a retry count, which ends the suspicion. Without one, the call fails. Thread-safe.
  */
 final class UnresolvedChanges {
-    /** How long a client has to send a retry count. Its first retry has no delay. */
+    /** How long a connection has to send a retry count. File systems of one JVM share a client id, but can differ in retries. */
     static final Duration RETRY_TIMEOUT = Duration.ofSeconds(2);
+
+    /** Above the longest delay before a retry of Hadoop's. A client that retries nothing is not refused for longer. */
+    private static final Duration ENTRY_LIFETIME = Duration.ofSeconds(30);
 
     private static final int MAX_REQUEST_COUNT = 1 << 15;
     private static final int MAX_CALLS_PER_REQUEST = 16;
@@ -21,18 +26,20 @@ final class UnresolvedChanges {
     private static final class Entry {
         final IntLinkedOpenHashSet callIds = new IntLinkedOpenHashSet(1);
 
-        @Nullable
-        Long firstRefusalNanos;
+        final Int2LongMap firstRefusalNanosByConnectionId = new Int2LongArrayMap();
+        long additionNanos;
     }
 
     private final Long2ObjectLinkedOpenHashMap<Entry> entriesByRequestKey = new Long2ObjectLinkedOpenHashMap<>();
 
     /** Notes that the client of {@code call} gets a retryable error, or has lost its connection. */
-    synchronized void addCall(RoutedCall call) {
+    synchronized void addCall(RoutedCall call, long nowNanos) {
         if (call.requestKey == 0 || call.retryCount != 0 || !call.mayTakeEffect()) {
             return;
         }
+        removeExpiredEntry(call.requestKey, nowNanos);
         Entry entry = entriesByRequestKey.computeIfAbsent(call.requestKey, _ -> new Entry());
+        entry.additionNanos = nowNanos;
         if (entry.callIds.size() < MAX_CALLS_PER_REQUEST) {
             entry.callIds.add(call.callId);
         }
@@ -43,6 +50,7 @@ final class UnresolvedChanges {
 
     /** Takes a call that has just arrived, and returns the kind of error with which it must be refused, or null. */
     synchronized @Nullable ErrorKind checkCall(RoutedCall call) {
+        removeExpiredEntry(call.requestKey, call.arrivalNanos);
         Entry entry = entriesByRequestKey.get(call.requestKey);
         if (entry == null || call.session.isRustClient()) {
             return null;
@@ -51,10 +59,9 @@ final class UnresolvedChanges {
             entriesByRequestKey.remove(call.requestKey);
             return null;
         }
-        if (entry.firstRefusalNanos == null) {
-            entry.firstRefusalNanos = call.arrivalNanos;
-        }
-        if (call.arrivalNanos - entry.firstRefusalNanos < RETRY_TIMEOUT.toNanos()) {
+        long firstRefusalNanos = entry.firstRefusalNanosByConnectionId.getOrDefault(call.session.connectionId, call.arrivalNanos);
+        entry.firstRefusalNanosByConnectionId.put(call.session.connectionId, firstRefusalNanos);
+        if (call.arrivalNanos - firstRefusalNanos < RETRY_TIMEOUT.toNanos()) {
             return ErrorKind.RETRIABLE;
         }
         entry.callIds.removeFirstInt();
@@ -62,5 +69,12 @@ final class UnresolvedChanges {
             entriesByRequestKey.remove(call.requestKey);
         }
         return ErrorKind.IO;
+    }
+
+    private void removeExpiredEntry(long requestKey, long nowNanos) {
+        Entry entry = entriesByRequestKey.get(requestKey);
+        if (entry != null && nowNanos - entry.additionNanos >= ENTRY_LIFETIME.toNanos()) {
+            entriesByRequestKey.remove(requestKey);
+        }
     }
 }

@@ -412,6 +412,33 @@ class CallForwarderTest {
     }
 
     @Test
+    void failsNoFirstAttemptForTheMissingRetryOfAnotherConnection() {
+        Session other = new Session(2, session.identity, recorder, budget.openAccount("ana"));
+        forwarder.addSession(other);
+        addCall(session, 1, 0, Kind.CHANGE, 7);
+        forwarder.handlePing(session);
+        addCall(session, 2, 0, Kind.CHANGE, 7);
+        advanceTime(Duration.ofSeconds(10));
+
+        addCall(other, 3, 0, Kind.CHANGE, 7);
+        addCall(other, 3, 1, Kind.CHANGE, 7);
+
+        assertThat(refusals).extracting(Refusal::kind).containsOnly(ErrorKind.RETRIABLE);
+        assertThat(sentCalls).extracting(SentCall::callId).containsExactly(1, 3);
+    }
+
+    @Test
+    void sendsAnEqualChangeThatIsTooLateForARetry() {
+        addCall(session, 1, 0, Kind.CHANGE, 7);
+        forwarder.handlePing(session);
+        advanceTime(Duration.ofMinutes(1));
+
+        addCall(session, 2, 0, Kind.CHANGE, 7);
+
+        assertThat(sentCalls).extracting(SentCall::callId).containsExactly(1, 2);
+    }
+
+    @Test
     void sendsEqualChangesOfThreadsThatKeepTheirCallIds() {
         addCall(session, 1, 0, Kind.CHANGE, 7);
         forwarder.handlePing(session);
