@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.hdfs.transfer.AmendedReply;
 import org.keelfs.hdfs.transfer.ChecksumTokens;
 import org.keelfs.metadata.admin.CallbackReply;
+import org.keelfs.metadata.api.BlockTokenSource;
+import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
@@ -110,7 +112,15 @@ public final class ReaderTracker implements ClientService {
         GetBlockLocations classified = request.withPurpose(findPurpose(library, context, request));
         if (library == ClientLibrary.JAVA && classified.hasPrefetchLength()) {
             // Such a stream gets every block when it opens the file, and no token later.
-            delegate.submit(context, classified, reply);
+            delegate.submit(
+                    context,
+                    classified,
+                    request.offset() != 0
+                            ? reply
+                            : new AmendedReply<>(
+                                    reply,
+                                    result -> CompletableFuture.completedFuture(
+                                            listSentinelIfEmpty((LocatedBlocks) result))));
             return;
         }
         ReaderKey key = ReaderKey.of(context, request.path());
@@ -127,6 +137,14 @@ public final class ReaderTracker implements ClientService {
                                 ? fetchEveryBlock(context, request.path())
                                 : checkLocations(library, context, key, submitted, (LocatedBlocks) result),
                         createFailureHandler(library, context, reply, fallback)));
+    }
+
+    /** A stream that opens its path again would accept an empty list as its own file, and after that any other. */
+    private static LocatedBlocks listSentinelIfEmpty(LocatedBlocks located) {
+        return located.blocks().isEmpty()
+                ? located.withBlocks(
+                        List.of(new LocatedBlock(new BlockVersion(0, 0, 0), 0, List.of(), BlockTokenSource.NONE)), null)
+                : located;
     }
 
     private CompletableFuture<LocatedBlocks> fetchEveryBlock(CallContext context, String path) {

@@ -59,7 +59,8 @@ final class UnresolvedChanges {
             entriesByRequestKey.remove(call.requestKey);
             return null;
         }
-        long firstRefusalNanos = entry.firstRefusalNanosByConnectionId.getOrDefault(call.session.connectionId, call.arrivalNanos);
+        long firstRefusalNanos =
+                entry.firstRefusalNanosByConnectionId.getOrDefault(call.session.connectionId, call.arrivalNanos);
         entry.firstRefusalNanosByConnectionId.put(call.session.connectionId, firstRefusalNanos);
         if (call.arrivalNanos - firstRefusalNanos < RETRY_TIMEOUT.toNanos()) {
             return ErrorKind.RETRIABLE;

@@ -208,6 +208,26 @@ class OverwriteUnderStreamIT {
     }
 
     @Test
+    void streamDoesNotTakeAnEmptyReplacementForItsEnd() throws IOException {
+        Path path = new Path("/emptied");
+        try (FileSystem fileSystem = createFileSystem(3)) {
+            writeFile(fileSystem, path, OLD_BYTE);
+            try (FSDataInputStream stream = fileSystem.open(path)) {
+                invalidateTokens(stream);
+                fileSystem.create(path).close();
+
+                assertThatIOException().isThrownBy(() -> stream.read(0, new byte[1], 0, 1));
+                assertThatIOException().isThrownBy(stream::read).withMessageContaining("has changed");
+            }
+            try (FSDataInputStream stream = fileSystem.open(path)) {
+                assertThat(stream.readAllBytes()).isEmpty();
+            }
+            assertThat(fileSystem.getFileBlockLocations(path, 0, Long.MAX_VALUE))
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void streamOfUnchangedFileRenewsItsTokens() throws IOException {
         Path path = new Path("/unchanged");
         try (FileSystem fileSystem = createFileSystem(3)) {
