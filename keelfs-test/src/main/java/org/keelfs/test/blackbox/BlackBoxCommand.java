@@ -131,8 +131,7 @@ public final class BlackBoxCommand {
                         ClientSettings.readSiteFiles(localRouterConfigurationDirectory.get()),
                         run.getDriverDirectory());
             }
-            Thread.sleep(duration);
-            workload.finishRun();
+            if (!isUpgrade) { workload.startDuplicatingClients(load.maxThinkTime); } Thread.sleep(duration); workload.finishRun();
         }
     }
 

@@ -1,5 +1,6 @@
 package org.keelfs.test.blackbox.workload;
 
+import java.io.UncheckedIOException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -246,7 +247,28 @@ public final class Workload implements Closeable {
         history.close();
     }
 
-    private List<URI> listMetadataServers() {
+    /** Starts a writer that reuses fenced streams, and hedging clients. Their calls are safe from feature version 3 on. */
+    public void startDuplicatingClients(Duration maxThinkTime) throws IOException, InterruptedException {
+        WriterActor writer = new WriterActor(connectClient("reopening-writer"), connectClient("recovery"), files, DEFAULT_REPLICATION, random.split());
+        writer.enableReopening();
+        startActor(writer, maxThinkTime.multipliedBy(4));
+
+        Configuration hedging = new Configuration(configuration);
+        hedging.set("dfs.client.failover.proxy.provider." + FileSystem.getDefaultUri(configuration).getHost(),
+                "org.apache.hadoop.hdfs.server.namenode.ha.RequestHedgingProxyProvider");
+        CallRecorder recorder = createRecorder("hedging");
+        SplittableRandom callRandom = random.split();
+        startActor(() -> {
+                    // Only a client's first call goes to every router.
+                    try (RecordingClient client = RecordingClient.connect(recorder, hedging)) {
+                        new NamespaceActor(client, directories, callRandom).runStep();
+                    } catch (IOException error) {
+                        throw new UncheckedIOException(error);
+                    }
+                }, maxThinkTime.multipliedBy(4));
+    }
+
+private List<URI> listMetadataServers() {
         Map<String, InetSocketAddress> servers = DFSUtilClient.getHaNnRpcAddresses(configuration)
                 .getOrDefault(FileSystem.getDefaultUri(configuration).getHost(), Map.of());
         return servers.values().stream()

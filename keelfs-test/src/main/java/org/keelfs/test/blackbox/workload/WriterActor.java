@@ -32,7 +32,7 @@ final class WriterActor implements Actor {
     private final DataFiles files;
     private final short replication;
     private final RandomGenerator random;
-    private String path;
+    private boolean reopensFiles; private String path;
     private boolean exists;
     private int length;
     private @Nullable FSDataOutputStream stream;
@@ -53,8 +53,10 @@ final class WriterActor implements Actor {
         path = files.allocatePath();
     }
 
-    @Override
-    public void runStep() throws InterruptedException {
+    /** Makes the writer often abandon its stream, and use it again after the same client has appended. */
+    void enableReopening() { reopensFiles = true; }
+
+@Override public void runStep() throws InterruptedException {
         FSDataOutputStream openStream = stream;
         if (openStream != null) {
             if (!useStream(openStream)) {
@@ -83,7 +85,7 @@ final class WriterActor implements Actor {
             return client.recordAction(Request.forFile(Kind.HFLUSH, path), _ -> output.hflush());
         } else if (percentile < 78) {
             return client.recordAction(Request.forFile(Kind.HSYNC, path), _ -> output.hsync());
-        } else if (percentile < 98 && client.recordAction(Request.forFile(Kind.CLOSE, path), _ -> output.close())) {
+        } else if (percentile < (reopensFiles ? 88 : 98) && client.recordAction(Request.forFile(Kind.CLOSE, path), _ -> output.close())) {
             stream = null;
             locateBlocks();
             return true;
@@ -102,7 +104,7 @@ final class WriterActor implements Actor {
     private void changeClosedFile() throws InterruptedException {
         int percentile = random.nextInt(100);
         if (percentile < 40 && length < MAX_APPEND_OFFSET) {
-            sendChange(Kind.APPEND, 0, 0, fileSystem -> stream = fileSystem.append(new Path(path)));
+            appendToFile();
         } else if (percentile < 60) {
             length = random.nextInt(length + 1);
             if (random.nextInt(4) == 0) {
@@ -124,7 +126,9 @@ final class WriterActor implements Actor {
         }
     }
 
-    private void createFile() throws InterruptedException {
+    private void appendToFile() throws InterruptedException { sendChange(Kind.APPEND, 0, 0, fileSystem -> stream = fileSystem.append(new Path(path))); }
+
+private void createFile() throws InterruptedException {
         exists = true;
         length = 0;
         sendChange(
@@ -164,7 +168,9 @@ final class WriterActor implements Actor {
         if (reply.outcome() == Outcome.OK) {
             length = reply.length();
             locateBlocks();
-            client.recordAction(Request.forFile(Kind.FENCED_WRITE, path), _ -> {
+            Request fencedWrite = Request.forFile(Kind.FENCED_WRITE, path);
+if (reopensFiles && length < MAX_APPEND_OFFSET) { appendToFile(); }
+client.recordAction(fencedWrite, _ -> {
                 Content.writeSlice(oldStream, 0, 100);
                 oldStream.hsync();
             });
