@@ -1,5 +1,6 @@
 package org.keelfs.metadata.replication;
 
+import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
@@ -212,7 +213,14 @@ final class BlockAssessment {
                                 classified.nodeIndex() == nodeIndex && classified.verdict() == Verdict.CORRUPT);
     }
 
-    /** Returns null if there is nothing to copy or delete. */
+    /** Returns the leaving nodes whose replica can still be reinstated, or be used by {@code admin restore-appended}. */
+    IntStream streamRecoverableHolders() {
+        return cluster.locations().getReplicas(blockId).stream()
+                .filter(classified -> classified.verdict() == Verdict.UNKNOWN || classified.verdict() == Verdict.CORRUPT)
+                .mapToInt(ClassifiedReplica::nodeIndex).filter(nodeIndex -> isLeaving(cluster.roster().getNode(nodeIndex)));
+    }
+
+/** Returns null if there is nothing to copy or delete. */
     @Nullable
     RepairPriority findPriority(NodeCounts counts) {
         if (getShortfall() > 0) {

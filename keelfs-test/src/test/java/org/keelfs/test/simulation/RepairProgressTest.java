@@ -1,5 +1,7 @@
 package org.keelfs.test.simulation;
 
+import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.storage.replica.ReplicaWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
@@ -234,7 +236,49 @@ class RepairProgressTest {
         assertThat(blockIds).allMatch(blockId -> large.findHolders(blockId).size() == 3);
     }
 
-    private static void restartServersWithoutNodes(ScriptedCluster restarted, int... nodeIndexes) {
+    @Test
+    void keepsDrainingANodeWithTheOnlyReplicaThatIsNewerThanTheMetadata() throws IOException {
+        long blockId = cluster.writeFile("/file", 1, 0);
+        SimulatedNode holder = cluster.getStorageNode(0);
+        try (ReplicaWriter writer = cluster.getStore(holder).resumeReplica(blockId, 0, 1000, BLOCK_LENGTH, BLOCK_LENGTH)) {
+            ScriptedCluster.writeBytes(writer, blockId, 2 * BLOCK_LENGTH);
+            writer.finalizeReplica();
+        }
+        cluster.runSeconds(5);
+        
+        cluster.runSeconds(2);
+        cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
+
+        cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, holder);
+        cluster.runSeconds(10);
+        assertThat(cluster.getNodeState(holder)).isEqualTo(StorageNodeStatus.State.DRAINING);
+
+        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.runSeconds(10);
+        assertThat(cluster.getNodeState(holder)).isEqualTo(StorageNodeStatus.State.DECOMMISSIONED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "With a small fourth rack, repair misses the stated time", withExceptions = AssertionError.class)
+    void meetsTheDeadlineOfTheStatusWithASmallFourthRack() throws IOException {
+        ScriptedCluster slow = new ScriptedCluster(1, 10, Map.of(OrderSettings.REPAIR_BANDWIDTH.name(), "100000"));
+        SimulatedNode movedNode = slow.getStorageNode(9);
+        movedNode.crash();
+        slow.nodes.setRack(movedNode, "/rack-3");
+        slow.nodes.startNode(movedNode);
+        slow.runSeconds(15);
+        List<Long> blockIds = new ArrayList<>();
+        for (int index = 0; index < 63; index++) {
+            OpenFile file = slow.createFile("/file-" + index, 3, 0, 1 + 3 * (index % 3), 2 + 3 * (index / 3 % 3));
+            blockIds.add(slow.finishFile(file, file.members(), 256 << 10));
+        }
+
+        slow.killAndDeclareLost(slow.getStorageNode(0));
+
+        assertDeadlineIsMet(slow, blockIds, 3);
+    }
+
+private static void restartServersWithoutNodes(ScriptedCluster restarted, int... nodeIndexes) {
         IntStream.of(nodeIndexes).mapToObj(restarted::getStorageNode).forEach(SimulatedNode::crash);
         restarted.restartServers();
         restarted.runSeconds(15);
