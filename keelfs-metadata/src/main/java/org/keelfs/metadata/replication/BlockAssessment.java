@@ -1,10 +1,10 @@
 package org.keelfs.metadata.replication;
 
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
 import org.keelfs.metadata.block.ClassifiedReplica;
@@ -216,11 +216,13 @@ final class BlockAssessment {
     /** Returns the leaving nodes whose replica can still be reinstated, or be used by {@code admin restore-appended}. */
     IntStream streamRecoverableHolders() {
         return cluster.locations().getReplicas(blockId).stream()
-                .filter(classified -> classified.verdict() == Verdict.UNKNOWN || classified.verdict() == Verdict.CORRUPT)
-                .mapToInt(ClassifiedReplica::nodeIndex).filter(nodeIndex -> isLeaving(cluster.roster().getNode(nodeIndex)));
+                .filter(classified ->
+                        classified.verdict() == Verdict.UNKNOWN || classified.verdict() == Verdict.CORRUPT)
+                .mapToInt(ClassifiedReplica::nodeIndex)
+                .filter(nodeIndex -> isLeaving(cluster.roster().getNode(nodeIndex)));
     }
 
-/** Returns null if there is nothing to copy or delete. */
+    /** Returns null if there is nothing to copy or delete. */
     @Nullable
     RepairPriority findPriority(NodeCounts counts) {
         if (getShortfall() > 0) {

@@ -217,7 +217,10 @@ public final class ReplicationScan {
         if (!block.hasPresentReplica()) {
             addUnreadableBlock(block.getBlockId(), block.getTarget(), false, lost);
             if (blocks.isExpected(block.getBlockId())) {
-                expectedUnreadableBlockCount++; block.streamRecoverableHolders().forEach(nodeIndex -> closedBlockIdsByLeavingNode.put(nodeIndex, block.getBlockId())); unreportedSingleReplicaCount += block.getTarget() == 1 && block.getReplicaCount() == 0 ? 1 : 0;
+                expectedUnreadableBlockCount++;
+                block.streamRecoverableHolders()
+                        .forEach(nodeIndex -> closedBlockIdsByLeavingNode.put(nodeIndex, block.getBlockId()));
+                unreportedSingleReplicaCount += block.getTarget() == 1 && block.getReplicaCount() == 0 ? 1 : 0;
             }
         }
     }

@@ -131,7 +131,11 @@ public final class BlackBoxCommand {
                         ClientSettings.readSiteFiles(localRouterConfigurationDirectory.get()),
                         run.getDriverDirectory());
             }
-            if (!isUpgrade) { workload.startDuplicatingClients(load.maxThinkTime); } Thread.sleep(duration); workload.finishRun();
+            if (!isUpgrade) {
+                workload.startDuplicatingClients(load.maxThinkTime);
+            }
+            Thread.sleep(duration);
+            workload.finishRun();
         }
     }
 

@@ -46,7 +46,8 @@ final class LocalRun {
                     load,
                     ClientSettings.readSiteFiles(cluster.getDirectory().resolve("client-conf")),
                     directory.getDriverDirectory());
-            workload.startDuplicatingClients(load.maxThinkTime()); FaultInjector injector =
+            workload.startDuplicatingClients(load.maxThinkTime());
+            FaultInjector injector =
                     new FaultInjector(cluster, faultLog, load.seed(), Collections.min(load.replications()) >= 3);
             for (int round = 0; round < roundCount; round++) {
                 injector.runRound(PARAMETERS);

@@ -28,6 +28,8 @@ final class RecordFormatChecker {
                 || record.getNamespace().getAppend().getStreamId() != 0
                 || record.getNamespace().getAppend().getIssuesStamp()
                 || record.getBalancer().getMovedBytes() != 0
+                || record.getBalancer().getPendingMovesCount() > 0
+                || record.getRoster().hasCopyTargets()
                 || record.getNamespace().getReclaim().getInNameOrder()
                 || record.getNamespace().hasReleaseOwnerships()
                 || record.getRoster().getServiceState().getMaintenanceEndClockMillis() != 0

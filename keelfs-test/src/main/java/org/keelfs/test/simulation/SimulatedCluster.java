@@ -64,7 +64,8 @@ final class SimulatedCluster {
     private final Map<SimulatedNode, JournalNode> journalNodes = new HashMap<>();
     private final Map<SimulatedNode, MetadataServer> servers = new HashMap<>();
     private final Map<SimulatedNode, StorageProcess> storageProcesses = new HashMap<>();
-    private final Map<SimulatedNode, String> rackOverrides = new HashMap<>(); private final Map<Map.Entry<SimulatedNode, Path>, String> volumeIds = new HashMap<>();
+    private final Map<SimulatedNode, String> rackOverrides = new HashMap<>();
+    private final Map<Map.Entry<SimulatedNode, Path>, String> volumeIds = new HashMap<>();
 
     /** Formats the disks, and starts nothing but the clients' process. {@code settings} override the defaults. */
     SimulatedCluster(
@@ -174,10 +175,14 @@ final class SimulatedCluster {
     }
 
     String getRack(SimulatedNode storageMachine) {
-        return rackOverrides.getOrDefault(storageMachine, "/rack-" + storageMachines.indexOf(storageMachine) % RACK_COUNT); }
+        return rackOverrides.getOrDefault(
+                storageMachine, "/rack-" + storageMachines.indexOf(storageMachine) % RACK_COUNT);
+    }
 
-/** Takes effect at the node's next start. */
-void setRack(SimulatedNode storageMachine, String rack) { rackOverrides.put(storageMachine, rack); }
+    /** Takes effect at the node's next start. */
+    void setRack(SimulatedNode storageMachine, String rack) {
+        rackOverrides.put(storageMachine, rack);
+    }
 
     private void startProgram(SimulatedNode machine, NodeRuntime runtime) throws IOException {
         if (journalMachines.contains(machine)) {

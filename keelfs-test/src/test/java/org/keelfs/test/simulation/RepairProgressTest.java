@@ -1,7 +1,5 @@
 package org.keelfs.test.simulation;
 
-import org.keelfs.metadata.admin.RepairOperations;
-import org.keelfs.storage.replica.ReplicaWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
@@ -17,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.order.OrderSettings;
+import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
@@ -24,6 +23,7 @@ import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
 /** A known loss is repaired although other nodes are absent or cannot copy (P5). Times are virtual. */
@@ -240,12 +240,13 @@ class RepairProgressTest {
     void keepsDrainingANodeWithTheOnlyReplicaThatIsNewerThanTheMetadata() throws IOException {
         long blockId = cluster.writeFile("/file", 1, 0);
         SimulatedNode holder = cluster.getStorageNode(0);
-        try (ReplicaWriter writer = cluster.getStore(holder).resumeReplica(blockId, 0, 1000, BLOCK_LENGTH, BLOCK_LENGTH)) {
+        try (ReplicaWriter writer =
+                cluster.getStore(holder).resumeReplica(blockId, 0, 1000, BLOCK_LENGTH, BLOCK_LENGTH)) {
             ScriptedCluster.writeBytes(writer, blockId, 2 * BLOCK_LENGTH);
             writer.finalizeReplica();
         }
         cluster.runSeconds(5);
-        
+
         cluster.runSeconds(2);
         cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
 
@@ -259,7 +260,9 @@ class RepairProgressTest {
     }
 
     @Test
-    @ExpectedToFail(value = "With a small fourth rack, repair misses the stated time", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "With a small fourth rack, repair misses the stated time",
+            withExceptions = AssertionError.class)
     void meetsTheDeadlineOfTheStatusWithASmallFourthRack() throws IOException {
         ScriptedCluster slow = new ScriptedCluster(1, 10, Map.of(OrderSettings.REPAIR_BANDWIDTH.name(), "100000"));
         SimulatedNode movedNode = slow.getStorageNode(9);
@@ -278,7 +281,7 @@ class RepairProgressTest {
         assertDeadlineIsMet(slow, blockIds, 3);
     }
 
-private static void restartServersWithoutNodes(ScriptedCluster restarted, int... nodeIndexes) {
+    private static void restartServersWithoutNodes(ScriptedCluster restarted, int... nodeIndexes) {
         IntStream.of(nodeIndexes).mapToObj(restarted::getStorageNode).forEach(SimulatedNode::crash);
         restarted.restartServers();
         restarted.runSeconds(15);

@@ -1,8 +1,8 @@
 package org.keelfs.test.blackbox.workload;
 
-import java.io.UncheckedIOException;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -249,26 +249,35 @@ public final class Workload implements Closeable {
 
     /** Starts a writer that reuses fenced streams, and hedging clients. Their calls are safe from feature version 3 on. */
     public void startDuplicatingClients(Duration maxThinkTime) throws IOException, InterruptedException {
-        WriterActor writer = new WriterActor(connectClient("reopening-writer"), connectClient("recovery"), files, DEFAULT_REPLICATION, random.split());
+        WriterActor writer = new WriterActor(
+                connectClient("reopening-writer"),
+                connectClient("recovery"),
+                files,
+                DEFAULT_REPLICATION,
+                random.split());
         writer.enableReopening();
         startActor(writer, maxThinkTime.multipliedBy(4));
 
         Configuration hedging = new Configuration(configuration);
-        hedging.set("dfs.client.failover.proxy.provider." + FileSystem.getDefaultUri(configuration).getHost(),
+        hedging.set(
+                "dfs.client.failover.proxy.provider."
+                        + FileSystem.getDefaultUri(configuration).getHost(),
                 "org.apache.hadoop.hdfs.server.namenode.ha.RequestHedgingProxyProvider");
         CallRecorder recorder = createRecorder("hedging");
         SplittableRandom callRandom = random.split();
-        startActor(() -> {
+        startActor(
+                () -> {
                     // Only a client's first call goes to every router.
                     try (RecordingClient client = RecordingClient.connect(recorder, hedging)) {
                         new NamespaceActor(client, directories, callRandom).runStep();
                     } catch (IOException error) {
                         throw new UncheckedIOException(error);
                     }
-                }, maxThinkTime.multipliedBy(4));
+                },
+                maxThinkTime.multipliedBy(4));
     }
 
-private List<URI> listMetadataServers() {
+    private List<URI> listMetadataServers() {
         Map<String, InetSocketAddress> servers = DFSUtilClient.getHaNnRpcAddresses(configuration)
                 .getOrDefault(FileSystem.getDefaultUri(configuration).getHost(), Map.of());
         return servers.values().stream()

@@ -32,7 +32,8 @@ final class WriterActor implements Actor {
     private final DataFiles files;
     private final short replication;
     private final RandomGenerator random;
-    private boolean reopensFiles; private String path;
+    private boolean reopensFiles;
+    private String path;
     private boolean exists;
     private int length;
     private @Nullable FSDataOutputStream stream;
@@ -54,9 +55,12 @@ final class WriterActor implements Actor {
     }
 
     /** Makes the writer often abandon its stream, and use it again after the same client has appended. */
-    void enableReopening() { reopensFiles = true; }
+    void enableReopening() {
+        reopensFiles = true;
+    }
 
-@Override public void runStep() throws InterruptedException {
+    @Override
+    public void runStep() throws InterruptedException {
         FSDataOutputStream openStream = stream;
         if (openStream != null) {
             if (!useStream(openStream)) {
@@ -85,7 +89,8 @@ final class WriterActor implements Actor {
             return client.recordAction(Request.forFile(Kind.HFLUSH, path), _ -> output.hflush());
         } else if (percentile < 78) {
             return client.recordAction(Request.forFile(Kind.HSYNC, path), _ -> output.hsync());
-        } else if (percentile < (reopensFiles ? 88 : 98) && client.recordAction(Request.forFile(Kind.CLOSE, path), _ -> output.close())) {
+        } else if (percentile < (reopensFiles ? 88 : 98)
+                && client.recordAction(Request.forFile(Kind.CLOSE, path), _ -> output.close())) {
             stream = null;
             locateBlocks();
             return true;
@@ -126,9 +131,11 @@ final class WriterActor implements Actor {
         }
     }
 
-    private void appendToFile() throws InterruptedException { sendChange(Kind.APPEND, 0, 0, fileSystem -> stream = fileSystem.append(new Path(path))); }
+    private void appendToFile() throws InterruptedException {
+        sendChange(Kind.APPEND, 0, 0, fileSystem -> stream = fileSystem.append(new Path(path)));
+    }
 
-private void createFile() throws InterruptedException {
+    private void createFile() throws InterruptedException {
         exists = true;
         length = 0;
         sendChange(
@@ -169,8 +176,10 @@ private void createFile() throws InterruptedException {
             length = reply.length();
             locateBlocks();
             Request fencedWrite = Request.forFile(Kind.FENCED_WRITE, path);
-if (reopensFiles && length < MAX_APPEND_OFFSET) { appendToFile(); }
-client.recordAction(fencedWrite, _ -> {
+            if (reopensFiles && length < MAX_APPEND_OFFSET) {
+                appendToFile();
+            }
+            client.recordAction(fencedWrite, _ -> {
                 Content.writeSlice(oldStream, 0, 100);
                 oldStream.hsync();
             });
