@@ -38,8 +38,10 @@ final class BlockRead {
                             reader.getChecksumFormat().chunkBytes())
                     : reader.getChecksumFormat();
             long startOffset = format.getChunkStart(request.getOffset());
-            long endOffset = Math.min(
-                    reader.getReplica().length(), format.getChunkStart(requestedEnd + format.chunkBytes() - 1));
+            // Go returns every byte that it gets, and the rest of the last chunk may be unacknowledged.
+            long endOffset = clientName.startsWith(PipelineClient.GO_CLIENT_NAME_PREFIX)
+                    ? requestedEnd
+                    : PacketSender.getChunkEnd(reader, requestedEnd);
             BlockOpResponseProto response = BlockOpResponseProto.newBuilder()
                     .setStatus(Status.SUCCESS)
                     .setReadOpChecksumInfo(ReadOpChecksumInfoProto.newBuilder()

@@ -17,6 +17,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,11 @@ public final class OpenBlockLocator implements ClientService {
 
     private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(5);
 
+    /** How long a Java stream's open waits for a length. That client's own retries reuse its first reply. */
+    private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
     /** Bounds the sockets (I14). */
     private static final int MAX_RUNNING_COUNT = 2048;
 
@@ -74,7 +80,12 @@ public final class OpenBlockLocator implements ClientService {
             case GetBlockLocations locations
             when locations.purpose() == Purpose.WHOLE_READ -> result -> resolveLength((LocatedBlocks) result);
             case GetBlockLocations locations
-            when locations.offset() == 0 -> result -> amendLocations((LocatedBlocks) result);
+            when locations.offset() == 0 ->
+                result -> amendLocations(
+                        (LocatedBlocks) result,
+                        locations.purpose() != Purpose.RANGE && locations.mayHavePrefetchLength()
+                                ? OPEN_TIMEOUT
+                                : Duration.ZERO);
             case GetFileInfo info when info.needTokens() -> amendIfPresent(FileStatus.class, this::amendStatus);
             case GetFileInfo info when info.needOpenBlock() -> amendIfPresent(FileStatus.class, this::resolveStatus);
             case GetListing listing
@@ -94,17 +105,29 @@ public final class OpenBlockLocator implements ClientService {
     private CompletableFuture<FileStatus> amendStatus(FileStatus status) {
         return status.locations() == null
                 ? CompletableFuture.completedFuture(status)
-                : amendLocations(status.locations()).thenApply(located -> replaceLocations(status, located));
+                : amendLocations(status.locations(), OPEN_TIMEOUT)
+                        .thenApply(located -> replaceLocations(status, located));
     }
 
-    private CompletableFuture<LocatedBlocks> amendLocations(LocatedBlocks located) {
+    private CompletableFuture<LocatedBlocks> amendLocations(LocatedBlocks located, Duration timeout) {
         LocatedBlock lastBlock = located.lastBlock();
         return lastBlock == null || located.lastBlockComplete()
                 ? CompletableFuture.completedFuture(located)
                 : CompletableFuture.supplyAsync(
-                        () -> located.withLastBlock(VisibleLengths.applyAnswers(
-                                lastBlock, collectAnswers(located, lastBlock), located.mayAppendWithoutNewStamp())),
-                        threads);
+                        () -> located.withLastBlock(awaitLocations(located, lastBlock, timeout)), threads);
+    }
+
+    /** Repeats the queries while the length is unknown, for up to {@code timeout}. */
+    private LocatedBlock awaitLocations(LocatedBlocks located, LocatedBlock block, Duration timeout) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            LocatedBlock amended = VisibleLengths.applyAnswers(
+                    block, collectAnswers(located, block), located.mayAppendWithoutNewStamp());
+            if (!amended.nodes().isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+                return amended;
+            }
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
     }
 
     /** A file of unknown length keeps the recorded one, so that it does not fail the listing of its directory. */

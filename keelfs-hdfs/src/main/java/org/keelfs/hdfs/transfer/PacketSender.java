@@ -54,7 +54,8 @@ final class PacketSender {
             int dataBytes = (int) Math.min(packetDataBytes - offset % packetDataBytes, endOffset - offset);
             Packet.putHeader(output, createHeader(sequenceNumber, offset, dataBytes), format);
             long packetOffset = offset;
-            if (format.equals(reader.getChecksumFormat())) {
+            if (format.equals(reader.getChecksumFormat())
+                    && getChunkEnd(reader, offset + dataBytes) == offset + dataBytes) {
                 if (verifiesData) {
                     disk.runStep(() -> reader.verifyRange(packetOffset, dataBytes));
                 }
@@ -72,10 +73,17 @@ final class PacketSender {
 
     /** Verifies a range against its stored checksums, and returns those of {@link #format}. */
     private ByteBuffer convertChecksums(long offset, int dataBytes) throws IOException {
-        ByteBuffer data = ByteBuffer.allocate(dataBytes);
-        ByteBuffer storedChecksums = ByteBuffer.allocate(format.getChecksumBytes(dataBytes));
-        disk.runStep(() -> reader.readVerified(offset, dataBytes, data, storedChecksums));
-        return format.computeChecksums(data.flip());
+        int storedBytes = (int) (getChunkEnd(reader, offset + dataBytes) - offset);
+        ByteBuffer data = ByteBuffer.allocate(storedBytes);
+        ByteBuffer storedChecksums = ByteBuffer.allocate(format.getChecksumBytes(storedBytes));
+        disk.runStep(() -> reader.readVerified(offset, storedBytes, data, storedChecksums));
+        return format.computeChecksums(data.flip().limit(dataBytes));
+    }
+
+    /** Rounds {@code offset} up to the end of a stored checksum's range. */
+    static long getChunkEnd(ReplicaReader reader, long offset) {
+        ChecksumFormat format = reader.getChecksumFormat();
+        return Math.min(reader.getReplica().length(), format.getChunkStart(offset + format.chunkBytes() - 1));
     }
 
     /** Makes the sending thread call {@link #endRange} before its next packet. Never blocks. */

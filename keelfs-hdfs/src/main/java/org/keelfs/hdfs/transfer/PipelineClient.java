@@ -12,7 +12,7 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
  * @param upstreamAddress the client's address on the first member
  */
 record PipelineClient(OpWriteBlockProto request, InetAddress upstreamAddress, InetAddress localAddress) {
-    private static final String GO_CLIENT_NAME_PREFIX = "go-hdfs-";
+    static final String GO_CLIENT_NAME_PREFIX = "go-hdfs-";
 
     /** Returns false for the Go client, whose write fails at the first error, and so is better off waiting. */
     boolean canRecover() {

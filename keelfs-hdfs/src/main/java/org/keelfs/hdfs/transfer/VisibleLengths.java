@@ -115,7 +115,7 @@ public final class VisibleLengths {
         return length == 0 || (shorterCount <= 1 && answers.stream().noneMatch(MemberLength::isUnknown));
     }
 
-    /** Without locations Hadoop's client asks again and then fails, unless the length is 0. */
+    /** Without locations Hadoop's client fails after 12 s, unless the length is 0. */
     private static LocatedBlock removeLocations(LocatedBlock block) {
         return replaceLocations(block, Math.max(1, block.block().length()), List.of());
     }

@@ -115,9 +115,12 @@ abstract class DataTransferTestBase {
     }
 
     byte[] readRange(int node, long stamp, int offset, int length) throws IOException {
+        return readRange(node, createRead(stamp, offset, length));
+    }
+
+    byte[] readRange(int node, OpReadBlockProto request) throws IOException {
         WireClient client = connect(node);
-        assertThat(client.sendRequest(WireFormat.READ_BLOCK, createRead(stamp, offset, length))
-                        .getStatus())
+        assertThat(client.sendRequest(WireFormat.READ_BLOCK, request).getStatus())
                 .isEqualTo(SUCCESS);
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         for (Packet packet = client.readPacket();

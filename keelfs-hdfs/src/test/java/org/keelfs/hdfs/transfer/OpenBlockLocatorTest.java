@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +80,31 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
         writeRestartedReplica(1, 5000);
         assertThat(locateBlock(1000).nodes()).isEmpty();
         assertThat(locateBlock(5000).nodes()).isEmpty();
+    }
+
+    @Test
+    void openOfStreamWaitsUntilLengthIsKnown() throws IOException {
+        for (int node = 0; node < 3; node++) {
+            writeRestartedReplica(node, 5000);
+        }
+        AtomicBoolean volumeReturned = new AtomicBoolean();
+        replaceFirstNode(
+                createProxy(ReplicaStore.class, (_, method, arguments) -> {
+                    if (method.getName().equals("getVisibleLength") && !volumeReturned.getAndSet(true)) {
+                        throw new IOException("the volume is out of service");
+                    }
+                    return method.invoke(stores.getFirst(), arguments);
+                }),
+                Map.of());
+
+        LocatedBlocks located = submitRequest(
+                this::createLocator,
+                new ClientRequest.GetBlockLocations(
+                        "/file", 0, ClientRequest.GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH),
+                createOpenFileStatus().locations());
+
+        assertThat(located.lastBlock().nodes()).isNotEmpty();
+        assertThat(requestLength(located.lastBlock())).isEqualTo(5000);
     }
 
     @Test

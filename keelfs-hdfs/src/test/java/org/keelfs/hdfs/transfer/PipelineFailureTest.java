@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.report.proto.DataPathStatus;
 
 /** Which member a pipeline reports as failed, and what a node reports about its peers. */
@@ -104,6 +105,20 @@ final class PipelineFailureTest extends DataTransferTestBase {
                                 ? ""
                                 : WireFormat.getAddress(
                                         describeNode(addresses.get(2)).getId()));
+    }
+
+    /** At replication 2 the client is left with this member alone, which cannot transfer the block to a replacement. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A partitioned first member reports its only peer, which fails a write that must keep its replication of 2",
+            withExceptions = AssertionError.class)
+    void partitionedMemberNamesItselfAtItsFirstFailedLink() throws IOException {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1).sendPacket(contents, 0, 700);
+        ServerSocket partitionedPeer = closeLater(new ServerSocket(0, 50, LOOPBACK));
+
+        assertThat(requestFailingRecovery(List.of((InetSocketAddress) partitionedPeer.getLocalSocketAddress())))
+                .isEmpty();
     }
 
     /** With a timeout of an hour, only the probe can end the wait. */

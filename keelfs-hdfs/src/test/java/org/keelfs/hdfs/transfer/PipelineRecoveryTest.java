@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.ReplicaState;
+import org.keelfs.storage.replica.ReplicaWriter;
 
 /** Transfers to a replacement, resumed pipelines and fencing. */
 final class PipelineRecoveryTest extends DataTransferTestBase {
@@ -179,6 +180,41 @@ final class PipelineRecoveryTest extends DataTransferTestBase {
         assertThat(stores.getFirst().findReplica(BLOCK_ID))
                 .returns(ReplicaState.CORRUPT, Replica::state)
                 .returns(1L, Replica::generationStamp);
+    }
+
+    @Test
+    void keepsReplicasFinalizedIfFirstMemberRefusesAppendWithoutNewStamp() throws IOException {
+        writeBlock();
+        stores.get(2).deleteReplica(BLOCK_ID, 1);
+        CountDownLatch writerClosure = new CountDownLatch(1);
+        observeFirstNode(ReplicaWriter.class, Map.of(), (_, methodName, _) -> {
+            if (methodName.equals("close")) {
+                writerClosure.countDown();
+            }
+        });
+
+        assertThat(connect(2)
+                        .sendRequest(
+                                WireFormat.WRITE_BLOCK,
+                                createWrite(
+                                        BlockConstructionStage.PIPELINE_SETUP_APPEND,
+                                        1,
+                                        contents.length,
+                                        addresses.subList(0, 1)))
+                        .getStatus())
+                .isEqualTo(ERROR);
+
+        await().until(() -> writerClosure.getCount() == 0);
+        assertThat(stores.getFirst().findReplica(BLOCK_ID).state()).isEqualTo(ReplicaState.FINALIZED);
+    }
+
+    @Test
+    void sendsGoNoBytesBeyondItsRangeThatARecoveryCouldDrop() throws IOException {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1).sendPacket(contents, 0, 900);
+        var request = createRead(1, 0, 600).toBuilder();
+        request.getHeaderBuilder().setClientName("go-hdfs-1");
+
+        assertThat(readRange(0, request.build())).isEqualTo(Arrays.copyOf(contents, 600));
     }
 
     @Test

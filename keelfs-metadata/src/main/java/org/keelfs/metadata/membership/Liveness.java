@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.report.proto.Heartbeat;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.proto.ServiceState;
 
 /**
@@ -69,6 +70,12 @@ public final class Liveness {
         }
         NodeHeartbeat heartbeat = findHeartbeat(nodeIndex);
         return heartbeat != null && heartbeat.connected() && !isOverdue(heartbeat);
+    }
+
+    /** Returns whether the node's latest heartbeat is from a release that supports feature version 3. */
+    public boolean supportsVersion3(int nodeIndex) {
+        NodeHeartbeat heartbeat = findHeartbeat(nodeIndex);
+        return heartbeat != null && heartbeat.message().getSupportedVersion() >= FeatureVersion.V3;
     }
 
     /** Returns whether the volume's node is not silent, and has the volume scanning or ready. */

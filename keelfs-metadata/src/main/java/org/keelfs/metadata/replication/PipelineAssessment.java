@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Verdict;
+import org.keelfs.metadata.membership.NodeHeartbeat;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
@@ -15,9 +16,11 @@ import org.keelfs.metadata.membership.RosterVolume;
 /**
  * How many members of an open block's pipeline can serve it. Off the apply thread it is only a hint.
  *
- * @param absentCount the members whose replica is, or may be, on an absent volume or pending deletion
+ * @param absentCount the members whose replica is, or may be, on an absent volume
+ * @param possiblyEmptied whether no member has a replica, and none can confirm that the block was never written or pending deletion
  */
-record PipelineAssessment(long blockId, IntList members, int target, int availableCount, int absentCount) {
+record PipelineAssessment(
+        long blockId, IntList members, int target, int availableCount, int absentCount, boolean possiblyEmptied) {
     private enum MemberState {
         AVAILABLE,
         ABSENT,
@@ -56,12 +59,66 @@ record PipelineAssessment(long blockId, IntList members, int target, int availab
             availableCount += state == MemberState.AVAILABLE ? 1 : 0;
             absentCount += state == MemberState.ABSENT ? 1 : 0;
         }
+        if (absentCount > 0
+                && !replicas.isEmpty()
+                && !canTellLength(
+                        cluster,
+                        blockId,
+                        replicas.stream()
+                                .filter(classified -> members.contains(classified.nodeIndex())
+                                        && classifyReplica(cluster, presumedAbsentVolumes, classified, hasLostReplica)
+                                                == MemberState.AVAILABLE)
+                                .toList())) {
+            availableCount = 0;
+        }
+        boolean possiblyEmptied = replicas.isEmpty()
+                && evidence.wasOpenedBeforeStart(blockId)
+                && members.intStream()
+                        .noneMatch(node -> mayHaveServedSince(
+                                cluster, node, cluster.blocks().getStamp(blockId)));
         return new PipelineAssessment(
-                blockId, members, cluster.blocks().getReplication(blockId), availableCount, absentCount);
+                blockId,
+                members,
+                cluster.blocks().getReplication(blockId),
+                availableCount,
+                absentCount,
+                possiblyEmptied);
     }
 
     boolean isDegraded() {
-        return !members.isEmpty() && availableCount < Math.max(members.size(), target);
+        return !members.isEmpty() && (possiblyEmptied || availableCount < Math.max(members.size(), target));
+    }
+
+    /** Returns whether the {@code available} replicas can give a reader the block's length without the other members. */
+    private static boolean canTellLength(ClusterView cluster, long blockId, List<ClassifiedReplica> available) {
+        long stamp = cluster.blocks().getStamp(blockId);
+        // An append without a new stamp issues one that it never commits.
+        long appendStamp = cluster.blocks().getLastIssuedStamp(blockId);
+        return available.stream()
+                                .filter(classified -> classified.replica().isFinalized())
+                                .count()
+                        >= 2
+                || available.stream()
+                        .anyMatch(classified -> classified.replica().isFinalized()
+                                ? appendStamp == stamp
+                                        || classified.replica().length()
+                                                != cluster.blocks().getLength(blockId)
+                                        || mayHaveServedSince(cluster, classified.nodeIndex(), appendStamp)
+                                : mayHaveRunSince(cluster, classified.nodeIndex(), appendStamp));
+    }
+
+    private static boolean mayHaveServedSince(ClusterView cluster, int nodeIndex, long stamp) {
+        NodeHeartbeat heartbeat = cluster.liveness().findHeartbeat(nodeIndex);
+        return mayHaveRunSince(cluster, nodeIndex, stamp)
+                && (heartbeat == null || !heartbeat.message().getContinuityInterrupted());
+    }
+
+    /** Nodes of earlier releases do not tell when they started. */
+    private static boolean mayHaveRunSince(ClusterView cluster, int nodeIndex, long stamp) {
+        NodeHeartbeat heartbeat = cluster.liveness().findHeartbeat(nodeIndex);
+        return heartbeat == null
+                || !cluster.liveness().supportsVersion3(nodeIndex)
+                || (heartbeat.message().hasStartStamp() && heartbeat.message().getStartStamp() < stamp);
     }
 
     /** Without a loss, a stale replica is one whose report of the new generation stamp is on its way. An unknown one was written to after the backup that the metadata is restored from, and serves reads and recovery. */

@@ -40,6 +40,7 @@ final class FakeStorageCluster implements StorageCluster {
     int reconnectingNodeCount;
     int writableNodeCount;
     boolean safeModeEndingSoon;
+    boolean verifiesAppends = true;
 
     /** The holders of every block that is not in {@link #nodesByBlock}. */
     int[] defaultNodes = {0, 1, 2};
@@ -50,8 +51,13 @@ final class FakeStorageCluster implements StorageCluster {
     }
 
     @Override
-    public boolean hasOnlyOneIdleReplica(long blockId, int[] members) {
-        return false;
+    public List<ClassifiedReplica> findSurvivingReplicas(long blockId, int[] members) {
+        return List.of();
+    }
+
+    @Override
+    public boolean verifiesAppends(int nodeIndex) {
+        return verifiesAppends;
     }
 
     @Override

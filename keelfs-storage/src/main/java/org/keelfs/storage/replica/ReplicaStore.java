@@ -64,6 +64,9 @@ public interface ReplicaStore extends ReplicaInventory {
      */
     FencedReplica fenceReplica(long blockId, long recoveryStamp) throws IOException;
 
+    /** Makes {@link #createReplica} refuse every stamp below {@code recoveryStamp}, in place of fences that a restart has dropped. */
+    default void fenceNewReplicas(long recoveryStamp) {}
+
     /**
      * The second step of block recovery: syncs and finalizes a replica fenced with {@code recoveryStamp},
      * under that stamp and at {@code length}, which is at most its own. Repeatable.

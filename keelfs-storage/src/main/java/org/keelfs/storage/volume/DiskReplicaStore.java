@@ -101,6 +101,7 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     public ReplicaWriter createReplica(long blockId, long generationStamp, ChecksumFormat format) throws IOException {
         try (var _ = catalog.lockBlock(blockId)) {
             catalog.requireUnfenced(blockId, generationStamp);
+            catalog.requireAboveDroppedFences(blockId, generationStamp);
             requireAbsent(blockId);
             Volume volume = chooseVolume();
             ReplicaName name = new ReplicaName(blockId, generationStamp, 0, Kind.NEW);
@@ -256,6 +257,11 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     }
 
     @Override
+    public void fenceNewReplicas(long recoveryStamp) {
+        catalog.recordDroppedFence(recoveryStamp);
+    }
+
+    @Override
     public Replica finalizeRecovery(long blockId, long recoveryStamp, long length) throws IOException {
         try (var _ = catalog.lockBlock(blockId)) {
             Replica replica = catalog.getUsableReplica(blockId, 0, recoveryStamp);
@@ -282,7 +288,9 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     public Replica copyPrefix(long sourceBlockId, long sourceStamp, long length, long targetBlockId, long targetStamp)
             throws IOException {
         try (DiskReplicaReader source = DiskReplicaReader.open(catalog, sourceBlockId, sourceStamp, sourceStamp)) {
-            if (length < 0 || length > source.getReplica().length()) {
+            if (length < 0
+                    || length
+                            > Math.min(source.getReplica().length(), getMaxPrefixLength(sourceBlockId, sourceStamp))) {
                 throw new ReplicaException(Reason.MISMATCH, source.getReplica() + " has no prefix of length " + length);
             }
             ChecksumFormat format = source.getChecksumFormat();
@@ -379,6 +387,14 @@ public final class DiskReplicaStore implements ReplicaStore, Closeable {
     @Override
     public void close() throws IOException {
         volumeSet.close();
+    }
+
+    /** Bytes that were appended without a new stamp may be those of a failed append, which a later one has replaced on other nodes. */
+    private long getMaxPrefixLength(long blockId, long stamp) {
+        OpenReplica open = catalog.findOpenReplica(blockId);
+        return open != null && open.getName().generationStamp() == stamp
+                ? open.getName().length()
+                : Long.MAX_VALUE;
     }
 
     /** A failed move does not fail the append, which can still use the volume's reserve. */

@@ -50,6 +50,7 @@ final class ReplicaCatalog {
     private final RecentDeletions recentDeletions = new RecentDeletions();
     private final LateReadErrors lateReadErrors = new LateReadErrors();
     private volatile boolean detectedMissingFile;
+    private long highestDroppedFenceStamp;
 
     ReplicaCatalog(Inventory inventory, List<Volume> volumes) {
         this.inventory = inventory;
@@ -357,7 +358,20 @@ final class ReplicaCatalog {
     synchronized void setFence(long blockId, long recoveryStamp) {
         fenceStamps.putLast(blockId, recoveryStamp);
         if (fenceStamps.size() > MAX_FENCE_COUNT) {
-            fenceStamps.pollFirstEntry();
+            recordDroppedFence(fenceStamps.pollFirstEntry().getValue());
+        }
+    }
+
+    synchronized void recordDroppedFence(long recoveryStamp) {
+        highestDroppedFenceStamp = Math.max(highestDroppedFenceStamp, recoveryStamp);
+    }
+
+    synchronized void requireAboveDroppedFences(long blockId, long generationStamp) throws ReplicaException {
+        if (generationStamp < highestDroppedFenceStamp) {
+            throw new ReplicaException(
+                    Reason.FENCED,
+                    "Block " + blockId + " may have been recovered: its stamp " + generationStamp + " is below "
+                            + highestDroppedFenceStamp);
         }
     }
 

@@ -103,10 +103,8 @@ final class VolumeScanner {
             return new LoadedReplica(name.toReplica(volume.getIndex()), null);
         }
         try (DiskFile file = volume.openFile(name, Disk.OpenMode.WRITE)) {
-            TailRecovery recovery = examineReadableFile(file, name);
+            TailRecovery recovery = tryRecoverTail(file, name);
             if (recovery != null) {
-                // The next sync overwrites the older header, so the newer one must be durable.
-                recovery.saveTail(file);
                 OpenReplica replica = OpenReplica.fromRecovery(volume, name, recovery);
                 if (!recovery.savedHeader().finalized()) {
                     return new LoadedReplica(replica.toReplica(), replica);
@@ -142,12 +140,17 @@ final class VolumeScanner {
         }
     }
 
-    /** One unreadable sector makes its replica corrupt, and does not fail the volume. */
-    private static @Nullable TailRecovery examineReadableFile(DiskFile file, ReplicaName name) {
+    /** An I/O error in one file makes its replica corrupt, and does not fail the volume. */
+    private static @Nullable TailRecovery tryRecoverTail(DiskFile file, ReplicaName name) {
         try {
-            return TailRecovery.examineFile(file, name);
+            TailRecovery recovery = TailRecovery.examineFile(file, name);
+            if (recovery != null) {
+                // The next sync overwrites the older header, so the newer one must be durable.
+                recovery.saveTail(file);
+            }
+            return recovery;
         } catch (IOException e) {
-            LOG.warn("Cannot read replica {}: {}", name, e.toString());
+            LOG.warn("Cannot recover replica {}: {}", name, e.toString());
             return null;
         }
     }

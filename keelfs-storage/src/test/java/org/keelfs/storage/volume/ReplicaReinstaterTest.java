@@ -45,6 +45,21 @@ final class ReplicaReinstaterTest {
     }
 
     @Test
+    void servesVolumeWhileTheTailOfAnOpenReplicaCannotBeSaved() throws IOException {
+        fixture.writeOpen(1, 1, CONTENTS).sync();
+        fixture.writeFinalized(2, 1, CONTENTS);
+        byte[] intact = fixture.disk.readAllBytes(fixture.findFiles(1).getFirst());
+        // Only the rewrite of the header page reaches this position.
+        fixture.disk.addBadSector(fixture.findFiles(1).getFirst(), CHECKSUM_POSITION - 1);
+        fixture.restartStore();
+
+        assertThat(fixture.readBlock(2)).isEqualTo(CONTENTS);
+
+        replaceFileAndWait(intact);
+        assertThat(fixture.readBlock(1)).isEqualTo(CONTENTS);
+    }
+
+    @Test
     void verifiesBytesBeforeTheFormerDamageToo() throws IOException {
         fixture.writeFinalized(1, 1, CONTENTS);
         byte[] file = corruptAndRead(StoreFixture.DATA_POSITION + 150_000);

@@ -53,6 +53,15 @@ class InterruptedTransferIT {
             DeltaFileSystemHandler(sys.argv[1]).open_input_file(sys.argv[2]).read()
             """;
 
+    private static final String WRITE_SCRIPT = """
+            import sys
+            from deltalake._internal import DeltaFileSystemHandler
+            output = DeltaFileSystemHandler(sys.argv[1] + sys.argv[2], {"max_buffer_size": "6451200"}).open_output_stream("data")
+            output.write(bytes(6451200))
+            sys.stdin.read()
+            output.close()
+            """;
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     static Path directory;
 
@@ -101,6 +110,31 @@ class InterruptedTransferIT {
 
         cluster.processes.kill(member);
         standardInput.close();
+
+        assertSucceeds(writer);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A Rust write fails if a second member is down during its pipeline recovery",
+            withExceptions = AssertionError.class)
+    void rustWriteSurvivesTwoKilledMembers() throws Exception {
+        assumeTrue(DeltaLake.isAvailable(), "deltalake is not installed");
+        ChildProcess writer = startRustClient(WRITE_SCRIPT);
+        String file = awaitCluster()
+                .ignoreExceptions()
+                .until(
+                        () -> cluster.observer
+                                .listPaths(path, new byte[0])
+                                .getPartialListing()[0]
+                                .getFullName(path),
+                        Objects::nonNull);
+        awaitCluster().ignoreExceptions().until(() -> cluster.readFile(file).length > STARTED_TRANSFER_BYTES);
+        List<String> members = cluster.getNodeNames(
+                cluster.observer.getLocatedBlocks(file, 0).getLastLocatedBlock().getLocations());
+
+        cluster.processes.kill(members.get(0), members.get(1));
+        writer.getProcess().getOutputStream().close();
 
         assertSucceeds(writer);
     }
@@ -185,14 +219,7 @@ class InterruptedTransferIT {
                 cluster.getNodeNames(cluster.getBlocks(path).getFirst().getLocations())) {
             initialBytesByNode.put(nodeName, readWrittenBytes(nodeName));
         }
-        ChildProcess reader = startProcess(List.of(
-                "env",
-                "HADOOP_CONF_DIR=" + cluster.processes.getDirectory().resolve("client-conf"),
-                "python3",
-                "-c",
-                READ_SCRIPT,
-                FileSystem.getDefaultUri(cluster.processes.createClientConfiguration()) + "/",
-                path.substring(1)));
+        ChildProcess reader = startRustClient(READ_SCRIPT);
         while (!reader.getProcess().waitFor(Duration.ofMillis(1))) {
             for (Map.Entry<String, Long> entry : initialBytesByNode.entrySet()) {
                 String nodeName = entry.getKey();
@@ -227,6 +254,17 @@ class InterruptedTransferIT {
         assertThat(hasExited ? "exit code " + client.getProcess().exitValue() : "running")
                 .as("client with output: %s", client.readLog())
                 .isEqualTo("exit code 0");
+    }
+
+    private ChildProcess startRustClient(String script) throws IOException {
+        return startProcess(List.of(
+                "env",
+                "HADOOP_CONF_DIR=" + cluster.processes.getDirectory().resolve("client-conf"),
+                "python3",
+                "-c",
+                script,
+                FileSystem.getDefaultUri(cluster.processes.createClientConfiguration()) + "/",
+                path.substring(1)));
     }
 
     private ChildProcess startProcess(List<String> command) throws IOException {

@@ -459,6 +459,79 @@ class RecoveryEvidenceTest {
     }
 
     @Test
+    void refusesTheSetupOfADroppedBlockAfterItsMembersHaveRestarted() {
+        runRecovery();
+        file.members().forEach(this::restartNode);
+
+        for (SimulatedNode member : file.members()) {
+            assertThatThrownBy(() -> cluster.writeReplica(member, file.block(), 700))
+                    .hasMessageContaining("may have been recovered");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {700, 1400})
+    void repairsTheBlockOfAnIdleRustAppendBeforeItsLastReplicaIsLost(int length) throws IOException {
+        writeIdleAppend(RUST_CLIENT, length);
+
+        failVolumes(0);
+        cluster.runSeconds(140);
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/file"))).isFalse();
+        failVolumes(1);
+        cluster.runSeconds(140);
+
+        cluster.assertClosedWithLength("/file", length);
+        cluster.assertReplicas(blockId, 3, length);
+    }
+
+    @Test
+    void repairsTheBlockOfAnIdleGoWriterAfterOneLoss() throws IOException {
+        writeIdleAppend(GO_CLIENT, 1400);
+
+        failVolumes(0);
+        cluster.runSeconds(140);
+
+        cluster.assertClosedWithLength("/file", 1400);
+        cluster.assertReplicas(blockId, 3, 1400);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The block of an idle stream that can still replace a member is not repaired after one loss",
+            withExceptions = AssertionError.class)
+    void repairsTheBlockOfAnUnusedAppendAfterOneLoss() throws IOException {
+        startAppend(ScriptedCluster.WRITER);
+
+        failVolumes(0);
+        cluster.runSeconds(140);
+
+        assertThat(cluster.getOrders(Order.KindCase.COPY)).isNotEmpty();
+    }
+
+    @Test
+    void restoresNoBlockFromTheBytesOfAFailedAppend() throws IOException {
+        startAppend(GO_CLIENT);
+        appendAndSync(cluster.getStorageNode(0));
+        cluster.getStorageNode(0).crash();
+        closeEmptyAppend();
+        cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false));
+        for (int index : List.of(1, 2)) {
+            ReplicaWriter writer = resumeReplica(cluster.getStorageNode(index), stamp);
+            ScriptedCluster.writeBytes(writer, blockId + 1, 1000);
+            writer.finalizeReplica();
+        }
+        cluster.call(new ClientRequest.Complete("/file", 0, GO_CLIENT, new BlockVersion(blockId, stamp, 1000)));
+        cluster.killAndDeclareLost(cluster.getStorageNode(1), cluster.getStorageNode(2));
+
+        cluster.nodes.startNode(cluster.getStorageNode(0));
+        cluster.runSeconds(30);
+
+        assertThatThrownBy(() -> cluster.callAdmin(
+                        RepairOperations.RESTORE_APPENDED, RestoreAppendedRequest.getDefaultInstance()))
+                .hasMessageContaining("no node could copy 1 ");
+    }
+
+    @Test
     void waitsForADeadMemberWhenTheEmptyOnesHaveRestarted() throws IOException {
         restartNode(cluster.getStorageNode(1));
         restartNode(cluster.getStorageNode(2));
@@ -517,23 +590,16 @@ class RecoveryEvidenceTest {
     void repairsTheBlockOfAnUnusedAppendAfterTheVolumesOfTwoMembersHaveFailed() throws IOException {
         startAppend(ScriptedCluster.WRITER);
 
-        for (int index : List.of(0, 1)) {
-            SimulatedCluster.VOLUMES.forEach(cluster.getStorageNode(index).getDisk()::failOperations);
-        }
+        failVolumes(0);
+        failVolumes(1);
         cluster.runSeconds(20);
 
         cluster.assertReplicas(blockId, 3, 700);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An appended block that was declared lost needs restore-appended after its replicas have returned",
-            withExceptions = AssertionError.class)
     void servesAnAppendedBlockThatWasDeclaredLostOnceItsMembersReturn() throws IOException {
-        startAppend(GO_CLIENT);
-        for (SimulatedNode member : file.members()) {
-            ScriptedCluster.writeBytes(resumeReplica(member, stamp), blockId, 1400);
-        }
+        writeIdleAppend(GO_CLIENT, 1400);
         cluster.killAndDeclareLost(file.members().toArray(SimulatedNode[]::new));
         runRecovery();
         acceptLoss();
@@ -598,6 +664,17 @@ class RecoveryEvidenceTest {
         cluster.getStorageNode(0).crash();
 
         assertRecoveryWaitsForStoppedMembers();
+    }
+
+    private void failVolumes(int nodeIndex) {
+        SimulatedCluster.VOLUMES.forEach(cluster.getStorageNode(nodeIndex).getDisk()::failOperations);
+    }
+
+    private void writeIdleAppend(String clientName, int length) throws IOException {
+        startAppend(clientName);
+        for (SimulatedNode member : file.members()) {
+            ScriptedCluster.writeBytes(resumeReplica(member, stamp), blockId, length);
+        }
     }
 
     private void appendAndSync(SimulatedNode member) throws IOException {

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
@@ -226,20 +225,38 @@ class ServiceStateTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "fsck takes an open block with no recorded length and no replica for one that was never written",
-            withExceptions = AssertionError.class)
     void reportsAnOnlyMemberWhoseReplicaVanishedBeforeAServerRestart() throws IOException {
         OpenFile file = cluster.createFile("/file", 1, 0);
-        try (ReplicaWriter writer = cluster.writeReplica(firstNode, file.block(), BLOCK_LENGTH)) {
-            writer.sync();
-        }
-        cluster.getStore(firstNode)
-                .deleteReplica(file.block().blockId(), file.block().generation());
+        cluster.createFile("/unwritten", 1, 1);
+        cluster.writeReplica(firstNode, file.block(), BLOCK_LENGTH).sync();
+        firstNode
+                .getDisk()
+                .delete(cluster.getReplicaFile(firstNode, file.block().blockId()));
+        firstNode.crash();
+        cluster.nodes.startNode(firstNode);
         cluster.restartServers();
         cluster.runSeconds(5);
 
         assertThat(runFsck().getDegradedOpenFilesList()).containsExactly("/file");
+    }
+
+    @Test
+    void maintenanceForeseesThatARestartedMemberCannotAnswerForAnAppend() throws IOException {
+        cluster.writeFile("/file", 2, 0, 1);
+        cluster.runSeconds(1);
+        cluster.call(new ClientRequest.Append("/file", "go-hdfs-1", false));
+        cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, cluster.getStorageNode(1));
+        FsckRequest request = FsckRequest.getDefaultInstance();
+        assertThat(cluster.callAdmin(RepairOperations.FSCK_MAINTENANCE, request).getWaitingBlocks())
+                .isZero();
+
+        firstNode.crash();
+        cluster.nodes.startNode(firstNode);
+        cluster.runSeconds(5);
+
+        assertThat(cluster.callAdmin(RepairOperations.FSCK_MAINTENANCE, request).getWaitingBlocks())
+                .isEqualTo(1);
+        assertThat(runFsck().getWaitingBlocks()).isZero();
     }
 
     @Test

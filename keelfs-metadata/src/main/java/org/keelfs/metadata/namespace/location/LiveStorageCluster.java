@@ -215,18 +215,20 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
-    public boolean hasOnlyOneIdleReplica(long blockId, int[] members) {
+    public List<ClassifiedReplica> findSurvivingReplicas(long blockId, int[] members) {
         List<ClassifiedReplica> current = locations.getReplicas(blockId).stream()
                 .filter(reported -> reported.verdict() == Verdict.CURRENT)
                 .toList();
-        if (members.length < 2
-                || current.size() != 1
-                || !current.getFirst().replica().isFinalized()) {
-            return false;
-        }
-        return Arrays.stream(members).allMatch(node -> roster.isLost(node) || liveness.isResponsive(node))
+        boolean repairable = current.size() < members.length
+                && Arrays.stream(members).allMatch(node -> roster.isLost(node) || liveness.isResponsive(node))
                 && Arrays.stream(members).noneMatch(accounting::isPossibleHolder)
-                && placement.getWritableNodeCount() >= 2;
+                && placement.getWritableNodeCount() > current.size();
+        return repairable ? current : List.of();
+    }
+
+    @Override
+    public boolean verifiesAppends(int nodeIndex) {
+        return liveness.supportsVersion3(nodeIndex);
     }
 
     @Override

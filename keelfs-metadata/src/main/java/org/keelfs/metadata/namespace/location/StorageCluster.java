@@ -77,10 +77,13 @@ public interface StorageCluster {
     List<ClassifiedReplica> getReportedReplicas(long blockId);
 
     /**
-     * Returns whether all but one of an open block's {@code members} are known to have lost their replicas, the last replica is
-     * finalized, and another node can take a copy.
+     * Returns the current replicas of an open block if its other {@code members}, at least one, are known to have lost theirs, and
+     * another node can take a copy. Otherwise it returns none.
      */
-    boolean hasOnlyOneIdleReplica(long blockId, int[] members);
+    List<ClassifiedReplica> findSurvivingReplicas(long blockId, int[] members);
+
+    /** Returns whether the node's release verifies a replica before an append. */
+    boolean verifiesAppends(int nodeIndex);
 
     /** Returns the number of nodes that can take new replicas. */
     int getWritableNodeCount();

@@ -3,17 +3,27 @@ package org.keelfs.metadata.namespace.write;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.time.Duration;
+import java.util.List;
 import org.keelfs.core.runtime.Clock;
+import org.keelfs.metadata.block.ClassifiedReplica;
+import org.keelfs.metadata.lease.ClientLibrary;
+import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.location.StorageCluster;
 
 /**
- * Finds open blocks that have one replica left and no pipeline. A stream has no pipeline before an append's first byte and at a
- * block boundary, so it replaces no member, and repair skips open blocks. Only a lease recovery lets such a block be repaired.
+ * Finds open blocks whose writers do not replace lost members. Repair skips open blocks, so only a lease recovery helps them. A stream
+ * has no pipeline before an append's first byte and at a block boundary, Rust replaces a member only when it writes, and Go never.
  */
 final class IdleBlockMonitor {
     /** Outlasts the delay between the incremental reports of a block's members. */
     private static final long MIN_DURATION_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** The same for the open replicas of a Go writer, or after two losses. It has a margin for reports that lag. */
+    private static final long MIN_FAILED_DURATION_NANOS = Duration.ofSeconds(20).toNanos();
+
+    /** The same for other open replicas. It outlasts the 30 s between an idle Java stream's heartbeats, and its pipeline recovery. */
+    private static final long MIN_OPEN_DURATION_NANOS = Duration.ofMinutes(2).toNanos();
 
     private final FileBlocks blocks;
     private final StorageCluster cluster;
@@ -26,16 +36,26 @@ final class IdleBlockMonitor {
         this.clock = clock;
     }
 
-    /** Examines the open block of {@code file}, and returns whether its lease must be recovered. */
-    boolean checkNeedsRecovery(int file) {
-        long blockId = blocks.findOpenBlock(file);
-        if (blockId == 0 || !cluster.hasOnlyOneIdleReplica(blockId, blocks.getMembers(blockId))) {
+    /** Examines the open block of {@code lease}, and returns whether the lease must be recovered. */
+    boolean checkNeedsRecovery(Lease lease) {
+        long blockId = blocks.findOpenBlock(lease.getInode());
+        List<ClassifiedReplica> survivors =
+                blockId == 0 ? List.of() : cluster.findSurvivingReplicas(blockId, blocks.getMembers(blockId));
+        boolean finalized =
+                survivors.stream().allMatch(survivor -> survivor.replica().isFinalized());
+        boolean writerFailed = !finalized
+                && (ClientLibrary.of(lease.getClientName()) == ClientLibrary.GO
+                        || (survivors.size() == 1 && blocks.getMembers(blockId).length > 2));
+        if (survivors.size() != 1 && !writerFailed) {
             firstSeenNanosByBlockId.remove(blockId);
             return false;
         }
         long nowNanos = clock.nowNanos();
         firstSeenNanosByBlockId.putIfAbsent(blockId, nowNanos);
-        return nowNanos - firstSeenNanosByBlockId.get(blockId) >= MIN_DURATION_NANOS;
+        return nowNanos - firstSeenNanosByBlockId.get(blockId)
+                >= (finalized
+                        ? MIN_DURATION_NANOS
+                        : writerFailed ? MIN_FAILED_DURATION_NANOS : MIN_OPEN_DURATION_NANOS);
     }
 
     void removeClosedBlocks() {

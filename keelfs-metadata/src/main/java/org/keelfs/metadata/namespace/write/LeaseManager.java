@@ -188,7 +188,7 @@ public final class LeaseManager {
         }
     }
 
-    /** Continues the scan for leases that are past the hard limit, or that keep a block with one replica from its repair. */
+    /** Continues the scan for leases that are past the hard limit, or that keep a block from its repair. */
     private List<Lease> findExpiredLeases() {
         List<Lease> expiredLeases = new ArrayList<>();
         int remainingCount = Math.min(leases.getLeaseCount(), MAX_LEASES_PER_CHECK);
@@ -198,7 +198,7 @@ public final class LeaseManager {
             if (lease != null) {
                 remainingCount--;
                 if (!lease.getRecovering()
-                        && (renewals.isPastHardLimit(lease) || idleBlocks.checkNeedsRecovery(lease.getInode()))) {
+                        && (renewals.isPastHardLimit(lease) || idleBlocks.checkNeedsRecovery(lease))) {
                     expiredLeases.add(lease);
                 }
             }

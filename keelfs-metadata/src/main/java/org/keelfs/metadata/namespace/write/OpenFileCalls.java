@@ -176,12 +176,14 @@ public final class OpenFileCalls {
                 lastBlock, lease.getStreamId() == 0 ? status : status.withFileId(createStreamId(call, file)));
     }
 
-    /** Go cannot drop a member, so it gets no unreachable holder if the others are enough. */
+    /** Go cannot drop a member, so it gets no unreachable holder if the others are enough and verify their replicas. */
     private int[] selectAppendMembers(long blockId, int minReplicaCount, String clientName) throws ClientException {
         int[] holders = locator.getHoldersForChange(blockId, minReplicaCount);
         int[] reachable =
                 Arrays.stream(holders).filter(node -> !cluster.isSilent(node)).toArray();
-        return ClientLibrary.of(clientName) == ClientLibrary.GO && reachable.length >= minReplicaCount
+        return ClientLibrary.of(clientName) == ClientLibrary.GO
+                        && reachable.length >= minReplicaCount
+                        && Arrays.stream(reachable).allMatch(cluster::verifiesAppends)
                 ? reachable
                 : holders;
     }
