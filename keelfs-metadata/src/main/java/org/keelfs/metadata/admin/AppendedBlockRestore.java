@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
@@ -33,7 +34,7 @@ import org.keelfs.metadata.replication.ClusterView;
  */
 final class AppendedBlockRestore {
     /** Even if all are on one node, its orders finish within their timeout. */
-    private static final int MAX_RUNNING_COUNT = 8;
+    static final int MAX_RUNNING_COUNT = 8;
 
     private static final int MAX_LISTED_BLOCK_COUNT = 1000;
 
@@ -69,12 +70,17 @@ final class AppendedBlockRestore {
                     ErrorKind.INVALID_ARGUMENT, "run 'keelfs admin safemode override-rollback' first");
         }
         editLog.append(RepairOperations.createRecord(cluster, operator, "restore-appended"));
+        restoreBlocks(replicas -> selectSources(replicas, Set.copyOf(request.getBlockIdsList())));
+    }
+
+    /** Restores the unreadable blocks from the replicas that {@code sourceSelector} keeps. */
+    void restoreBlocks(UnaryOperator<List<ClassifiedReplica>> sourceSelector) {
         ReplicaScanner scanner = new ReplicaScanner(cluster.runtime(), cluster.blocks(), cluster.locations());
         cluster.runtime().getWorkerPool("admin", 1).execute(() -> {
             List<ClassifiedReplica> replicas = scanner.findAppendedReplicas();
             cluster.applyLoop().execute(() -> {
                 if (editLog.isOpen()) {
-                    queueSources(selectSources(replicas, Set.copyOf(request.getBlockIdsList())));
+                    queueSources(sourceSelector.apply(replicas));
                     replicas.stream()
                             .filter(classified -> classified.verdict() == Verdict.UNKNOWN)
                             .map(classified -> classified.replica().blockId())

@@ -32,10 +32,13 @@ public final class LogPositionStore {
     /** A new epoch is saved at once. The transaction id changes with every heartbeat, and a save syncs every volume. */
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(10);
 
+    private record FenceWaiter(long stamp, Consumer<Boolean> action) {}
+
     private final EventLoop loop;
     private final Executor worker;
     private final ReplicaStore store;
     private final List<Consumer<Boolean>> epochWaiters = new ArrayList<>();
+    private final List<FenceWaiter> fenceWaiters = new ArrayList<>();
     private volatile SavedLogPosition current;
     private SavedLogPosition saved;
     private boolean saving;
@@ -52,6 +55,7 @@ public final class LogPositionStore {
                     + "; expected at most " + FORMAT_VERSION);
         }
         current = saved;
+        store.fenceNewReplicas(saved.getFenceStamp());
     }
 
     /** Starts the periodic saves. {@code listener} runs after each save of the highest epoch. */
@@ -143,6 +147,19 @@ public final class LogPositionStore {
         }
     }
 
+    /** Calls {@code action} with true once no later process can create a replica below {@code stamp}, or with false if saving fails. */
+    void runWhenFenceSaved(long stamp, Consumer<Boolean> action) {
+        if (saved.getFenceStamp() >= stamp) {
+            action.accept(true);
+            return;
+        }
+        current = current.toBuilder()
+                .setFenceStamp(Math.max(current.getFenceStamp(), stamp))
+                .build();
+        fenceWaiters.add(new FenceWaiter(stamp, action));
+        saveIfChanged();
+    }
+
     private void saveIfChanged() {
         SavedLogPosition position = current;
         if (saving || position.equals(saved)) {
@@ -164,6 +181,7 @@ public final class LogPositionStore {
                     loop.execute(() -> {
                         saving = false;
                         releaseWaiters(false);
+                        takeFenceWaiters().forEach(waiter -> waiter.action().accept(false));
                     });
                 }
             }
@@ -173,6 +191,7 @@ public final class LogPositionStore {
     private void finishSave(SavedLogPosition position) {
         saving = false;
         saved = position;
+        takeFenceWaiters().forEach(waiter -> runWhenFenceSaved(waiter.stamp(), waiter.action()));
         if (haveSameEpoch(saved, current)) {
             releaseWaiters(true);
             saveListener.run();
@@ -192,6 +211,12 @@ public final class LogPositionStore {
         return UUID.nameUUIDFromBytes(
                         address.toString().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.UTF_8))
                 .getLeastSignificantBits();
+    }
+
+    private List<FenceWaiter> takeFenceWaiters() {
+        List<FenceWaiter> waiters = List.copyOf(fenceWaiters);
+        fenceWaiters.clear();
+        return waiters;
     }
 
     private static boolean haveSameEpoch(SavedLogPosition first, SavedLogPosition second) {

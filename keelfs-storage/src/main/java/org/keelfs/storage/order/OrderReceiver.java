@@ -122,8 +122,25 @@ public final class OrderReceiver {
                 if (isTracked) {
                     copiedBlockIds.remove(copiedBlockId);
                 }
-                sendResult(order, result);
+                if (order.hasFence() && result.getOutcome() == Outcome.OUTCOME_NOT_FOUND) {
+                    sendWhenFenceSaved(order, result);
+                } else {
+                    sendResult(order, result);
+                }
             });
+        }
+
+        /** The server may drop the block on this result, and no replica's stamp would refuse its writer after a restart. */
+        private void sendWhenFenceSaved(Order order, OrderResult result) {
+            long stamp = order.getFence().getRecoveryStamp();
+            positionStore.runWhenFenceSaved(
+                    stamp,
+                    isSaved -> sendResult(
+                            order,
+                            isSaved
+                                    ? result
+                                    : OrderProtocol.createResult(
+                                            Outcome.OUTCOME_FAILED, "cannot save fence stamp " + stamp)));
         }
 
         private void sendResult(Order order, OrderResult result) {
