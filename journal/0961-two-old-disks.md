@@ -22,9 +22,11 @@ that member transfer its replica to the shorter ones (`TailTransfers`). Recovery
 A reader that failed over to a member without the bytes also got a short length. It now carries the server's length. If the server
 reached no member, it needs a length that no old disk has.
 
-One case remains: two restarted members are unchanged from before a Go or Rust append, and the third is down. An idle append in a
-rolling restart gives the same answers as two old disks, because those clients tell the server nothing at their first byte. Refusing
-both would make closed bytes unreadable in planned restarts (`givesNoShortLengthFromTwoDisksThatPredateAnAppend`).
+One case remains: two restarted members are unchanged from before a Go or Rust append, and the third is down or has restarted. Those
+clients tell the server nothing at their first byte, so an idle append in a rolling restart, or a crash in its first packet, gives the
+same answers as two old disks (`givesNoShortLengthFromTwoDisksThatPredateAnAppend`). The first version refused the crash, and an
+independent tester (a model) found closed bytes unreadable (`readsClosedBytesAfterCrashInFirstPacketOfAppend`). A transfer would solve
+that half, but may not replace a finalized replica.
 
 ## Checks
 

@@ -2,7 +2,8 @@
 
 ## Problem
 
-An independent tester (a model) found that Go read 400 bytes of a file that recovery then closed at 100.
+An independent tester (a model) found that Go read 400 bytes of a file that recovery then closed at 100. After a truncate and an
+append, the same cause mixed two versions of a file.
 
 ## Cause
 

@@ -54,9 +54,7 @@ final class TailTransfers {
                 new BlockVersion(block.block().blockId(), block.block().generation(), longest.length());
         for (int index = 0; index < answers.size(); index++) {
             MemberLength answer = answers.get(index);
-            if (answer.kind() == MemberLength.Kind.STORED
-                    && answer.length() > 0
-                    && answer.length() < longest.length()) {
+            if (answer.kind() == MemberLength.Kind.STORED && answer.length() < longest.length()) {
                 transferReplica(version, source, block.nodes().get(index));
             }
         }

@@ -112,7 +112,17 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
         assertThat(requestLength(locateBlock(0))).isZero();
 
         writeRestartedReplica(2, 5000);
-        assertThat(locateBlock(0).nodes()).isEmpty();
+        assertThat(requestLength(locateBlock(0))).isEqualTo(5000);
+        assertThat(readRange(0, 1, 0, 5000)).isEqualTo(Arrays.copyOf(contents, 5000));
+    }
+
+    @Test
+    void readsClosedBytesAfterCrashInFirstPacketOfAppend() throws IOException {
+        writeRestartedReplica(0, 5000);
+        writeFinalizedReplica(1, 1000);
+        writeFinalizedReplica(2, 1000);
+
+        assertThat(requestLength(locateBlock(1000))).isEqualTo(1000);
     }
 
     @Test

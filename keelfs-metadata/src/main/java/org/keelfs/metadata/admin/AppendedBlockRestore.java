@@ -70,7 +70,15 @@ final class AppendedBlockRestore {
                     ErrorKind.INVALID_ARGUMENT, "run 'keelfs admin safemode override-rollback' first");
         }
         editLog.append(RepairOperations.createRecord(cluster, operator, "restore-appended"));
-        restoreBlocks(replicas -> selectSources(replicas, Set.copyOf(request.getBlockIdsList())));
+        restoreBlocks(replicas -> {
+            replicas.stream()
+                    .filter(classified -> classified.verdict() == Verdict.UNKNOWN)
+                    .map(classified -> classified.replica().blockId())
+                    .distinct()
+                    .filter(this::isUnderReplicated)
+                    .forEach(underReplicatedBlockIds::add);
+            return selectSources(replicas, Set.copyOf(request.getBlockIdsList()));
+        });
     }
 
     /** Restores the unreadable blocks from the replicas that {@code sourceSelector} keeps. */
@@ -81,12 +89,6 @@ final class AppendedBlockRestore {
             cluster.applyLoop().execute(() -> {
                 if (editLog.isOpen()) {
                     queueSources(sourceSelector.apply(replicas));
-                    replicas.stream()
-                            .filter(classified -> classified.verdict() == Verdict.UNKNOWN)
-                            .map(classified -> classified.replica().blockId())
-                            .distinct()
-                            .filter(this::isUnderReplicated)
-                            .forEach(underReplicatedBlockIds::add);
                     startCopies();
                 }
             });
