@@ -127,6 +127,12 @@ final class CopyScheduler {
                 .forEach(this::awaitTarget);
     }
 
+    /** Records, also for the other servers, that an awaited node has said that it has no current replica. */
+    void recordDenial(long blockId, int nodeIndex) {
+        evidence.removeAwaitedNode(blockId, nodeIndex);
+        journal.addFailure(blockId, nodeIndex);
+    }
+
     void removeExpiredFailures() {
         failures.removeExpiredFailures();
     }

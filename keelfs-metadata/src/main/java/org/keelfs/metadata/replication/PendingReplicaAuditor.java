@@ -17,14 +17,20 @@ final class PendingReplicaAuditor {
     private final ClusterView cluster;
     private final RepairEvidence evidence;
     private final OrderSender orders;
+    private final CopyScheduler copies;
     private final LongConsumer blockEnqueuer;
     private int outstandingCount;
 
     PendingReplicaAuditor(
-            ClusterView cluster, RepairEvidence evidence, OrderSender orders, LongConsumer blockEnqueuer) {
+            ClusterView cluster,
+            RepairEvidence evidence,
+            OrderSender orders,
+            CopyScheduler copies,
+            LongConsumer blockEnqueuer) {
         this.cluster = cluster;
         this.evidence = evidence;
         this.orders = orders;
+        this.copies = copies;
         this.blockEnqueuer = blockEnqueuer;
     }
 
@@ -51,7 +57,7 @@ final class PendingReplicaAuditor {
                 default -> false;
             };
             if (lacksReplica && cluster.isCurrent(version)) {
-                evidence.removeAwaitedNode(version.getBlockId(), nodeIndex);
+                copies.recordDenial(version.getBlockId(), nodeIndex);
                 blockEnqueuer.accept(version.getBlockId());
             }
         });

@@ -70,7 +70,7 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     private final QueuedSlots queuedSlots;
     private final BlockNodeQueue awaitedNodes;
 
-    /** The members of the closes that were replayed during startup, until they are awaited. */
+    /** The members of the closes that were replayed during startup, and unreported copy targets, until they are awaited. */
     private final BlockNodeQueue replayedMembers;
 
     private @Nullable Cancellable sweepTimer;
@@ -320,11 +320,12 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
     }
 
     private void awaitCopy(long blockId, int nodeIndex) {
-        IntList holders = IntList.of(cluster.locations().getCurrentNodes(blockId));
-        if (!cluster.isClosed(blockId) || (holders.isEmpty() && getWitnessedCount(blockId) == 0 && !isWitnessing())) {
+        if (!cluster.isClosed(blockId) || (getWitnessedCount(blockId) == 0 && !isWitnessing())) {
             return;
         }
-        if (!holders.contains(nodeIndex)) {
+        if (!hasReportedVolume(nodeIndex)) {
+            addNode(replayedMembers, blockId, nodeIndex);
+        } else if (!IntList.of(cluster.locations().getCurrentNodes(blockId)).contains(nodeIndex)) {
             addAwaitedNode(blockId, nodeIndex);
         } else if (cluster.accounting().hasUnaccountedVolume()) {
             // The report has overtaken the log, so the witnessed count may have taken the copy for an unreported

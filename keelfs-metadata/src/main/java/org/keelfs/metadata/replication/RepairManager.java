@@ -97,7 +97,8 @@ public final class RepairManager implements AutoCloseable {
         nodeCounter = new NodeCounter(cluster, placement, barrier, configuration);
         queue = new RepairQueue(cluster, evidence, placement, nodeCounter, orders, editLog, barrier, configuration);
         scanner = new ReplicationScanner(cluster, evidence);
-        pendingReplicaAuditor = new PendingReplicaAuditor(cluster, evidence, orders, queue::enqueueBlock);
+        pendingReplicaAuditor =
+                new PendingReplicaAuditor(cluster, evidence, orders, queue.getCopies(), queue::enqueueBlock);
         obsoleteReplicaDeleter = new ObsoleteReplicaDeleter(cluster, orders);
         drainMonitor = new DrainMonitor(cluster, evidence, editLog);
         balancer = new Balancer(cluster, evidence, placement, queue, this::isScanOutdated, balancerState, editLog);

@@ -70,9 +70,7 @@ class SuccessorRepairTest {
     @ValueSource(booleans = {false, true})
     void awaitsAnUnreachableTargetUntilItReturnsOrIsLost(boolean targetReturns) throws IOException {
         long blockId = cluster.writeFile("/file", 2, 0, 1);
-        cluster.call(new ClientRequest.SetReplication("/file", 3));
-        cluster.simulation.runUntil(() -> !cluster.orders.isEmpty());
-        SimulatedNode target = cluster.orders.getFirst().node();
+        SimulatedNode target = raiseReplicationAndGetTarget();
         cluster.simulation.getNetwork().partition(List.of(target), List.of(standby));
         cluster.runSeconds(1);
         cluster.failOver();
@@ -217,6 +215,60 @@ class SuccessorRepairTest {
         cluster.runSeconds(10);
 
         cluster.assertOrderCounts(2, 0);
+    }
+
+    @Test
+    void repairsALaterLossOfABlockWhoseCopyWasDenied() throws IOException {
+        OpenFile file = cluster.createFile("/file", 2, 0, 1);
+        long blockId = cluster.finishFile(file, file.members(), 1 << 20);
+        cluster.nodes
+                .storageMachines
+                .subList(2, 9)
+                .forEach(node -> node.setWorkerDelay(Duration.ofSeconds(8), Duration.ofSeconds(9)));
+        SimulatedNode target = raiseReplicationAndGetTarget();
+        target.crash();
+        cluster.nodes.storageMachines.forEach(node -> node.setWorkerDelay(Duration.ZERO, Duration.ofMillis(1)));
+        cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, target);
+        cluster.nodes.startNode(target);
+        cluster.runSeconds(30);
+        cluster.assertOrderCounts(2, 0);
+
+        target.crash();
+        cluster.failOver();
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(30);
+
+        assertThat(cluster.findHolders(blockId)).hasSize(3);
+    }
+
+    @Test
+    void repairsALaterLossOfABlockWhoseCopyWentToAnUnreportedNode() throws IOException {
+        long blockId = cluster.writeFile("/file", 2, 0, 1);
+        standby.crash();
+        List<SimulatedNode> otherNodes = cluster.nodes.storageMachines.subList(2, 9);
+        otherNodes.forEach(node -> cluster.applyNodeAction(NodeActionRequest.Action.START_MAINTENANCE, node));
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+        cluster.simulation.getNetwork().partition(List.of(otherNodes.getLast()), List.of(standby));
+        cluster.nodes.startNode(standby);
+        cluster.runSeconds(10);
+        for (SimulatedNode node : otherNodes.reversed()) {
+            cluster.applyNodeAction(NodeActionRequest.Action.END_MAINTENANCE, node);
+            cluster.runSeconds(3);
+        }
+
+        stopNodeForMaintenance();
+        cluster.failOver();
+        cluster.killAndDeclareLost(cluster.getStorageNode(0));
+        cluster.runSeconds(10);
+
+        cluster.assertOrderCounts(2, 0);
+        cluster.assertReplicas(blockId, 2, BLOCK_LENGTH);
+    }
+
+    private SimulatedNode raiseReplicationAndGetTarget() {
+        cluster.call(new ClientRequest.SetReplication("/file", 3));
+        cluster.simulation.runUntil(() -> !cluster.orders.isEmpty());
+        return cluster.orders.getFirst().node();
     }
 
     private void stopNodeForMaintenance() {
