@@ -70,10 +70,6 @@ final class NodeAdmission {
             removeClaim(claim);
             return new Refusal(heartbeat.getPermanentRefusal(), true);
         }
-        if (heartbeat.getAdmittedBefore() && roster.findNode(createSeparateName(heartbeat)) != null) {
-            removeClaim(claim);
-            return assignSeparateName(heartbeat);
-        }
         boolean changed = claim.identifiers.isEmpty() || !hasSameRegistration(claim.heartbeat, heartbeat);
         claim.heartbeat = heartbeat;
         claim.receivedNanos = liveness.getListeningNanos();

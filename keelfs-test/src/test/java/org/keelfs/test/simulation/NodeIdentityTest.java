@@ -113,7 +113,26 @@ class NodeIdentityTest {
         assertThat(cluster.findHolders(originalBlockId)).isEmpty();
     }
 
-    @Test
+    /** The blocks that were open on the original name that node as their member. */
+@Test
+void displacedOriginalRegainsItsNameAfterTheCopyHasStopped() throws IOException {
+copyDisk();
+cluster.runSeconds(3);
+original.pause();
+startOther(original.getName());
+cluster.runSeconds(20);
+original.resume();
+cluster.runSeconds(20);
+
+other.crash();
+original.crash();
+cluster.nodes.startNode(original);
+cluster.runSeconds(20);
+
+assertThat(getState().roster().findNode(original.getName()).address()).isEqualTo(original.getAddress());
+}
+
+@Test
     void admitsNodeThatHasMoved() throws IOException {
         long blockId = cluster.writeFile("/file", 1, 0);
         original.losePower();
