@@ -14,4 +14,4 @@ that hides the replicas which the copy has received meanwhile. A copy that was n
 
 **Rerun:** There is no script. On real processes, one file on the original alone and one on the copy alone were both readable.
 
-**Cost:** Needs feature version 3. The node keeps the assigned name across restarts.
+**Cost:** Needs feature version 3. The node keeps the assigned name while the copy runs (0914).

@@ -128,6 +128,24 @@ class DuplicateIdentityTest {
         assertThat(cluster.getServer(1).isActive()).isFalse();
     }
 
+    @Test
+    void restartsOfTheThirdNodeDoNotEvictTheReplacedOriginal() throws IOException {
+        assignNamespaceIdAndPauseTwoNodes();
+        commitOnCopy();
+        cluster.startServer(1);
+        JournalNode.start(copy.start(), replaceSecondAddress(copy.getAddress()), 1, SimulatedJournal.DIRECTORY);
+        for (int restartCount = 0; restartCount < 45; restartCount++) {
+            cluster.startJournalNode(2);
+            simulation.runFor(Duration.ofSeconds(3));
+            nodes.get(2).crash();
+        }
+        List.of(copy, servers.get(1)).forEach(SimulatedNode::losePower);
+
+        resumeOriginal();
+
+        assertThat(cluster.getServer(1).isActive()).isFalse();
+    }
+
     /** The standby's first heartbeats after its pause name the predecessor of journal-1's process. */
     @Test
     void restartedNodeVotesAfterStaleProcessIdFromPausedServer() {

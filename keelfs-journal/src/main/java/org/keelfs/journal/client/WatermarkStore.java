@@ -36,7 +36,7 @@ final class WatermarkStore {
     private static final int SAVE_TIMEOUT_TICK_COUNT = 4 * Ticks.PER_LINK_TIMEOUT;
 
     /** Keeps the file within one sector. */
-    private static final int MAX_REPLACED_PROCESS_COUNT = 32;
+    private static final int MAX_REPLACED_PROCESS_COUNT = 40;
 
     private final Disk disk;
     private final EventLoop eventLoop;
@@ -106,7 +106,7 @@ final class WatermarkStore {
      */
     void recordProcesses(List<Long> processIds) {
         // Only a journal at feature version 3 has an identity.
-        if (!current.hasIdentity() || processIds.equals(current.getNodeProcessIdsList())) {
+        if (!current.hasIdentity()) {
             return;
         }
         Watermark.Builder watermark = current.toBuilder().clearNodeProcessIds().clearReplacedProcessIds();
@@ -115,11 +115,12 @@ final class WatermarkStore {
             long previousId = index < current.getNodeProcessIdsCount() ? current.getNodeProcessIds(index) : 0;
             long processId = processIds.get(index) == 0 ? previousId : processIds.get(index);
             watermark.addNodeProcessIds(processId);
-            if (previousId != 0 && previousId != processId) {
+            if (previousId != 0 && previousId != processId && replacedIds.size() < MAX_REPLACED_PROCESS_COUNT) {
                 replacedIds.add(previousId);
             }
         }
-        int firstIndex = Math.max(0, replacedIds.size() - MAX_REPLACED_PROCESS_COUNT);
+        // An unreachable node has not learned of the replacements, so none is dropped until it returns.
+        int firstIndex = processIds.contains(0L) ? 0 : Math.max(0, replacedIds.size() - MAX_REPLACED_PROCESS_COUNT / 2);
         update(watermark
                 .addAllReplacedProcessIds(replacedIds.subList(firstIndex, replacedIds.size()))
                 .build());

@@ -46,6 +46,7 @@ final class NodeAdmission {
         private long receivedNanos;
         private long processStartNanos = Long.MAX_VALUE;
         private boolean closed;
+        private boolean admitted;
 
         /** The listening time of the latest refusal. */
         long refusedNanos;
@@ -88,7 +89,21 @@ final class NodeAdmission {
                 return refusal;
             }
         }
+        if (!claim.admitted && awaitsCopy(heartbeat)) {
+            return new Refusal(
+                    "node '" + heartbeat.getNodeName() + "' regains its name when its copy is silent", false);
+        }
+        claim.admitted = true;
         return null;
+    }
+
+    /** Keeps a displaced node and its copy from exchanging their names when the former reaches a restarted server first. */
+    private boolean awaitsCopy(Heartbeat heartbeat) {
+        RosterNode node = roster.findNode(heartbeat.getNodeName());
+        return node != null
+                && roster.findNode(createSeparateName(heartbeat)) != null
+                && !matchesRoster(heartbeat)
+                && !liveness.isSilent(node.index());
     }
 
     void closeClaim(Claim claim) {

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
@@ -114,25 +115,38 @@ class NodeIdentityTest {
     }
 
     /** The blocks that were open on the original name that node as their member. */
-@Test
-void displacedOriginalRegainsItsNameAfterTheCopyHasStopped() throws IOException {
-copyDisk();
-cluster.runSeconds(3);
-original.pause();
-startOther(original.getName());
-cluster.runSeconds(20);
-original.resume();
-cluster.runSeconds(20);
+    @Test
+    void displacedOriginalRegainsItsNameAfterTheCopyHasStopped() throws IOException {
+        copyDisk();
+        displaceOriginal();
 
-other.crash();
-original.crash();
-cluster.nodes.startNode(original);
-cluster.runSeconds(20);
+        other.crash();
+        original.crash();
+        cluster.nodes.startNode(original);
+        cluster.runSeconds(20);
 
-assertThat(getState().roster().findNode(original.getName()).address()).isEqualTo(original.getAddress());
-}
+        assertThat(getState().roster().findNode(original.getName()).address()).isEqualTo(original.getAddress());
+    }
 
-@Test
+    @Test
+    @ExpectedToFail(
+            value = "Recovery ignores the open replicas of a storage node while its copy has its name",
+            withExceptions = AssertionError.class)
+    void recoversOpenBlockOfDisplacedOriginal() throws IOException {
+        copyDisk();
+        var file = cluster.createFile("/file", 1, 0);
+        try (var writer = cluster.writeReplica(original, file.block(), 700)) {
+            writer.sync();
+        }
+        displaceOriginal();
+
+        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
+        cluster.runSeconds(20);
+
+        cluster.assertClosedWithLength("/file", 700);
+    }
+
+    @Test
     void admitsNodeThatHasMoved() throws IOException {
         long blockId = cluster.writeFile("/file", 1, 0);
         original.losePower();
@@ -189,6 +203,15 @@ assertThat(getState().roster().findNode(original.getName()).address()).isEqualTo
         }
 
         assertThat(replies.getLast().getRefusal()).contains("is in use by node 'storage-0'");
+    }
+
+    private void displaceOriginal() throws IOException {
+        cluster.runSeconds(3);
+        original.pause();
+        startOther(original.getName());
+        cluster.runSeconds(20);
+        original.resume();
+        cluster.runSeconds(20);
     }
 
     private void copyDisk() {
