@@ -6,3 +6,5 @@ An independent tester (a model) found both on real processes. They are regressio
 | --- | --- | --- |
 | Only the active server learned that a target had denied a copy whose result was lost. | The denial is journaled like a failure. | `SuccessorRepairTest.repairsALaterLossOfABlockWhoseCopyWasDenied` |
 | An unreported target was left out of a later loss's witnessed count, and subtracted again as awaited. | It is awaited only once it has reported. A starting server follows only the copies of a deficit that it has witnessed. | `repairsALaterLossOfABlockWhoseCopyWentToAnUnreportedNode` |
+
+Each reproduction passed in one run.
