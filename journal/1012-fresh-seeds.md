@@ -7,7 +7,7 @@
 | a683e36 with 1000 to 1003 | 102,000,000 | 3,000 | 0; the operator acted in 2 |
 | 49159e4e | 102,003,000 | 2,000 | 1 loss |
 | 3dc22b67 | 102,005,000 | 1,000 | 0 |
-| b0ca748b | 103,002,000 | 700 |  |
+| b0ca748b | 103,002,000 | 700 | 0 |
 
 The loss, seed 102003795, is [0962](0962-holders-outside-an-append.md), whose fix that commit lacks. The seed passes with only that rule added.
 
