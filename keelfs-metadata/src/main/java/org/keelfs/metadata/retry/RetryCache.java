@@ -1,5 +1,6 @@
 package org.keelfs.metadata.retry;
 
+import org.keelfs.metadata.table.HeapTableMemory;
 import static org.keelfs.metadata.retry.CallRing.CALL_ID;
 import static org.keelfs.metadata.retry.CallRing.PAYLOAD;
 
@@ -66,6 +67,14 @@ public final class RetryCache {
         marks = markRing.getRows();
         hedgedCopies = new HedgedCopies(memory, outcomeRing);
         evictedClients = new EvictedClients(memory);
+    }
+
+    /** Returns a cache that belongs to no checkpoint. */
+    public static RetryCache createOnHeap(int capacity) {
+        // The largest table, that of the evicted clients, has 64 bytes for each entry, and a header row.
+        RetryCache cache = new RetryCache(new HeapTableMemory(64 * capacity + 4096));
+        cache.setCapacity(capacity);
+        return cache;
     }
 
     public List<RowTable> getTables() {

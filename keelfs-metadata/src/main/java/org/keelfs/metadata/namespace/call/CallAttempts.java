@@ -29,7 +29,6 @@ import org.keelfs.metadata.table.HeapTableMemory;
 public final class CallAttempts {
     private static final int MAX_REFUSAL_COUNT = 1 << 15;
     private static final int UNRECORDED_CALL_CAPACITY = 1 << 15;
-    private static final int UNRECORDED_TABLE_BYTES = 2 << 20;
 
     /**
      * The last attempt of a call that got a retryable error. All earlier ones are fenced or have ended.
@@ -51,11 +50,7 @@ public final class CallAttempts {
     private final SequencedMap<CallIdentity, Integer> deferredFences = new LinkedHashMap<>();
 
     /** Before feature version 3, records name no router, so hedged copies are paired in this cache of evaluated calls. */
-    private final Supplier<RetryCache> unrecordedCalls = Suppliers.memoize(() -> {
-        RetryCache calls = new RetryCache(new HeapTableMemory(UNRECORDED_TABLE_BYTES));
-        calls.setCapacity(UNRECORDED_CALL_CAPACITY);
-        return calls;
-    });
+    private final Supplier<RetryCache> unrecordedCalls = Suppliers.memoize(() -> RetryCache.createOnHeap(UNRECORDED_CALL_CAPACITY));
 
     public CallAttempts(RetryCache cache, EditWriter edits) {
         this.cache = cache;
