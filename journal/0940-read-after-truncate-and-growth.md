@@ -12,6 +12,9 @@
 
 **Rerun.** Both reads failed with an error. Go's read of a growing log still passed.
 
+Rust's record first kept only the block of its shortest status, which another tester got past with an earlier status of the empty file
+(`b2-calls/rust-earlier-status-hides-truncate`). It now keeps the last eight. `refusesRustATruncatedFileDespiteAnEarlierShorterStatus` failed before.
+
 **Not covered.** A status that was taken while the last block was open and empty records no block.
 
 **Still open.** The same tester's `go-read-of-grown-file-fails-after-failover`. Go's request holds only a path and a length, so a new active server cannot tell a file

@@ -1,5 +1,7 @@
 package org.keelfs.hdfs.reader;
 
+import java.util.stream.Stream;
+import java.util.List;
 import java.util.concurrent.ConcurrentMap;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
@@ -13,23 +15,26 @@ import org.keelfs.metadata.lease.ClientLibrary;
  * that the client would read with another file's length. Thread-safe.
  */
 final class ReportedLengths {
+    private static final int MAX_BLOCK_ID_COUNT = 8;
+
     private record GoStatus(ReaderKey key, long fileId, long length) {}
 
     /**
      * What a Rust client has been told about a path since it last fetched locations.
      *
+     * @param lastBlockIds the newest distinct values of {@link FileStatus#lastBlockId}
      * @param minEarlierLength the shortest length among the files before {@code fileId}
      */
-    private record RustStatus(long fileId, long length, long lastBlockId, long minEarlierLength) {
+    private record RustStatus(long fileId, long length, List<Long> lastBlockIds, long minEarlierLength) {
         RustStatus mergeLater(RustStatus later) {
             long minLength = Math.min(minEarlierLength, later.minEarlierLength);
             return later.fileId == fileId
                     ? new RustStatus(
                             fileId,
                             Math.min(length, later.length),
-                            length <= later.length ? lastBlockId : later.lastBlockId,
+                            Stream.concat(later.lastBlockIds.stream(), lastBlockIds.stream()).distinct().limit(MAX_BLOCK_ID_COUNT).toList(),
                             minLength)
-                    : new RustStatus(later.fileId, later.length, later.lastBlockId, Math.min(length, minLength));
+                    : new RustStatus(later.fileId, later.length, later.lastBlockIds, Math.min(length, minLength));
         }
     }
 
@@ -44,7 +49,7 @@ final class ReportedLengths {
         } else {
             rustStatuses.merge(
                     key,
-                    new RustStatus(status.fileId(), status.length(), status.lastBlockId(), Long.MAX_VALUE),
+                    new RustStatus(status.fileId(), status.length(), List.of(status.lastBlockId()), Long.MAX_VALUE),
                     RustStatus::mergeLater);
         }
     }
@@ -69,7 +74,7 @@ final class ReportedLengths {
         RustStatus status = rustStatuses.remove(key);
         if (status != null
                 && (status.minEarlierLength() < located.fileLength()
-                        || (status.length() < located.fileLength() && !keepsBlock(located, status.lastBlockId()))
+                        || (status.length() < located.fileLength() && !status.lastBlockIds().stream().allMatch(blockId -> keepsBlock(located, blockId)))
                         || (status.fileId() != located.fileId() && status.length() != located.fileLength()))) {
             throw createChangedError(request);
         }

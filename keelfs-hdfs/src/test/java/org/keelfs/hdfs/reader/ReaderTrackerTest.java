@@ -95,6 +95,18 @@ final class ReaderTrackerTest {
     }
 
     @Test
+    void refusesRustATruncatedFileDespiteAnEarlierShorterStatus() {
+        for (blockId = 0; blockId < 2; blockId++) {
+            fileLength = 10_000 * blockId;
+            fetchStatus(RUST);
+        }
+        fileLength = 30_000;
+        fetchStatus(RUST);
+
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
+    }
+
+    @Test
     void checksGoLengthAfterFailover() {
         fetchStatus(GO);
         tracker = createTracker();
