@@ -11,22 +11,17 @@ retry through the same router passed for a new call.
 **Fix.** From feature version 3 a record names the router of a first attempt, and a copy's fence its original. `HedgedCopies` is an index
 of the retry cache, so it survives failovers and checkpoints, and lasts as long as the outcome.
 
-A router remembers each Java change that it left with an unknown outcome (`UnresolvedChanges`): after a ping, a lost connection, or the
-refusal of a copy whose original took effect. The same request under another call id gets a retryable error. Every other provider answers
-that with a retry count, and then runs. Without one, the call fails after 2 s with "The call may still take effect".
+**Tried and undone.** A router remembered each Java change that it had left with an unknown outcome, and refused the same request under another call id:
+retryably at first, and finally if no retry count followed. That ended the wrong results of the rename loop. But it failed calls of the generated provider
+in `BlackBoxIT` and `RollingRestartIT`, and a tester (a model) made it fail a hedging client without any fault. File systems of one JVM share a client id, so
+nothing identifies the hedging one.
 
-The 2 s first counted for the whole JVM. The black-box test then failed a retrying file system's first attempt, after one that retries nothing had sent the
-same request. They now count for each connection (`CallForwarderTest.failsNoFirstAttemptForTheMissingRetryOfAnotherConnection`).
+**A regression.** Before finalization the pairing uses a `RetryCache` on the heap, one of whose tables was 8 bytes too small. An independent tester (a model) halted the
+active server with 560,000 clients (`b2-calls/unfinalized-client-filter-overflows`). `RetryCacheTest.cacheOnTheHeapTakesAnyNumberOfClients` failed in the same way.
 
-**Test.** `RetriedCallsTest.runsOneOfTheHedgedCopiesAcrossAFailover`, formerly an expected failure, and
-`CallForwarderTest.neverSendsARetryThatHasANewCallId`.
+**Test.** `RetriedCallsTest.runsOneOfTheHedgedCopiesAcrossAFailover`, formerly an expected failure.
 
-**Rerun.** The same faults gave no wrong result and 7 such errors in 5,580 renames. A client with the generated provider beside it had no error.
+**Cost.** Up to 20 bytes for each entry of the retry cache, and a second hash lookup for each Java or Rust change (not measured).
 
-**Cost.** Up to 20 bytes for each entry of the retry cache, and a second hash lookup for each Java or Rust change (not measured). The
-hedging client gets an error for a change that outlasts a ping. A client that retries nothing cannot repeat a change of unknown outcome
-for 2 s and one more call on its connection, or at most 30 s.
-
-**Still open.** A retry through a router that has restarted since the first attempt is byte for byte a new call from the same client to
-the same address. So is one after a response that the network lost, and one over 30 s late. A copy more than 64 call ids from its original is not paired, because each
-wider window fails more calls of clients that retry nothing. `RetriedCallsTest.recognizesHedgedRetryThroughARestartedRouter` is expected to fail.
+**Still open.** The retries of the symptom, which are byte for byte new calls: `RetriedCallsTest.recognizesHedgedRetryUnderANewCallId` is expected to fail. And a copy
+more than 64 call ids from the attempt that ran, as after 3 s of retries (`b2-calls/hedged-copy-of-refused-call-runs`).

@@ -1,8 +1,8 @@
 package org.keelfs.hdfs.reader;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.concurrent.ConcurrentMap;
+import java.util.stream.Stream;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ErrorKind;
@@ -32,7 +32,10 @@ final class ReportedLengths {
                     ? new RustStatus(
                             fileId,
                             Math.min(length, later.length),
-                            Stream.concat(later.lastBlockIds.stream(), lastBlockIds.stream()).distinct().limit(MAX_BLOCK_ID_COUNT).toList(),
+                            Stream.concat(later.lastBlockIds.stream(), lastBlockIds.stream())
+                                    .distinct()
+                                    .limit(MAX_BLOCK_ID_COUNT)
+                                    .toList(),
                             minLength)
                     : new RustStatus(later.fileId, later.length, later.lastBlockIds, Math.min(length, minLength));
         }
@@ -74,7 +77,8 @@ final class ReportedLengths {
         RustStatus status = rustStatuses.remove(key);
         if (status != null
                 && (status.minEarlierLength() < located.fileLength()
-                        || (status.length() < located.fileLength() && !status.lastBlockIds().stream().allMatch(blockId -> keepsBlock(located, blockId)))
+                        || (status.length() < located.fileLength()
+                                && !status.lastBlockIds().stream().allMatch(blockId -> keepsBlock(located, blockId)))
                         || (status.fileId() != located.fileId() && status.length() != located.fileLength()))) {
             throw createChangedError(request);
         }

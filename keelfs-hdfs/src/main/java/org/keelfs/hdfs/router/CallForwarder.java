@@ -69,14 +69,11 @@ final class CallForwarder {
     private static final int MAX_REPEATS_PER_CHECK = 64;
 
     private static final String STOPPING_MESSAGE = "This router is stopping";
-    private static final String UNRESOLVED_MESSAGE = RpcCall.UNKNOWN_OUTCOME
-            + "This client has sent the same request under another call id, whose outcome it does not know";
 
     private final LongSupplier nanoClock;
     private final Servers servers;
     private final ServerSelector selector;
     private final int ownServerIndex;
-    private final UnresolvedChanges unresolvedChanges;
     private final Long2ObjectMap<Session> sessionsById = new Long2ObjectLinkedOpenHashMap<>();
     /** The calls that are not in flight, in the order of {@link RoutedCall#holdStartNanos}. */
     private final SequencedSet<RoutedCall> heldCalls = new LinkedHashSet<>();
@@ -91,13 +88,7 @@ final class CallForwarder {
     private long drainStartNanos;
 
     /** {@code ownServerIndex} is the server at whose address the router listens, or {@link ServerSelector#NONE}. */
-    CallForwarder(
-            LongSupplier nanoClock,
-            Servers servers,
-            ServerSelector selector,
-            int ownServerIndex,
-            UnresolvedChanges unresolvedChanges) {
-        this.unresolvedChanges = unresolvedChanges;
+    CallForwarder(LongSupplier nanoClock, Servers servers, ServerSelector selector, int ownServerIndex) {
         this.nanoClock = nanoClock;
         this.servers = servers;
         this.selector = selector;
@@ -126,7 +117,6 @@ final class CallForwarder {
     /** Drops the calls of a client that has left, here and on the servers (I14). */
     void removeSession(Session session) {
         sessionsById.remove(session.id);
-        session.callsById.values().forEach(call -> unresolvedChanges.addCall(call, nanoClock.getAsLong()));
         List.copyOf(session.callsById.values()).forEach(this::removeCall);
         session.openServers.stream().forEach(serverIndex -> servers.closeSession(serverIndex, session));
         session.account.close();
@@ -155,11 +145,7 @@ final class CallForwarder {
         call.arrivalNanos = nanoClock.getAsLong();
         call.session.callsById.put(call.callId, call);
         callCount++;
-        ErrorKind refusalKind = call.requestKey == 0 ? null : unresolvedChanges.checkCall(call);
-        if (refusalKind != null) {
-            removeCall(call);
-            call.session.client.sendError(call, refusalKind, UNRESOLVED_MESSAGE);
-        } else if (isAwaitingIdleClient(call.session)) {
+        if (isAwaitingIdleClient(call.session)) {
             refuseCall(call, ErrorKind.STANDBY, STOPPING_MESSAGE);
         } else if (draining) {
             holdCall(call);
@@ -507,8 +493,7 @@ final class CallForwarder {
         }
     }
 
-    private void sendError(RoutedCall call, ErrorKind kind, String message) {
-        unresolvedChanges.addCall(call, nanoClock.getAsLong());
+    private static void sendError(RoutedCall call, ErrorKind kind, String message) {
         boolean mayTakeEffect = call.detached || call.mayTakeEffect();
         call.session.client.sendError(call, kind, (mayTakeEffect ? RpcCall.UNKNOWN_OUTCOME : "") + message);
     }

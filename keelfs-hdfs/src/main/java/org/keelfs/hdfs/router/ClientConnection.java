@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_DESERIALIZING_REQUEST;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_INVALID_RPC_HEADER;
 
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -292,19 +291,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
             RoutedCall call =
                     new RoutedCall(session, callId, header.getRetryCount(), RoutedCall.Kind.ofMethod(method), frame);
             call.retryCountOmitted = !header.hasRetryCount();
+            session.nextRustCallId = callId == session.nextRustCallId && isRustHeader(header) ? callId + 1 : -1;
             if (session.firstCallId < 0 && !call.retryCountOmitted) {
                 disableResetOnClose();
             }
-            if (call.kind == RoutedCall.Kind.CHANGE && isJavaHeader(header)) {
-                call.requestKey = Hashing.murmur3_128()
-                        .newHasher()
-                        .putBytes(header.getClientId().asReadOnlyByteBuffer())
-                        .putUnencodedChars(session.identity.getUser())
-                        .putBytes(frame, methodStart, frame.length - methodStart)
-                        .hash()
-                        .asLong();
-            }
-            session.nextRustCallId = callId == session.nextRustCallId && isRustHeader(header) ? callId + 1 : -1;
             thread.addCall(call);
         } else if (callId == RpcFrames.PING_CALL_ID) {
             session.account.release(frame.length);
@@ -316,16 +306,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
     /** The client id of hdfs-native is a random UUID in little-endian order, which puts its version in byte 7. */
     private static boolean isRustHeader(RpcRequestHeaderProto header) {
-        return header.getRetryCount() == 0 && hasUuidVersionAt(header, 7);
-    }
-
-    private static boolean isJavaHeader(RpcRequestHeaderProto header) {
-        return header.getRetryCount() >= 0 && hasUuidVersionAt(header, 6);
-    }
-
-    private static boolean hasUuidVersionAt(RpcRequestHeaderProto header, int index) {
         var clientId = header.getClientId();
-        return clientId.size() > index && (clientId.byteAt(index) & 0xf0) == 0x40;
+        return header.getRetryCount() == 0 && clientId.size() > 7 && (clientId.byteAt(7) & 0xf0) == 0x40;
     }
 
     private void writeFrame(ByteBuf frame, ChannelPromise promise) {

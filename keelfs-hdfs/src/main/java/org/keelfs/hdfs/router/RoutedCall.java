@@ -37,9 +37,6 @@ final class RoutedCall {
     /** Only the Go client omits it; the C++ client sends -1, and the Rust client always 0. */
     boolean retryCountOmitted;
 
-    /** A hash of the client id, the user, the method and the request of a Java client's change. Otherwise 0. */
-    long requestKey;
-
     long arrivalNanos;
     int sendCount;
     /** The number of the last attempt. Only its response counts. */

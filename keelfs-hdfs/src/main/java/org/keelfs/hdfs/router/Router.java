@@ -66,12 +66,10 @@ public final class Router implements AutoCloseable {
         limits = RpcSettings.getLimits(spec.configuration());
         eventLoops = NettyTransport.createGroup("router", spec.threadCount());
         int serverThreadOffset = ThreadLocalRandom.current().nextInt(1 << 20);
-        UnresolvedChanges unresolvedChanges = new UnresolvedChanges();
         for (var executor : eventLoops) {
             int index = threadsByEventLoop.size();
             EventLoop eventLoop = (EventLoop) executor;
-            threadsByEventLoop.put(
-                    eventLoop, new RouterThread(eventLoop, spec, index, serverThreadOffset + index, unresolvedChanges));
+            threadsByEventLoop.put(eventLoop, new RouterThread(eventLoop, spec, index, serverThreadOffset + index));
         }
         listener = Sockets.listen(listenerEventLoops, eventLoops, spec.address(), this::acceptConnection);
         // A client that reconnects while a dead process's listener closes can lose its SYN, and then waits for a

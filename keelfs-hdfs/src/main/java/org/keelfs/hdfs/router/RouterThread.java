@@ -58,12 +58,7 @@ final class RouterThread implements CallForwarder.Servers {
     private long nextSessionId;
     private boolean hadClientWithoutRetryCount;
 
-    RouterThread(
-            EventLoop eventLoop,
-            RouterSpec spec,
-            int index,
-            int serverThreadIndex,
-            UnresolvedChanges unresolvedChanges) {
+    RouterThread(EventLoop eventLoop, RouterSpec spec, int index, int serverThreadIndex) {
         this.eventLoop = eventLoop;
         // All threads see the same events, and a warm-up's ephemeral router sees no real server.
         loggingLinks = index == 0 && spec.address().getPort() != 0;
@@ -71,7 +66,7 @@ final class RouterThread implements CallForwarder.Servers {
         routerId = spec.ownServerIndex() - ServerSelector.NONE + 1;
         int serverCount = spec.getServers().size();
         selector = new ServerSelector(serverCount);
-        forwarder = new CallForwarder(System::nanoTime, this, selector, spec.ownServerIndex(), unresolvedChanges);
+        forwarder = new CallForwarder(System::nanoTime, this, selector, spec.ownServerIndex());
         budget = new RequestBudget(MAX_ROUTER_REQUEST_BYTES / spec.threadCount());
         links = IntStream.range(0, serverCount)
                 .mapToObj(serverIndex -> new ServerLink(this, spec, serverIndex))

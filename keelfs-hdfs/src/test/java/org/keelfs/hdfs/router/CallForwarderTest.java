@@ -32,7 +32,7 @@ class CallForwarderTest {
     private final ServerSelector selector = new ServerSelector(2);
     private final Recorder recorder = new Recorder();
     private long nowNanos;
-    private CallForwarder forwarder = new CallForwarder(() -> nowNanos, recorder, selector, 0, new UnresolvedChanges());
+    private CallForwarder forwarder = new CallForwarder(() -> nowNanos, recorder, selector, 0);
     private final Session session =
             new Session(1, OpenSession.getDefaultInstance(), recorder, budget.openAccount("ana"));
 
@@ -179,7 +179,7 @@ class CallForwarderTest {
     @CsvSource({"1, STANDBY, 2, 1", "1, ISOLATED, 2, 0", "1, ISOLATED, 30, 1", "2, STANDBY, 30, 0"})
     void letsGoClientReachItsThirdAddress(int ownServerIndex, Role role, int cutOffSeconds, int expectedRefusalCount) {
         ServerSelector threeServers = new ServerSelector(3);
-        forwarder = new CallForwarder(() -> nowNanos, recorder, threeServers, ownServerIndex, new UnresolvedChanges());
+        forwarder = new CallForwarder(() -> nowNanos, recorder, threeServers, ownServerIndex);
         forwarder.addSession(session);
         announceRole(ownServerIndex, role);
         threeServers.setSilent(0, true);
@@ -211,7 +211,7 @@ class CallForwarderTest {
 
     @Test
     void redirectsOnlyRetryingJavaClientFromClientMachine() {
-        forwarder = new CallForwarder(() -> nowNanos, recorder, selector, ServerSelector.NONE, new UnresolvedChanges());
+        forwarder = new CallForwarder(() -> nowNanos, recorder, selector, ServerSelector.NONE);
         forwarder.addSession(session);
         isolateOwnServer();
         addCall(1, -1, Kind.QUERY).retryCountOmitted = true;
@@ -252,7 +252,7 @@ class CallForwarderTest {
 
     @Test
     void expiresGoCallOnClientMachineWithoutStandbyException() {
-        forwarder = new CallForwarder(() -> nowNanos, recorder, selector, ServerSelector.NONE, new UnresolvedChanges());
+        forwarder = new CallForwarder(() -> nowNanos, recorder, selector, ServerSelector.NONE);
         forwarder.addSession(session);
         isolateOwnServer();
         addCall(1, -1, Kind.QUERY).retryCountOmitted = true;
@@ -381,84 +381,8 @@ class CallForwarderTest {
         assertThat(session.account.tryReserve(1 << 20)).isTrue();
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"ping", "fenced copy", "reconnect"})
-    void neverSendsARetryThatHasANewCallId(String cause) {
-        RoutedCall first = addCall(session, 1, 0, Kind.CHANGE, 7);
-        Session next = session;
-        switch (cause) {
-            case "ping" -> forwarder.handlePing(session);
-            case "fenced copy" ->
-                forwarder.handleRefusal(
-                        first,
-                        ErrorKind.RETRIABLE,
-                        AttemptNumbers.UNKNOWN_OUTCOME_PREFIX + AttemptNumbers.FENCED_MESSAGE_PREFIX);
-            default -> {
-                forwarder.removeSession(session);
-                next = new Session(2, session.identity, recorder, budget.openAccount("ana"));
-                forwarder.addSession(next);
-            }
-        }
-
-        addCall(next, 2, 0, Kind.CHANGE, 7);
-        advanceTime(UnresolvedChanges.RETRY_TIMEOUT);
-        addCall(next, 3, 0, Kind.CHANGE, 7);
-
-        assertThat(sentCalls).extracting(SentCall::callId).containsExactly(1);
-        assertThat(refusals).extracting(Refusal::kind).endsWith(ErrorKind.RETRIABLE, ErrorKind.IO);
-
-        addCall(next, 4, 0, Kind.CHANGE, 7);
-        assertThat(sentCalls).extracting(SentCall::callId).containsExactly(1, 4);
-    }
-
-    @Test
-    void failsNoFirstAttemptForTheMissingRetryOfAnotherConnection() {
-        Session other = new Session(2, session.identity, recorder, budget.openAccount("ana"));
-        forwarder.addSession(other);
-        addCall(session, 1, 0, Kind.CHANGE, 7);
-        forwarder.handlePing(session);
-        addCall(session, 2, 0, Kind.CHANGE, 7);
-        advanceTime(Duration.ofSeconds(10));
-
-        addCall(other, 3, 0, Kind.CHANGE, 7);
-        addCall(other, 3, 1, Kind.CHANGE, 7);
-
-        assertThat(refusals).extracting(Refusal::kind).containsOnly(ErrorKind.RETRIABLE);
-        assertThat(sentCalls).extracting(SentCall::callId).containsExactly(1, 3);
-    }
-
-    @Test
-    void sendsAnEqualChangeThatIsTooLateForARetry() {
-        addCall(session, 1, 0, Kind.CHANGE, 7);
-        forwarder.handlePing(session);
-        advanceTime(Duration.ofMinutes(1));
-
-        addCall(session, 2, 0, Kind.CHANGE, 7);
-
-        assertThat(sentCalls).extracting(SentCall::callId).containsExactly(1, 2);
-    }
-
-    @Test
-    void sendsEqualChangesOfThreadsThatKeepTheirCallIds() {
-        addCall(session, 1, 0, Kind.CHANGE, 7);
-        forwarder.handlePing(session);
-        addCall(session, 2, 0, Kind.CHANGE, 7);
-        addCall(session, 3, 0, Kind.CHANGE, 7);
-        addCall(session, 4, 0, Kind.CHANGE, 8);
-        List.of(3, 2, 1).forEach(callId -> addCall(session, callId, 1, Kind.CHANGE, 7));
-        addCall(session, 5, 0, Kind.CHANGE, 7);
-
-        assertThat(refusals).extracting(Refusal::kind).containsOnly(ErrorKind.RETRIABLE);
-        assertThat(sentCalls).extracting(SentCall::callId).containsExactly(1, 4, 3, 2, 5);
-    }
-
     private RoutedCall addCall(int callId, int retryCount, Kind kind) {
-        return addCall(session, callId, retryCount, kind, 0);
-    }
-
-    private RoutedCall addCall(Session session, int callId, int retryCount, Kind kind, long requestKey) {
         RoutedCall call = new RoutedCall(session, callId, retryCount, kind, new byte[100]);
-        call.requestKey = requestKey;
         assertThat(session.account.tryReserve(call.request.length)).isTrue();
         forwarder.addCall(call);
         return call;

@@ -1,6 +1,5 @@
 package org.keelfs.metadata.retry;
 
-import org.keelfs.metadata.table.HeapTableMemory;
 import static org.keelfs.metadata.retry.CallRing.CALL_ID;
 import static org.keelfs.metadata.retry.CallRing.PAYLOAD;
 
@@ -9,6 +8,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.proto.CallIdentity;
+import org.keelfs.metadata.table.HeapTableMemory;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableMemory;
 

@@ -303,10 +303,9 @@ class RetriedCallsTest extends NamespaceFixture {
 
     @Test
     @ExpectedToFail(
-            value =
-                    "Hadoop 3.3's hedging provider runs a change twice if it retries through a router that has restarted",
+            value = "Hadoop 3.3's hedging provider runs a change twice if it retries it",
             withExceptions = AssertionError.class)
-    void recognizesHedgedRetryThroughARestartedRouter() {
+    void recognizesHedgedRetryUnderANewCallId() {
         Object first = simulation.awaitResult(submit(createRoutedContext(7, 1), createRequest("/f", true)));
         simulation.awaitResult(
                 submit(createContext().withOrigin(new CallOrigin(7, 0, 2, 1)), createRequest("/f", true)));

@@ -140,10 +140,12 @@ class RetryCacheTest {
         int capacity = 1 << 15;
         RetryCache heapCache = RetryCache.createOnHeap(capacity);
         for (int clientId = 0; clientId < 40 * capacity; clientId++) {
-            heapCache.putOutcome(createHashedIdentity(clientId, 0).toBuilder().setRouterId(1).build(), OUTCOME);
+            heapCache.putOutcome(
+                    createHashedIdentity(clientId, 0).toBuilder().setRouterId(1).build(), OUTCOME);
         }
 
-        assertThat(heapCache.findOutcome(createHashedIdentity(39 * capacity, 0))).isEqualTo(OUTCOME);
+        assertThat(heapCache.findOutcome(createHashedIdentity(39 * capacity, 0)))
+                .isEqualTo(OUTCOME);
     }
 
     @Test

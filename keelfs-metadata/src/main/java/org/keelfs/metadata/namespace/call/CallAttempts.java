@@ -15,7 +15,6 @@ import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.proto.CallIdentity;
 import org.keelfs.metadata.retry.CallOutcome;
 import org.keelfs.metadata.retry.RetryCache;
-import org.keelfs.metadata.table.HeapTableMemory;
 
 /**
  * Lets one attempt of a change take effect at most (I4), and none after the client has had its answer.
@@ -50,7 +49,8 @@ public final class CallAttempts {
     private final SequencedMap<CallIdentity, Integer> deferredFences = new LinkedHashMap<>();
 
     /** Before feature version 3, records name no router, so hedged copies are paired in this cache of evaluated calls. */
-    private final Supplier<RetryCache> unrecordedCalls = Suppliers.memoize(() -> RetryCache.createOnHeap(UNRECORDED_CALL_CAPACITY));
+    private final Supplier<RetryCache> unrecordedCalls =
+            Suppliers.memoize(() -> RetryCache.createOnHeap(UNRECORDED_CALL_CAPACITY));
 
     public CallAttempts(RetryCache cache, EditWriter edits) {
         this.cache = cache;
