@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.keelfs.core.runtime.Cancellable;
+import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.HeartbeatServer;
 import org.keelfs.metadata.membership.NodeHeartbeat;
@@ -40,7 +41,10 @@ public final class NodeSessions implements AutoCloseable {
     /** Returns the session id of the node's process if that is known to be older than {@code stamp}, or 0. Thread-safe. */
     public long findSessionBefore(int nodeIndex, long stamp) {
         Session session = sessionsByNode.get(nodeIndex);
-        return session != null && session.startStamp() < stamp ? session.sessionId() : 0;
+        // A discarded history can have deleted the replicas of a block from before a restore.
+        boolean restored = StampCounter.getIncarnation(stamp)
+                != cluster.blocks().getStampCounter().getIncarnation();
+        return session != null && session.startStamp() < stamp && !restored ? session.sessionId() : 0;
     }
 
     /** Records that the node's process is older than the next stamp. */

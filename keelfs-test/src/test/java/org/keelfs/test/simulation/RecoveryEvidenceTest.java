@@ -198,6 +198,23 @@ class RecoveryEvidenceTest {
     }
 
     @Test
+    void closesAnUnusedAppendOnTwoRestartedMembersBeforeFinalization() throws IOException {
+        ScriptedCluster upgraded = new ScriptedCluster(1, 5, Map.of("upgrade.initial-feature-version", "2"));
+        upgraded.writeFile("/file", 3, 0, 1, 2);
+        upgraded.getStorageNode(0).crash();
+        upgraded.getStorageNode(1).crash();
+        upgraded.nodes.startStoppedNodes();
+        upgraded.runSeconds(5);
+        upgraded.call(new ClientRequest.Append("/file", GO_CLIENT, false));
+        upgraded.getStorageNode(2).crash();
+
+        upgraded.call(new ClientRequest.RecoverLease("/file", "other"));
+        upgraded.runSeconds(15);
+
+        upgraded.assertClosedWithLength("/file", ScriptedCluster.BLOCK_LENGTH);
+    }
+
+    @Test
     void distrustsTwoOldDisksFromBeforeAnAppendWithoutANewStamp() throws IOException {
         startAppend(GO_CLIENT);
         appendAndSync(cluster.getStorageNode(2));

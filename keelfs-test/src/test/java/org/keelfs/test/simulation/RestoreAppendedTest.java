@@ -27,6 +27,26 @@ class RestoreAppendedTest {
 
     private final ScriptedCluster cluster = new ScriptedCluster(1, 3, Map.of());
 
+    /** The discarded history can have trimmed the replicas of members that have never restarted. */
+    @Test
+    void recoveryOfABlockFromBeforeARestoreWaitsForItsOnlyHolder() throws IOException {
+        var file = cluster.createFile("/open", 3, 0, 1, 2);
+        cluster.writeReplica(cluster.getStorageNode(0), file.block(), 700).finalizeReplica();
+        appendToReplicas(cluster.writeFile("/file", 3), LATER_STAMP, 0, 1, 2);
+        overrideRollback();
+        restoreAppended();
+        cluster.getStorageNode(0).crash();
+        cluster.restartServers();
+        cluster.runSeconds(20);
+
+        cluster.call(new ClientRequest.RecoverLease("/open", "other"));
+        cluster.runSeconds(15);
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(15);
+
+        cluster.assertClosedWithLength("/open", 700);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void replacesTheBlockAtAnyIndexAndKeepsTheNewerReplicas(int index) throws IOException {
