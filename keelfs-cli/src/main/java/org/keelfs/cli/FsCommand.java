@@ -54,10 +54,13 @@ final class FsCommand implements Callable<Integer> {
         configuration.setInt("dfs.client.failover.sleep.max.millis", MAX_SLEEP_MILLIS);
         configuration.set("fs.file.impl", StrictLocalFileSystem.class.getName());
         FsShell shell = new FsShell(configuration);
+        ClassLoader originalLoader = Thread.currentThread().getContextClassLoader();
+        Thread.currentThread().setContextClassLoader(new SiteFileLoader(originalLoader, configuration));
         try {
             int exitCode = org.apache.hadoop.util.ToolRunner.run(shell, arguments);
             return exitCode < 0 ? ExitCode.USAGE : exitCode;
         } finally {
+            Thread.currentThread().setContextClassLoader(originalLoader);
             shell.close();
         }
     }

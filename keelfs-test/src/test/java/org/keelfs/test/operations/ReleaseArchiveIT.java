@@ -68,14 +68,11 @@ class ReleaseArchiveIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "'keelfs fs -text' of an LZ4 file ends with NoClassDefFoundError",
-            withExceptions = AssertionError.class)
     void shellHasTheLz4Codec() throws Exception {
         String script = """
-                cd "$1" && printf 'not LZ4' >file.lz4
+                cd "$1" && printf '\\0\\0\\0\\5\\0\\0\\0\\6Phello' >file.lz4
                 printf 'cluster.id = test\\ncluster.metadata-servers = 127.0.0.1:8020\\n' >keelfs.conf
-                "$0" fs --config keelfs.conf -fs file:/// -text file.lz4 || true
+                "$0" fs --config keelfs.conf -fs file:/// -text file.lz4
                 """;
 
         assertThat(runProcess(List.of(
@@ -84,7 +81,7 @@ class ReleaseArchiveIT {
                         script,
                         unpackArchive().resolve("bin/keelfs").toString(),
                         directory.toString())))
-                .doesNotContain("NoClassDefFoundError");
+                .contains("hello").doesNotContain("Phello", "NoClassDefFoundError");
     }
 
     private Path unpackArchive() throws Exception {

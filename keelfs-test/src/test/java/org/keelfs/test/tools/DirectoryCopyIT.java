@@ -1,5 +1,8 @@
 package org.keelfs.test.tools;
 
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.Schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -139,6 +142,17 @@ class DirectoryCopyIT {
         for (String name : cluster.getNodeNames(NodeKind.STORAGE_NODE)) {
             assertThat(cluster.getNode(name).getLogFile()).content().doesNotContain("The pipeline of block");
         }
+    }
+
+    @Test
+    void shellPrintsAnAvroFile() throws IOException {
+        Path file = directory.resolve("numbers.avro");
+        try (DataFileWriter<Integer> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
+            writer.create(Schema.create(Schema.Type.INT), file.toFile()).append(1);
+        }
+        runShell("-put", file.toString(), "/numbers.avro");
+
+        runShell("-text", "/numbers.avro");
     }
 
     private static void runShell(String... arguments) {
