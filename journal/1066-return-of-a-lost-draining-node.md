@@ -6,7 +6,7 @@
 
 **Cause.** The loss ended the drain, since no scan saw its replicas. Only a block without any other present replica restarted a drain.
 
-**Fix.** A decommissioned node that had a lost volume drains again if it responds and a block below its target depends on it.
+**Fix.** A decommissioned node drains again if a block below its target depends on it when a lost volume of it returns. A first version applied that for ever after any lost volume, which a second tester found (`decommissionedNodeWithAFailedVolumeIgnoresALaterShortfall`).
 
 **Test.** `ServiceStateTest.nodeThatWasLostWhileDrainingDrainsAgainWhenItReturns` failed without the fix. The tester's script now passes.
 

@@ -34,14 +34,17 @@ final class DrainMonitor {
     /** The nodes that have joined a pipeline, or closed its block, while decommissioned. */
     private final BitSet reusedNodes = new BitSet();
 
-    /** The nodes that had a lost volume while decommissioned. No scan may have seen the replicas that return with it. */
-    private final BitSet unverifiedNodes = new BitSet();
+    /** The volumes that were lost while their node was decommissioned, until a scan has seen their replicas. */
+    private final BitSet unverifiedVolumes = new BitSet();
+
+    /** Those of {@link #unverifiedVolumes} that had returned when the running scan began. */
+    private final BitSet scannedVolumes = new BitSet();
 
     DrainMonitor(ClusterView cluster, RepairEvidence evidence, EditLog editLog) {
         this.cluster = cluster;
         this.evidence = evidence;
         this.editLog = editLog;
-        updateUnverifiedNodes();
+        updateUnverifiedVolumes();
     }
 
     boolean hasDrainingNode() {
@@ -66,6 +69,8 @@ final class DrainMonitor {
     }
 
     void beginScan() {
+        scannedVolumes.clear();
+        unverifiedVolumes.stream().filter(cluster::isVolumeStreaming).forEach(scannedVolumes::set);
         candidatesByIndex.clear();
         for (RosterNode node : cluster.roster().getNodes()) {
             if (isDrainingAndAccounted(node) && !evidence.isAwaited(node.index())) {
@@ -85,22 +90,20 @@ final class DrainMonitor {
                 .toList();
         drainedNodes.forEach(node -> LOG.info("Storage node {} is decommissioned and can be stopped", node.name()));
         setServiceState(drainedNodes, ServiceState.DECOMMISSIONED);
-        updateUnverifiedNodes();
+        updateUnverifiedVolumes();
     }
 
-    private void updateUnverifiedNodes() {
+    private void updateUnverifiedVolumes() {
+        unverifiedVolumes.andNot(scannedVolumes);
         for (RosterNode node : cluster.roster().getNodes()) {
-            unverifiedNodes.set(
-                    node.index(),
-                    node.serviceState() == ServiceState.DECOMMISSIONED
-                            && (unverifiedNodes.get(node.index())
-                                    || cluster.roster().hasVolume(node, RosterVolume::isLost)));
+            if (node.serviceState() == ServiceState.DECOMMISSIONED) {
+                cluster.roster().streamVolumes(node).filter(RosterVolume::isLost).forEach(volume -> unverifiedVolumes.set(volume.index()));
+            }
         }
     }
 
     private boolean hasReturnedUndrained(ReplicationScan scan, int nodeIndex) {
-        return unverifiedNodes.get(nodeIndex)
-                && cluster.liveness().isResponsive(nodeIndex)
+        return cluster.roster().hasVolume(cluster.roster().getNode(nodeIndex), volume -> unverifiedVolumes.get(volume.index()) && cluster.isVolumeStreaming(volume.index()))
                 && scan.findDependentBlock(nodeIndex) != BlockTable.NO_BLOCK;
     }
 

@@ -85,6 +85,20 @@ class ServiceStateTest {
     }
 
     @Test
+    void decommissionedNodeWithAFailedVolumeIgnoresALaterShortfall() throws IOException {
+        cluster.writeFile("/file", 3, 0, 1, 2);
+        firstNode.getDisk().failOperations(SimulatedCluster.VOLUMES.getLast());
+        cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, firstNode);
+        cluster.runSeconds(30);
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DECOMMISSIONED);
+
+        cluster.call(new ClientRequest.SetReplication("/file", 5));
+        cluster.runSeconds(30);
+
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DECOMMISSIONED);
+    }
+
+    @Test
     void decommissionedNodeDrainsAgainWhileItHasTheOnlyPresentReplica() throws IOException {
         SimulatedNode newHolder = decommissionOnlyHolder();
 
