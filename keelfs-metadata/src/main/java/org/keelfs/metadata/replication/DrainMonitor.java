@@ -97,13 +97,20 @@ final class DrainMonitor {
         unverifiedVolumes.andNot(scannedVolumes);
         for (RosterNode node : cluster.roster().getNodes()) {
             if (node.serviceState() == ServiceState.DECOMMISSIONED) {
-                cluster.roster().streamVolumes(node).filter(RosterVolume::isLost).forEach(volume -> unverifiedVolumes.set(volume.index()));
+                cluster.roster()
+                        .streamVolumes(node)
+                        .filter(RosterVolume::isLost)
+                        .forEach(volume -> unverifiedVolumes.set(volume.index()));
             }
         }
     }
 
     private boolean hasReturnedUndrained(ReplicationScan scan, int nodeIndex) {
-        return cluster.roster().hasVolume(cluster.roster().getNode(nodeIndex), volume -> unverifiedVolumes.get(volume.index()) && cluster.isVolumeStreaming(volume.index()))
+        return cluster.roster()
+                        .hasVolume(
+                                cluster.roster().getNode(nodeIndex),
+                                volume -> unverifiedVolumes.get(volume.index())
+                                        && cluster.isVolumeStreaming(volume.index()))
                 && scan.findDependentBlock(nodeIndex) != BlockTable.NO_BLOCK;
     }
 

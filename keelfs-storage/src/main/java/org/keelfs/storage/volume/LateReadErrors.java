@@ -1,8 +1,10 @@
 package org.keelfs.storage.volume;
 
 import java.io.IOException;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaState;
 
@@ -11,28 +13,65 @@ import org.keelfs.storage.replica.ReplicaState;
  * cannot be marked corrupt until the volume returns. Thread-safe.
  */
 final class LateReadErrors {
-    private final Queue<Replica> replicas = new ConcurrentLinkedQueue<>();
-
-    void addError(Replica replica) {
-        replicas.add(replica);
+    enum Operation {
+        OPEN,
+        READ
     }
 
-    /** Marks the unchanged replicas of the returned {@code volume} corrupt, or postpones their check if they already are. */
+    private record Key(int volumeIndex, long blockId) {
+        Key(Replica replica) {
+            this(replica.volumeIndex(), replica.blockId());
+        }
+    }
+
+    private record Entry(Replica replica, Operation operation, AtomicInteger scanCount) {}
+
+    private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
+
+    void addError(Replica replica, Operation operation) {
+        entries.merge(
+                new Key(replica),
+                new Entry(replica, operation, new AtomicInteger()),
+                (earlier, _) -> new Entry(replica, operation, earlier.scanCount()));
+    }
+
+    /** Forgets the error of a replica that has been listed anew. */
+    void removeError(Replica replica) {
+        entries.remove(new Key(replica));
+    }
+
+    /** Makes the open replica {@code name} a suspect and returns true, if reading it would time the scan out again. */
+    boolean trySkipFile(Volume volume, Replica replica, ReplicaName name) {
+        Entry entry = entries.get(new Key(replica));
+        if (entry == null || entry.operation() != Operation.OPEN) {
+            return false;
+        }
+        volume.getSuspects().addSlowSuspect(replica, name, entry.scanCount().incrementAndGet());
+        return true;
+    }
+
+    /** Marks the unchanged replicas of the returned {@code volume} corrupt or missing. */
     void applyErrors(ReplicaCatalog catalog, Volume volume) throws IOException {
-        for (Replica replica : replicas.stream().distinct().toList()) {
+        for (Entry entry : List.copyOf(entries.values())) {
+            Replica replica = entry.replica();
             if (replica.volumeIndex() != volume.getIndex()) {
                 continue;
             }
-            replicas.removeIf(replica::equals);
             try (var _ = catalog.lockBlock(replica.blockId())) {
                 if (!replica.equals(catalog.findReplica(replica.blockId()))) {
                     continue;
                 }
-                if (replica.state() == ReplicaState.CORRUPT) {
-                    volume.getSuspects().addSlowSuspect(replica);
-                } else {
-                    var _ = catalog.markCorrupt(replica, "a read timed its volume out, and then failed");
+                ReplicaName name = catalog.getName(replica);
+                if (replica.state() != ReplicaState.CORRUPT) {
+                    if (entry.operation() == Operation.READ) {
+                        var _ = catalog.markCorrupt(replica, "a read timed its volume out, and then failed");
+                        continue;
+                    }
+                    // Marking it corrupt would rename the file, which reads the inode.
+                    catalog.markMissing(replica, "its open timed the volume out, and then failed");
                 }
+                volume.getSuspects()
+                        .addSlowSuspect(replica, name, entry.scanCount().incrementAndGet());
             }
         }
     }

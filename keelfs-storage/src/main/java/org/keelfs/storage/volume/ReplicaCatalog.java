@@ -57,6 +57,10 @@ final class ReplicaCatalog {
         this.volumes = volumes;
     }
 
+    LateReadErrors getLateReadErrors() {
+        return lateReadErrors;
+    }
+
     LockTable.Lock lockBlock(long blockId) throws IOException {
         return locks.acquire(blockId);
     }
@@ -133,10 +137,18 @@ final class ReplicaCatalog {
 
     /** Keeps a failed read of {@code replica} for its volume's return, if the volume has timed out meanwhile. */
     void recordReadError(Replica replica, IOException error) {
-        if (!(error instanceof ReplicaException)
-                && inventory.getState(replica.volumeIndex()) == VolumeState.TIMED_OUT) {
-            lateReadErrors.addError(replica);
+        if (isLateError(replica, error)) {
+            lateReadErrors.addError(
+                    replica,
+                    volumes.get(replica.volumeIndex()).getSuspects().isMissing(replica.blockId())
+                            ? LateReadErrors.Operation.OPEN
+                            : LateReadErrors.Operation.READ);
         }
+    }
+
+    private boolean isLateError(Replica replica, IOException error) {
+        return !(error instanceof ReplicaException)
+                && inventory.getState(replica.volumeIndex()) == VolumeState.TIMED_OUT;
     }
 
     /** Puts a scanned volume into service whose blocks no other volume lists, unless it was retired meanwhile. */
@@ -157,6 +169,9 @@ final class ReplicaCatalog {
             });
             openReplicas.putAll(scan.getOpenReplicas());
             scan.getDuplicateNames().forEach(name -> addDuplicate(volume, name));
+            if (scan.hasUnreadableFile()) {
+                detectedMissingFile = true;
+            }
             volume.markInstalled();
             inventory.installTable(volume.getIndex(), volumeId, scan.getTable());
         }
@@ -195,16 +210,22 @@ final class ReplicaCatalog {
         try {
             return volume.runChecked(() -> volume.openFile(getName(replica), mode));
         } catch (FileSystemException e) {
-            if (!(e instanceof NoSuchFileException) && !isInodeDamaged(volume, getName(replica))) {
-                throw e;
+            if (e instanceof NoSuchFileException || isInodeDamaged(volume, getName(replica))) {
+                markMissing(replica, e.toString());
+            } else if (isDamageError(e) && isLateError(replica, e)) {
+                lateReadErrors.addError(replica, LateReadErrors.Operation.OPEN);
             }
-            detectedMissingFile = true;
-            LOG.error("The file of {} has disappeared: {}", replica, e.toString());
-            ReplicaName name = getName(replica);
-            unlistReplica(replica);
-            volume.getSuspects().addSuspect(replica, name);
             throw e;
         }
+    }
+
+    /** Unlists a replica until its file passes verification. */
+    void markMissing(Replica replica, String cause) {
+        detectedMissingFile = true;
+        LOG.error("The file of {} has disappeared: {}", replica, cause);
+        ReplicaName name = getName(replica);
+        unlistReplica(replica);
+        volumes.get(replica.volumeIndex()).getSuspects().addSuspect(replica, name);
     }
 
     /** Opens the file again, because the first error may have been transient. */
@@ -213,8 +234,13 @@ final class ReplicaCatalog {
             volume.openFile(name, Disk.OpenMode.READ).close();
             return false;
         } catch (IOException e) {
-            return e instanceof FileSystemException error && DAMAGE_REASONS.contains(String.valueOf(error.getReason()));
+            return isDamageError(e);
         }
+    }
+
+    static boolean isDamageError(IOException openError) {
+        return openError instanceof FileSystemException error
+                && DAMAGE_REASONS.contains(String.valueOf(error.getReason()));
     }
 
     /** Returns the header that describes all of a listed replica's bytes. */
@@ -260,6 +286,7 @@ final class ReplicaCatalog {
         if (!entry.equals(inventory.findReplica(entry.blockId()))) {
             inventory.putReplica(entry);
             recentDeletions.removeDeletion(entry.blockId());
+            lateReadErrors.removeError(entry);
             SuspectReplicas suspects = volumes.get(entry.volumeIndex()).getSuspects();
             suspects.removeSuspect(entry.blockId());
             if (entry.state() == ReplicaState.CORRUPT) {

@@ -10,6 +10,7 @@ import org.keelfs.storage.replica.Replica;
 /** One volume's replicas that were found corrupt or missing, and when each is checked again. Thread-safe. */
 final class SuspectReplicas {
     private static final int MAX_SUSPECT_COUNT = 65_536;
+    private static final int MAX_DOUBLING_COUNT = 8;
     private static final long MIN_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MAX_DELAY_NANOS = Duration.ofMinutes(10).toNanos();
 
@@ -39,9 +40,9 @@ final class SuspectReplicas {
         addSuspect(replica, name, MIN_DELAY_NANOS);
     }
 
-    /** Adds a corrupt replica whose check has timed the volume out, with the longest delay. */
-    synchronized void addSlowSuspect(Replica replica) {
-        addSuspect(replica, ReplicaName.of(replica), MAX_DELAY_NANOS);
+    /** Adds a replica whose check has timed the volume out. Each of the {@code scanCount} scans since doubles its delay. */
+    synchronized void addSlowSuspect(Replica replica, ReplicaName name, int scanCount) {
+        addSuspect(replica, name, MAX_DELAY_NANOS << Math.min(scanCount - 1, MAX_DOUBLING_COUNT));
     }
 
     private void addSuspect(Replica replica, ReplicaName name, long delayNanos) {
@@ -57,6 +58,11 @@ final class SuspectReplicas {
 
     synchronized boolean containsSuspect(Suspect suspect) {
         return suspect.equals(suspectsByBlockId.get(suspect.replica().blockId()));
+    }
+
+    synchronized boolean isMissing(long blockId) {
+        Suspect suspect = suspectsByBlockId.get(blockId);
+        return suspect != null && suspect.isMissing();
     }
 
     synchronized boolean isRecentlyMissing(long blockId) {

@@ -64,7 +64,8 @@ final class VolumeReopener {
                 volume.getMonitor().probeDisk();
                 context.nodeState().adoptVolume(volume);
                 scanned = true;
-                VolumeScanner scanner = new VolumeScanner(volume);
+                VolumeScanner scanner =
+                        new VolumeScanner(volume, context.catalog().getLateReadErrors());
                 scanner.scanVolume(_ -> {});
                 context.catalog().installScan(scanner, volumeId);
             }

@@ -15,6 +15,7 @@ import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.storage.replica.InventorySnapshot;
 import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaException;
 import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.volume.ReplicaName.Kind;
 import org.slf4j.Logger;
@@ -36,11 +37,14 @@ final class VolumeScanner {
 
     private final Disk disk;
     private final Volume volume;
+    private final LateReadErrors lateReadErrors;
     private final ReplicaTable table;
     private final Map<Long, OpenReplica> openReplicas = new HashMap<>();
     private final List<ReplicaName> duplicateNames = new ArrayList<>();
+    private boolean hasUnreadableFile;
 
-    VolumeScanner(Volume volume) {
+    VolumeScanner(Volume volume, LateReadErrors lateReadErrors) {
+        this.lateReadErrors = lateReadErrors;
         this.disk = volume.getDisk();
         this.volume = volume;
         this.table = new ReplicaTable(volume.getIndex());
@@ -48,6 +52,10 @@ final class VolumeScanner {
 
     Volume getVolume() {
         return volume;
+    }
+
+    boolean hasUnreadableFile() {
+        return hasUnreadableFile;
     }
 
     ReplicaTable getTable() {
@@ -103,7 +111,7 @@ final class VolumeScanner {
             return new LoadedReplica(name.toReplica(volume.getIndex()), null);
         }
         try (DiskFile file = volume.openFile(name, Disk.OpenMode.WRITE)) {
-            TailRecovery recovery = tryRecoverTail(file, name);
+            TailRecovery recovery = tryRecoverTail(volume, file, name);
             if (recovery != null) {
                 OpenReplica replica = OpenReplica.fromRecovery(volume, name, recovery);
                 if (!recovery.savedHeader().finalized()) {
@@ -135,13 +143,41 @@ final class VolumeScanner {
             LOG.warn("Ignoring the unrecognized file '{}'", directory.resolve(fileName));
         } else if (name.kind() == Kind.COPY) {
             volume.deleteFile(name);
-        } else {
+        } else if (name.kind() == Kind.FINALIZED || name.kind() == Kind.CORRUPT) {
             addReplica(loadReplica(volume, name));
+        } else {
+            scanOpenFile(name);
+        }
+    }
+
+    /** A file that cannot be opened, or whose error outlasts the volume's timeout, counts as missing. */
+    private void scanOpenFile(ReplicaName name) throws IOException {
+        Replica replica = new Replica(
+                name.blockId(), name.generationStamp(), name.length(), ReplicaState.OPEN, volume.getIndex());
+        if (lateReadErrors.trySkipFile(volume, replica, name)) {
+            hasUnreadableFile = true;
+            return;
+        }
+        try {
+            addReplica(loadReplica(volume, name));
+        } catch (ReplicaException e) {
+            throw e;
+        } catch (IOException e) {
+            if (volume.getDisk().isRevoked()) {
+                lateReadErrors.addError(replica, LateReadErrors.Operation.OPEN);
+            }
+            if (volume.getDisk().isRevoked() || !ReplicaCatalog.isDamageError(e)) {
+                throw e;
+            }
+            hasUnreadableFile = true;
+            LOG.error("Cannot open the file of {}: {}", replica, e.toString());
+            volume.getSuspects().addSuspect(replica, name);
         }
     }
 
     /** An I/O error in one file makes its replica corrupt, and does not fail the volume. */
-    private static @Nullable TailRecovery tryRecoverTail(DiskFile file, ReplicaName name) {
+    private static @Nullable TailRecovery tryRecoverTail(Volume volume, DiskFile file, ReplicaName name)
+            throws IOException {
         try {
             TailRecovery recovery = TailRecovery.examineFile(file, name);
             if (recovery != null) {
@@ -150,6 +186,9 @@ final class VolumeScanner {
             }
             return recovery;
         } catch (IOException e) {
+            if (volume.getDisk().isRevoked()) {
+                throw e;
+            }
             LOG.warn("Cannot recover replica {}: {}", name, e.toString());
             return null;
         }

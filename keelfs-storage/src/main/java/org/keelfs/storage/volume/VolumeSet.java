@@ -104,7 +104,7 @@ final class VolumeSet implements Closeable {
     }
 
     private void scanVolume(Volume volume) {
-        VolumeScanner scanner = new VolumeScanner(volume);
+        VolumeScanner scanner = new VolumeScanner(volume, context.catalog().getLateReadErrors());
         try {
             scanner.scanVolume(replicaCount -> inventory.recordScanProgress(volume.getIndex(), replicaCount));
         } catch (IOException e) {

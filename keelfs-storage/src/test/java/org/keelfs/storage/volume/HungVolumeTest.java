@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelfs.storage.volume.StoreFixture.assertRefused;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -115,17 +114,9 @@ final class HungVolumeTest {
     @ParameterizedTest
     @ValueSource(longs = {0, StoreFixture.DATA_POSITION})
     void marksReplicaCorruptIfItsBadSectorOutlastsTheTimeout(long position) throws Exception {
-        store = DiskReplicaStore.open(runtime, CONFIGURATION, DIRECTORIES);
-        waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
-        Replica replica;
-        try (ReplicaWriter writer = store.createReplica(1, 1, ChecksumFormat.DEFAULT)) {
-            StoreFixture.writeAll(writer, CONTENTS);
-            replica = writer.finalizeReplica();
-        }
+        Path file = writeFinalizedReplica();
         synchronized (files) {
-            files.findFiles(HUNG_VOLUME).stream()
-                    .filter(file -> file.endsWith(ReplicaName.of(replica).toString()))
-                    .forEach(file -> files.addBadSector(file, position));
+            files.addBadSector(file, position);
         }
 
         assertThatIOException().isThrownBy(() -> {
@@ -136,13 +127,77 @@ final class HungVolumeTest {
 
         // The check for reinstatement reads the sector once more, and is then postponed.
         waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
-        while (failedReadCount.get() < 2) {
-            Thread.sleep(10);
-        }
+        waitForFailedReads(2);
         Thread.sleep(Duration.ofSeconds(5));
         waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
         assertThat(failedReadCount).hasValue(2);
         assertThat(store.findReplica(1).state()).isEqualTo(ReplicaState.CORRUPT);
+    }
+
+    @Test
+    void unlistsReplicaIfItsBadInodeOutlastsTheTimeout() throws Exception {
+        Path file = writeFinalizedReplica();
+        synchronized (files) {
+            files.failOperations(file);
+        }
+
+        assertThatIOException().isThrownBy(() -> store.openReader(1, 1));
+
+        waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
+        Thread.sleep(Duration.ofSeconds(5));
+        waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
+        assertThat(store.findReplica(1)).isNull();
+        assertThat(failedReadCount).hasValue(1);
+    }
+
+    @Test
+    void keepsVolumeInServiceWithTwoSlowBadSectors() throws Exception {
+        Path firstFile = writeFinalizedReplica();
+        Path secondFile;
+        try (ReplicaWriter writer = store.createCopyOnVolume(0, 2, 1, ChecksumFormat.DEFAULT)) {
+            secondFile = new VolumeLayout(HUNG_VOLUME).getReplicaFile(ReplicaName.of(writer.finalizeReplica()));
+        }
+        synchronized (files) {
+            files.addBadSector(firstFile, 0);
+            files.addBadSector(secondFile, 0);
+        }
+
+        for (int blockId : new int[] {1, 2}) {
+            assertThatIOException().isThrownBy(() -> store.openReader(blockId, 1));
+            waitForFailedReads(2 * blockId);
+            waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
+        }
+
+        Thread.sleep(Duration.ofSeconds(5));
+        assertThat(failedReadCount).hasValue(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void scansVolumeWithAnUnreadableOpenReplica(boolean damagesInode) throws Exception {
+        store = DiskReplicaStore.open(runtime, CONFIGURATION, DIRECTORIES);
+        waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
+        try (ReplicaWriter writer = store.createReplica(1, 1, ChecksumFormat.DEFAULT)) {
+            StoreFixture.writeAll(writer, CONTENTS);
+            writer.sync();
+        }
+        synchronized (files) {
+            for (Path file : files.findFiles(new VolumeLayout(HUNG_VOLUME).getBlockDirectory(1))) {
+                if (!SpareFiles.isSpareName(file.getFileName().toString())) {
+                    files.addBadSector(file, 0);
+                    if (damagesInode) {
+                        files.failOperations(file);
+                    }
+                }
+            }
+        }
+
+        hangEnd = new CountDownLatch(1);
+        waitForStates(VolumeState.TIMED_OUT, VolumeState.HEALTHY);
+        hangEnd.countDown();
+
+        waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
+        assertRefused(Reason.FILE_MISSING, () -> store.fenceReplica(1, 2));
     }
 
     @Test
@@ -188,6 +243,23 @@ final class HungVolumeTest {
                 .toByteArray();
     }
 
+    private Path writeFinalizedReplica() throws Exception {
+        store = DiskReplicaStore.open(runtime, CONFIGURATION, DIRECTORIES);
+        waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
+        Replica replica;
+        try (ReplicaWriter writer = store.createReplica(1, 1, ChecksumFormat.DEFAULT)) {
+            StoreFixture.writeAll(writer, CONTENTS);
+            replica = writer.finalizeReplica();
+        }
+        return new VolumeLayout(HUNG_VOLUME).getReplicaFile(ReplicaName.of(replica));
+    }
+
+    private void waitForFailedReads(int expectedCount) throws InterruptedException {
+        while (failedReadCount.get() < expectedCount) {
+            Thread.sleep(10);
+        }
+    }
+
     private void waitForStates(VolumeState... expected) throws InterruptedException {
         while (!store.getVolumes().stream().map(VolumeStatus::state).toList().equals(List.of(expected))) {
             Thread.sleep(10);
@@ -212,8 +284,9 @@ final class HungVolumeTest {
                                     : result;
                         }
                     } catch (InvocationTargetException e) {
-                        if (method.getName().equals("readFully") && !(e.getCause() instanceof EOFException)) {
+                        if (String.valueOf(e.getCause().getMessage()).endsWith("Input/output error")) {
                             // A bad sector fails only after the volume has timed out.
+                            Thread.sleep(Duration.ofSeconds(2));
                             waitForStates(VolumeState.TIMED_OUT, VolumeState.HEALTHY);
                             failedReadCount.incrementAndGet();
                         }

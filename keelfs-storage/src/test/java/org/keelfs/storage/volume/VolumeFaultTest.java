@@ -128,6 +128,23 @@ final class VolumeFaultTest {
     }
 
     @Test
+    void scansVolumeWithAnOpenReplicaWhoseInodeIsUnreadable() throws IOException {
+        try (ReplicaWriter writer = fixture.store.createReplica(3, 1, ChecksumFormat.DEFAULT)) {
+            StoreFixture.writeAll(writer, CONTENTS);
+            writer.sync();
+        }
+        fixture.node.crash();
+        fixture.disk.failOperations(fixture.findFiles(3).getFirst());
+        fixture.restartStore();
+        assertThat(fixture.getVolumeStates()).containsOnly(HEALTHY);
+        assertRefused(Reason.FILE_MISSING, () -> fixture.store.fenceReplica(3, 2));
+
+        fixture.disk.clearFaults();
+        fixture.simulation.runFor(Duration.ofMinutes(1));
+        assertThat(fixture.readBlock(3)).isEqualTo(CONTENTS);
+    }
+
+    @Test
     void keepsVolumeInServiceWhileFileDescriptorsAreExhausted() throws IOException {
         fixture.disk.exhaustDescriptors();
         assertThatIOException().isThrownBy(() -> fixture.readBlock(1));

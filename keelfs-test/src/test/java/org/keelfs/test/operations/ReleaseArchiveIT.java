@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.reference.ChildProcess;
 
 /** Uses the archive as a new user would: outside the checkout, through a symbolic link, and without privileges. */
@@ -81,7 +80,8 @@ class ReleaseArchiveIT {
                         script,
                         unpackArchive().resolve("bin/keelfs").toString(),
                         directory.toString())))
-                .contains("hello").doesNotContain("Phello", "NoClassDefFoundError");
+                .contains("hello")
+                .doesNotContain("Phello", "NoClassDefFoundError");
     }
 
     private Path unpackArchive() throws Exception {
