@@ -13,4 +13,4 @@ the skip.
 
 **Rerun:** The script passes.
 
-**Cost:** One local copy on each holder.
+**Cost:** One local copy on each holder. It waits for complete reports (0916).

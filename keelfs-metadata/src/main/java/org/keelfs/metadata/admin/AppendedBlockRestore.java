@@ -56,6 +56,7 @@ final class AppendedBlockRestore {
     private final LongSortedSet renumberedBlockIds = new LongAVLTreeSet();
 
     private int runningCount;
+    private int deferredCount;
 
     AppendedBlockRestore(ClusterView cluster, EditLog editLog, BlockReplacer replacer, Reply<ActionResult> reply) {
         this.cluster = cluster;
@@ -151,7 +152,10 @@ final class AppendedBlockRestore {
         }
         while (runningCount < MAX_RUNNING_COUNT && !underReplicatedBlockIds.isEmpty()) {
             long blockId = underReplicatedBlockIds.remove();
-            if (isUnderReplicated(blockId) && replacer.tryRenumberBlock(blockId, this::finishCopy)) {
+            if (cluster.accounting().hasUnaccountedVolume()) {
+                // A new id would make the unreported replicas obsolete (I8).
+                deferredCount++;
+            } else if (isUnderReplicated(blockId) && replacer.tryRenumberBlock(blockId, this::finishCopy)) {
                 renumberedBlockIds.add(blockId);
                 runningCount++;
             }
@@ -173,6 +177,10 @@ final class AppendedBlockRestore {
                 .filter(blockId -> !replacer.isClosed(blockId))
                 .count();
         String summary = "Restored " + (blockIds.size() + renumberedCount - failedIds.length) + " appended blocks";
+        if (deferredCount > 0) {
+            summary += " (run it again for " + deferredCount
+                    + " readable blocks, once every volume has reported or is declared lost)";
+        }
         long[] unverifiedIds =
                 unverifiedBlockIds.longStream().filter(replacer::isUnreadable).toArray();
         if (failedIds.length == 0 && unverifiedIds.length == 0) {

@@ -171,6 +171,19 @@ class RestoreAppendedTest {
     }
 
     @Test
+    void keepsAReadableBlockWhileANodeIsUnreported() throws IOException {
+        long blockId = cluster.writeFile("/file", 3);
+        appendToReplicas(blockId, LATER_STAMP, 0);
+        overrideRollback();
+        cluster.getStorageNode(2).crash();
+        cluster.restartServers();
+        cluster.runSeconds(5);
+
+        assertThat(restoreAppended()).startsWith("Restored 0 appended blocks").contains("1 readable blocks");
+        assertThat(getBlockIds("/file")).containsExactly(blockId);
+    }
+
+    @Test
     void keepsABlockThatHasItsReplication() throws IOException {
         long blockId = cluster.writeFile("/file", 3);
         appendToReplicas(blockId, LATER_STAMP, 0, 1);
