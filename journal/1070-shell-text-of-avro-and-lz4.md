@@ -8,6 +8,6 @@
 
 **Fix.** The release has both libraries, and the shell's configuration is visible as the resource `core-site.xml`.
 
-**Test.** `ReleaseArchiveIT.shellHasTheLz4Codec`, formerly an expected failure, and `DirectoryCopyIT.shellPrintsAnAvroFile`. The latter was not run without the fix, because Hadoop then looks the cluster's name up as a host.
+**Test.** `ReleaseArchiveIT.shellHasTheLz4Codec`, formerly an expected failure, and `shellDecodesAWebHdfsResponse` failed without the fix. `DirectoryCopyIT.shellPrintsAnAvroFile` was not run without the fix, because Hadoop then looks the cluster's name up as a host.
 
-**Cost.** The release is 1 MB larger.
+**Cost.** The release is about 2 MB larger.

@@ -2,7 +2,12 @@ package org.keelfs.test.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,6 +87,31 @@ class ReleaseArchiveIT {
                         directory.toString())))
                 .contains("hello")
                 .doesNotContain("Phello", "NoClassDefFoundError");
+    }
+
+    @Test
+    void shellDecodesAWebHdfsResponse() throws Exception {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        String error = """
+                {"RemoteException":{"exception":"IOException","javaClassName":"java.io.IOException","message":"test message"}}""";
+        server.createContext("/", HttpHandlers.of(403, Headers.of("Content-Type", "application/json"), error));
+        server.start();
+        try {
+            Path configuration = Files.writeString(
+                    directory.resolve("keelfs.conf"), "cluster.id = test\ncluster.metadata-servers = 127.0.0.1:8020\n");
+
+            String output = runProcess(List.of(
+                    "sh",
+                    "-c",
+                    "\"$0\" fs --config \"$1\" -stat \"$2\" || true",
+                    unpackArchive().resolve("bin/keelfs").toString(),
+                    configuration.toString(),
+                    "webhdfs://127.0.0.1:" + server.getAddress().getPort() + "/"));
+
+            assertThat(output).contains("stat: test message");
+        } finally {
+            server.stop(0);
+        }
     }
 
     private Path unpackArchive() throws Exception {
