@@ -16,7 +16,8 @@ for as long as a member is down.
 
 ## Checks
 
-`OpenBlockLocatorTest.openOfStreamWaitsUntilLengthIsKnown` covers it.
+`OpenBlockLocatorTest.openOfStreamWaitsUntilLengthIsKnown` covers it. Its second case failed before the wait was extended to
+members that are all down, which another independent tester (a model) found missing.
 
 ## Cost
 

@@ -17,7 +17,8 @@ No process counts as older than a stamp from before a restore. Without an append
 ## Checks
 
 `RestoreAppendedTest.recoveryOfABlockFromBeforeARestoreWaitsForItsOnlyHolder` and
-`RecoveryEvidenceTest.closesAnUnusedAppendOnTwoRestartedMembersBeforeFinalization`.
+`RecoveryEvidenceTest.closesAnUnusedAppendOnTwoRestartedMembersBeforeFinalization` failed before the change.
+Both reproductions pass. `closesAnUnusedAppendOnMembersWhoseVolumesReturnedBeforeIt` is expected to fail.
 
 ## Cost
 

@@ -121,9 +121,12 @@ public final class OpenBlockLocator implements ClientService {
     private LocatedBlock awaitLocations(LocatedBlocks located, LocatedBlock block, Duration timeout) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
-            LocatedBlock amended = VisibleLengths.applyAnswers(
-                    block, collectAnswers(located, block), located.mayAppendWithoutNewStamp());
-            if (!amended.nodes().isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+            List<MemberLength> answers = collectAnswers(located, block);
+            LocatedBlock amended = VisibleLengths.applyAnswers(block, answers, located.mayAppendWithoutNewStamp());
+            // Members that return would refuse the reader, because only the server can decide for restarted ones.
+            boolean awaitsRestart = answers.stream().allMatch(MemberLength::isUnknown)
+                    && !answers.stream().allMatch(MemberLength.NO_ANSWER::equals);
+            if ((!amended.nodes().isEmpty() && !awaitsRestart) || System.nanoTime() - deadlineNanos >= 0) {
                 return amended;
             }
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());

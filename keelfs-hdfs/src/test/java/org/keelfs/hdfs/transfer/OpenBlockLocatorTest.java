@@ -12,16 +12,18 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.hdfs.datanode.ClientDatanodeService;
 import org.keelfs.metadata.api.BlockTokenSource;
@@ -82,20 +84,24 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
         assertThat(locateBlock(5000).nodes()).isEmpty();
     }
 
-    @Test
-    void openOfStreamWaitsUntilLengthIsKnown() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void openOfStreamWaitsUntilLengthIsKnown(boolean allUnavailable) throws IOException {
         for (int node = 0; node < 3; node++) {
             writeRestartedReplica(node, 5000);
         }
-        AtomicBoolean volumeReturned = new AtomicBoolean();
+        AtomicInteger remainingFailureCount = new AtomicInteger(allUnavailable ? 3 : 1);
         replaceFirstNode(
                 createProxy(ReplicaStore.class, (_, method, arguments) -> {
-                    if (method.getName().equals("getVisibleLength") && !volumeReturned.getAndSet(true)) {
+                    if (method.getName().equals("getVisibleLength") && remainingFailureCount.getAndDecrement() > 0) {
                         throw new IOException("the volume is out of service");
                     }
                     return method.invoke(stores.getFirst(), arguments);
                 }),
                 Map.of());
+        if (allUnavailable) {
+            Collections.fill(addresses, addresses.getFirst());
+        }
 
         LocatedBlocks located = submitRequest(
                 this::createLocator,

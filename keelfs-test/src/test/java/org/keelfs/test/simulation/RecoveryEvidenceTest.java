@@ -215,6 +215,21 @@ class RecoveryEvidenceTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value =
+                    "The recovery of an unused Go append waits for a dead member if the others had volume outages before the append",
+            withExceptions = AssertionError.class)
+    void closesAnUnusedAppendOnMembersWhoseVolumesReturnedBeforeIt() throws IOException {
+        interruptVolumesOfLaterMembers();
+        startAppend(GO_CLIENT);
+        cluster.getStorageNode(0).crash();
+
+        runRecovery();
+
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/file"))).isTrue();
+    }
+
+    @Test
     void distrustsTwoOldDisksFromBeforeAnAppendWithoutANewStamp() throws IOException {
         startAppend(GO_CLIENT);
         appendAndSync(cluster.getStorageNode(2));
@@ -501,9 +516,10 @@ class RecoveryEvidenceTest {
         cluster.assertReplicas(blockId, 3, length);
     }
 
-    @Test
-    void repairsTheBlockOfAnIdleGoWriterAfterOneLoss() throws IOException {
-        writeIdleAppend(GO_CLIENT, 1400);
+    @ParameterizedTest
+    @ValueSource(strings = {GO_CLIENT, "DFSClient_1"})
+    void repairsTheBlockOfAFailedWriterAfterOneLoss(String clientName) throws IOException {
+        writeIdleAppend(clientName, 1400);
 
         failVolumes(0);
         cluster.runSeconds(140);
@@ -571,13 +587,7 @@ class RecoveryEvidenceTest {
 
     @Test
     void waitsForADeadMemberWhenTheVolumesOfTheEmptyOnesWereOutOfService() throws IOException {
-        for (int index : List.of(1, 2)) {
-            SimulatedDisk disk = cluster.getStorageNode(index).getDisk();
-            SimulatedCluster.VOLUMES.forEach(volume -> disk.hangOperations(volume, 1));
-            cluster.runSeconds(20);
-            disk.clearFaults();
-        }
-        cluster.runSeconds(70);
+        interruptVolumesOfLaterMembers();
 
         assertRecoveryWaitsForFirstMember();
     }
@@ -681,6 +691,16 @@ class RecoveryEvidenceTest {
         cluster.getStorageNode(0).crash();
 
         assertRecoveryWaitsForStoppedMembers();
+    }
+
+    private void interruptVolumesOfLaterMembers() {
+        for (int index : List.of(1, 2)) {
+            SimulatedDisk disk = cluster.getStorageNode(index).getDisk();
+            SimulatedCluster.VOLUMES.forEach(volume -> disk.hangOperations(volume, 1));
+            cluster.runSeconds(20);
+            disk.clearFaults();
+        }
+        cluster.runSeconds(70);
     }
 
     private void failVolumes(int nodeIndex) {

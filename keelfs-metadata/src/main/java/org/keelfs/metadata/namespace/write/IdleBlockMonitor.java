@@ -19,7 +19,7 @@ final class IdleBlockMonitor {
     /** Outlasts the delay between the incremental reports of a block's members. */
     private static final long MIN_DURATION_NANOS = Duration.ofSeconds(5).toNanos();
 
-    /** The same for the open replicas of a Go writer, or after two losses. It has a margin for reports that lag. */
+    /** The same for the open replicas of a Go writer. It has a margin for reports that lag. */
     private static final long MIN_FAILED_DURATION_NANOS = Duration.ofSeconds(20).toNanos();
 
     /** The same for other open replicas. It outlasts the 30 s between an idle Java stream's heartbeats, and its pipeline recovery. */
@@ -43,9 +43,8 @@ final class IdleBlockMonitor {
                 blockId == 0 ? List.of() : cluster.findSurvivingReplicas(blockId, blocks.getMembers(blockId));
         boolean finalized =
                 survivors.stream().allMatch(survivor -> survivor.replica().isFinalized());
-        boolean writerFailed = !finalized
-                && (ClientLibrary.of(lease.getClientName()) == ClientLibrary.GO
-                        || (survivors.size() == 1 && blocks.getMembers(blockId).length > 2));
+        ClientLibrary library = ClientLibrary.of(lease.getClientName());
+        boolean writerFailed = !finalized && (library == ClientLibrary.GO || library == ClientLibrary.JAVA);
         if (survivors.size() != 1 && !writerFailed) {
             firstSeenNanosByBlockId.remove(blockId);
             return false;
@@ -55,7 +54,7 @@ final class IdleBlockMonitor {
         return nowNanos - firstSeenNanosByBlockId.get(blockId)
                 >= (finalized
                         ? MIN_DURATION_NANOS
-                        : writerFailed ? MIN_FAILED_DURATION_NANOS : MIN_OPEN_DURATION_NANOS);
+                        : library == ClientLibrary.GO ? MIN_FAILED_DURATION_NANOS : MIN_OPEN_DURATION_NANOS);
     }
 
     void removeClosedBlocks() {
