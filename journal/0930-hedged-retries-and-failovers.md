@@ -24,4 +24,4 @@ active server with 560,000 clients (`b2-calls/unfinalized-client-filter-overflow
 **Cost.** Up to 20 bytes for each entry of the retry cache, and a second hash lookup for each Java or Rust change (not measured).
 
 **Still open.** The retries of the symptom, which are byte for byte new calls: `RetriedCallsTest.recognizesHedgedRetryUnderANewCallId` is expected to fail. And a copy
-more than 64 call ids from the attempt that ran, as after 3 s of retries (`b2-calls/hedged-copy-of-refused-call-runs`).
+more than 64 call ids from every attempt that the server remembers ([0942](0942-hedged-copy-of-a-refused-call.md)).

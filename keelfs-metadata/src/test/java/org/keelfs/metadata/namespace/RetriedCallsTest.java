@@ -314,6 +314,22 @@ class RetriedCallsTest extends NamespaceFixture {
     }
 
     @Test
+    void fencesTheHedgedCopyOfACallThatSafeModeRefused() {
+        Delete delete = new Delete("/f", false);
+        CallContext copy = createRoutedContext(7, 1);
+        cluster.safeMode = true;
+        for (int index = 0; index < 100; index++) {
+            assertFails(RETRIABLE, submit(createRoutedContext(7, 2), delete));
+        }
+        cluster.safeMode = false;
+        call(createRoutedContext(7, 2), delete);
+        writeFile("/f", 1);
+
+        assertFails(RETRIABLE, submit(copy, delete));
+        assertThat(exists("/f")).isTrue();
+    }
+
+    @Test
     void keepsThePairingOfHedgedCopiesInACheckpoint() {
         Rename rename = new Rename("/f", "/g");
         writeFile("/f", 1);

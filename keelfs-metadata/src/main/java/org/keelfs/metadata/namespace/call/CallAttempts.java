@@ -1,10 +1,8 @@
 package org.keelfs.metadata.namespace.call;
 
-import com.google.common.base.Suppliers;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.BinaryOperator;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.CallContext;
@@ -48,9 +46,8 @@ public final class CallAttempts {
     /** The retry counts of the fences that are journaled after the start-up safe mode. */
     private final SequencedMap<CallIdentity, Integer> deferredFences = new LinkedHashMap<>();
 
-    /** Before feature version 3, records name no router, so hedged copies are paired in this cache of evaluated calls. */
-    private final Supplier<RetryCache> unrecordedCalls =
-            Suppliers.memoize(() -> RetryCache.createOnHeap(UNRECORDED_CALL_CAPACITY));
+    /** Pairs hedged copies whose router is in no record: refused ones, and all before feature version 3. */
+    private @Nullable RetryCache unrecordedCalls;
 
     public CallAttempts(RetryCache cache, EditWriter edits) {
         this.cache = cache;
@@ -100,18 +97,18 @@ public final class CallAttempts {
     /** Fences a presumed copy of a hedged call, and refuses it if its answer could contradict the original's. */
     public void fenceHedgedCopy(Call call) throws ClientException {
         CallContext context = call.getContext();
-        if (context.origin().routerId() == 0 || getRetryCount(call) != 0) {
+        CallIdentity routed = context.createRoutedIdentity();
+        if (routed.getRouterId() == 0) {
             return;
         }
-        CallIdentity routed = context.createRoutedIdentity();
-        int offset = (edits.isVersion3() ? cache : unrecordedCalls.get()).findOriginalOffset(routed);
-        CallIdentity paired = routed.toBuilder().setOriginalCallIdOffset(offset).build();
-        if (!edits.isVersion3()) {
-            unrecordedCalls.get().putOutcome(paired, new CallOutcome(0, 0, 0, 0));
+        int offset = edits.isVersion3() ? cache.findOriginalOffset(routed) : pairUnrecordedCall(routed);
+        if (offset == 0 && unrecordedCalls != null) {
+            offset = unrecordedCalls.findOriginalOffset(routed);
         }
         if (offset == 0) {
             return;
         }
+        CallIdentity paired = routed.toBuilder().setOriginalCallIdOffset(offset).build();
         CallIdentity identity = edits.createIdentity(context);
         appendFence(call, edits.isVersion3() ? paired : identity, 0);
         CallOutcome original = cache.findOutcome(
@@ -123,6 +120,19 @@ public final class CallAttempts {
                 throw createFencedError(call);
             }
         }
+    }
+
+    /** Notes a first attempt, and returns its {@code original_call_id_offset}. */
+    private int pairUnrecordedCall(CallIdentity routed) {
+        if (unrecordedCalls == null) {
+            unrecordedCalls = RetryCache.createOnHeap(UNRECORDED_CALL_CAPACITY);
+        }
+        int offset = unrecordedCalls.findOriginalOffset(routed);
+        if (unrecordedCalls.findOutcome(routed) == null) {
+            unrecordedCalls.putOutcome(
+                    routed.toBuilder().setOriginalCallIdOffset(offset).build(), new CallOutcome(0, 0, 0, 0));
+        }
+        return offset;
     }
 
     /** Returns the error for a fenced attempt that would have had an effect. */
@@ -158,6 +168,10 @@ public final class CallAttempts {
     public void fenceRefusal(Call call) {
         CallContext context = call.getContext();
         int retryCount = getRetryCount(call);
+        CallIdentity routed = context.createRoutedIdentity();
+        if (routed.getRouterId() != 0 && cache.findOutcome(routed) == null) {
+            pairUnrecordedCall(routed);
+        }
         boolean deferred = !edits.isStartupComplete();
         if (retryCount > 0 || (retryCount == 0 && deferred)) {
             CallIdentity identity = edits.createIdentity(context);
