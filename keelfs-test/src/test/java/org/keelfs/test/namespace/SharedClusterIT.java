@@ -33,6 +33,8 @@ class SharedClusterIT {
 
     @BeforeAll
     static void startCluster() throws IOException {
+        // The shell uses the cached client of hdfs://keelfs, which can be that of an earlier test class.
+        FileSystem.closeAll();
         Path groupFile = Files.writeString(directory.resolve("groups"), "supergroup:operator\nlab:alice\n");
         cluster = LocalCluster.start(
                 directory.resolve("cluster"),

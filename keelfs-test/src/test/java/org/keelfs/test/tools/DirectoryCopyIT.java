@@ -59,6 +59,8 @@ class DirectoryCopyIT {
 
     @BeforeAll
     static void createTreeAndCluster() throws IOException {
+        // The shell uses the cached client of hdfs://keelfs, which can be that of an earlier test class.
+        FileSystem.closeAll();
         source = directory.resolve("source");
         Files.createDirectories(source.resolve("empty directory"));
         for (int length : List.of(0, 1, 511, 512, 513, 65_536, BLOCK_BYTES, BLOCK_BYTES + 1, 3 * BLOCK_BYTES + 777)) {
