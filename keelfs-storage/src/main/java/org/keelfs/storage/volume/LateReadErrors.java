@@ -29,9 +29,11 @@ final class LateReadErrors {
     private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
 
     void addError(Replica replica, Operation operation) {
+        // A replica that is corrupt already has had its prompt check.
+        int scanCount = replica.state() == ReplicaState.CORRUPT ? 1 : 0;
         entries.merge(
                 new Key(replica),
-                new Entry(replica, operation, new AtomicInteger()),
+                new Entry(replica, operation, new AtomicInteger(scanCount)),
                 (earlier, _) -> new Entry(replica, operation, earlier.scanCount()));
     }
 
@@ -46,7 +48,7 @@ final class LateReadErrors {
         if (entry == null || entry.operation() != Operation.OPEN) {
             return false;
         }
-        volume.getSuspects().addSlowSuspect(replica, name, entry.scanCount().incrementAndGet());
+        volume.getSuspects().addSlowSuspect(replica, name, entry.scanCount().getAndIncrement());
         return true;
     }
 
@@ -71,7 +73,7 @@ final class LateReadErrors {
                     catalog.markMissing(replica, "its open timed the volume out, and then failed");
                 }
                 volume.getSuspects()
-                        .addSlowSuspect(replica, name, entry.scanCount().incrementAndGet());
+                        .addSlowSuspect(replica, name, entry.scanCount().getAndIncrement());
             }
         }
     }

@@ -40,9 +40,12 @@ final class SuspectReplicas {
         addSuspect(replica, name, MIN_DELAY_NANOS);
     }
 
-    /** Adds a replica whose check has timed the volume out. Each of the {@code scanCount} scans since doubles its delay. */
+    /** Adds a replica that has timed the volume out. After one prompt check, each of the {@code scanCount} scans doubles the delay. */
     synchronized void addSlowSuspect(Replica replica, ReplicaName name, int scanCount) {
-        addSuspect(replica, name, MAX_DELAY_NANOS << Math.min(scanCount - 1, MAX_DOUBLING_COUNT));
+        addSuspect(
+                replica,
+                name,
+                scanCount == 0 ? MIN_DELAY_NANOS : MAX_DELAY_NANOS << Math.min(scanCount - 1, MAX_DOUBLING_COUNT));
     }
 
     private void addSuspect(Replica replica, ReplicaName name, long delayNanos) {

@@ -143,11 +143,32 @@ final class HungVolumeTest {
 
         assertThatIOException().isThrownBy(() -> store.openReader(1, 1));
 
-        waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
+        waitForFailedReads(2);
         Thread.sleep(Duration.ofSeconds(5));
         waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
         assertThat(store.findReplica(1)).isNull();
-        assertThat(failedReadCount).hasValue(1);
+        assertThat(failedReadCount).hasValue(2);
+    }
+
+    @Test
+    void reinstatesReplicaAfterOneSlowErrorOfItsInode() throws Exception {
+        Path file = writeFinalizedReplica();
+        synchronized (files) {
+            files.failOperations(file);
+        }
+        assertThatIOException().isThrownBy(() -> store.openReader(1, 1));
+        synchronized (files) {
+            files.clearFaults();
+        }
+
+        waitForStates(VolumeState.HEALTHY, VolumeState.HEALTHY);
+        do {
+            Thread.sleep(Duration.ofSeconds(1));
+        } while (store.findReplica(1) == null);
+
+        try (ReplicaReader reader = store.openReader(1, 1)) {
+            assertThat(StoreFixture.readAll(reader)).isEqualTo(CONTENTS);
+        }
     }
 
     @Test
