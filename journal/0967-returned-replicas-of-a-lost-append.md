@@ -24,3 +24,7 @@ failed before the change.
 ## Cost
 
 While a block is unreadable, a worker visits the replicas that are not current every 10 s, and restores up to eight blocks.
+
+## Later
+
+The automatic restore was removed again (0975). The limit on copies from an open replica stays.

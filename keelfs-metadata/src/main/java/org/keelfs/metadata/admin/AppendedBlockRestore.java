@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
@@ -34,7 +33,7 @@ import org.keelfs.metadata.replication.ClusterView;
  */
 final class AppendedBlockRestore {
     /** Even if all are on one node, its orders finish within their timeout. */
-    static final int MAX_RUNNING_COUNT = 8;
+    private static final int MAX_RUNNING_COUNT = 8;
 
     private static final int MAX_LISTED_BLOCK_COUNT = 1000;
 
@@ -71,25 +70,18 @@ final class AppendedBlockRestore {
                     ErrorKind.INVALID_ARGUMENT, "run 'keelfs admin safemode override-rollback' first");
         }
         editLog.append(RepairOperations.createRecord(cluster, operator, "restore-appended"));
-        restoreBlocks(replicas -> {
-            replicas.stream()
-                    .filter(classified -> classified.verdict() == Verdict.UNKNOWN)
-                    .map(classified -> classified.replica().blockId())
-                    .distinct()
-                    .filter(this::isUnderReplicated)
-                    .forEach(underReplicatedBlockIds::add);
-            return selectSources(replicas, Set.copyOf(request.getBlockIdsList()));
-        });
-    }
-
-    /** Restores the unreadable blocks from the replicas that {@code sourceSelector} keeps. */
-    void restoreBlocks(UnaryOperator<List<ClassifiedReplica>> sourceSelector) {
         ReplicaScanner scanner = new ReplicaScanner(cluster.runtime(), cluster.blocks(), cluster.locations());
         cluster.runtime().getWorkerPool("admin", 1).execute(() -> {
             List<ClassifiedReplica> replicas = scanner.findAppendedReplicas();
             cluster.applyLoop().execute(() -> {
                 if (editLog.isOpen()) {
-                    queueSources(sourceSelector.apply(replicas));
+                    queueSources(selectSources(replicas, Set.copyOf(request.getBlockIdsList())));
+                    replicas.stream()
+                            .filter(classified -> classified.verdict() == Verdict.UNKNOWN)
+                            .map(classified -> classified.replica().blockId())
+                            .distinct()
+                            .filter(this::isUnderReplicated)
+                            .forEach(underReplicatedBlockIds::add);
                     startCopies();
                 }
             });

@@ -9,7 +9,6 @@ import org.keelfs.metadata.admin.AdminHandlers;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.RepairReports;
-import org.keelfs.metadata.admin.ReturnedBlockRestorer;
 import org.keelfs.metadata.admin.SafeModeActions;
 import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.block.StampCounter;
@@ -46,7 +45,6 @@ public final class ActiveServices implements AutoCloseable {
     private final RepairManager repair;
     private final RepairReports repairReports;
     private final NamespaceService namespace;
-    private final ReturnedBlockRestorer restorer;
     private final BlockReportListener reportListener;
     private final Cancellable snapshotTimer;
     private StatusSnapshot committedSnapshot;
@@ -140,7 +138,6 @@ public final class ActiveServices implements AutoCloseable {
                 runtime.getClock());
         RepairOperations.addHandlers(
                 adminHandlers, view, editLog, orders, recovery, namespace.getBlockReplacer(), repair, repairReports);
-        restorer = new ReturnedBlockRestorer(view, editLog, namespace.getBlockReplacer(), repair);
         reportListener = namespace::onIncrementalReport;
         state.locations().addBlockReportListener(reportListener);
         snapshotTimer = applyLoop.scheduleRepeating(SNAPSHOT_INTERVAL, () -> updateSnapshot(editLog));
@@ -171,7 +168,6 @@ public final class ActiveServices implements AutoCloseable {
     @Override
     public void close() {
         state.locations().removeBlockReportListener(reportListener);
-        restorer.close();
         namespace.close();
         repair.close();
         recovery.close();
