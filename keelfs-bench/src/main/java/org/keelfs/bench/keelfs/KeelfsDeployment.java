@@ -151,6 +151,11 @@ public final class KeelfsDeployment implements Deployment {
         startNode(getServerName(activeIndex));
         waitForServer(activeIndex, "be active", status -> status.getRole() == Role.ACTIVE);
         restoreStandby();
+        if (getActiveIndex() != activeIndex) {
+            Progress.print("an election has exchanged the roles, so a planned failover follows");
+            OperatorActions.runCommand(cluster, "admin", "failover", "--to=" + getServerName(activeIndex));
+            restoreStandby();
+        }
         int firstPort = fleet.getSpec().firstPort();
         Polling.waitUntil(
                 TIMEOUT,
@@ -316,7 +321,27 @@ public final class KeelfsDeployment implements Deployment {
                 }
             }
         }
-        // A deposed server that has just resumed may still answer as the active one.
+        waitForActiveAndStandby();
+        waitForServer(getActiveIndex(), "be ready", KeelfsDeployment::isReady);
+        long transactionId = getActiveStatus(false).getAppliedTransactionId();
+        // The condition names no role, because an election on a busy machine can exchange the roles during the wait.
+        for (int serverIndex = 0; serverIndex < 2; serverIndex++) {
+            waitForServer(
+                    serverIndex,
+                    "be active or a ready standby",
+                    status -> isReady(status)
+                            && (status.getRole() == Role.ACTIVE || isWarmStandby(status))
+                            && status.getAppliedTransactionId() >= transactionId);
+        }
+        waitForActiveAndStandby();
+    }
+
+    private boolean isWarmStandby(ServerStatus status) {
+        return status.getRole() == Role.STANDBY && (!warmsUp || Milestone.WARMED_UP.isReachedIn(status));
+    }
+
+    /** A deposed server that has just resumed may still answer as the active one. */
+    private void waitForActiveAndStandby() throws IOException {
         Polling.waitUntil(TIMEOUT, POLL_INTERVAL, "one active server and one standby", () -> {
             try {
                 return EnumSet.of(
@@ -338,16 +363,6 @@ public final class KeelfsDeployment implements Deployment {
                 return false;
             }
         });
-        int activeIndex = getActiveIndex();
-        waitForServer(activeIndex, "be ready", KeelfsDeployment::isReady);
-        long transactionId = getActiveStatus(false).getAppliedTransactionId();
-        waitForServer(
-                1 - activeIndex,
-                "be a ready standby",
-                status -> status.getRole() == Role.STANDBY
-                        && isReady(status)
-                        && (!warmsUp || Milestone.WARMED_UP.isReachedIn(status))
-                        && status.getAppliedTransactionId() >= transactionId);
     }
 
     @Override

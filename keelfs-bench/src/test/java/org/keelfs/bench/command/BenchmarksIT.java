@@ -7,6 +7,7 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelfs.bench.KeelfsBench;
 
@@ -15,7 +16,7 @@ class BenchmarksIT {
     private static final String TINY_SCALE =
             " --blocks 5000 --nodes 9 --clients 12 --hadoop-clients 4 --rate 200 --warm-up 1 --interval 1";
 
-    @TempDir
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     static Path workDirectory;
 
     private static String runBenchmark(String command) {

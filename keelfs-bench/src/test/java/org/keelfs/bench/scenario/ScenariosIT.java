@@ -7,12 +7,13 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelfs.bench.KeelfsBench;
 
 /** Small forms of the scenarios, with real metadata server and journal node processes. */
 class ScenariosIT {
-    @TempDir
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path workDirectory;
 
     @Test

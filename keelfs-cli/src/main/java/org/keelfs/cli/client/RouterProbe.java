@@ -1,13 +1,17 @@
 package org.keelfs.cli.client;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.security.PrivilegedAction;
+import java.time.Duration;
 import java.util.Optional;
 import javax.net.SocketFactory;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CommonConfigurationKeysPublic;
+import org.apache.hadoop.ha.HAServiceProtocol;
 import org.apache.hadoop.ha.protocolPB.HAServiceProtocolClientSideTranslatorPB;
+import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.Port;
@@ -15,6 +19,7 @@ import org.keelfs.core.net.Port;
 /** Calls a metadata server through its client port, as {@code hdfs haadmin -getServiceState} does. */
 public final class RouterProbe {
     private static final int TIMEOUT_MILLIS = 5_000;
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
     private RouterProbe() {}
 
@@ -31,10 +36,28 @@ public final class RouterProbe {
         configuration.setInt(CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_TIMEOUT_KEY, TIMEOUT_MILLIS);
         try (var proxy = new HAServiceProtocolClientSideTranslatorPB(
                 server.resolve(Port.MAIN), configuration, SocketFactory.getDefault(), TIMEOUT_MILLIS)) {
-            proxy.getServiceStatus();
+            waitForStatus(proxy);
             return Optional.empty();
+        } catch (RemoteException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
         } catch (IOException e) {
             return Optional.of(Throwables.getRootCause(e).getClass().getSimpleName());
+        }
+    }
+
+    /** A router listens before it has a link to its server, and refuses the call until then and while it reconnects. */
+    private static void waitForStatus(HAServiceProtocol proxy) throws IOException {
+        long deadlineNanos = System.nanoTime() + Duration.ofMillis(TIMEOUT_MILLIS).toNanos();
+        while (true) {
+            try {
+                proxy.getServiceStatus();
+                return;
+            } catch (RemoteException e) {
+                if (System.nanoTime() - deadlineNanos >= 0) {
+                    throw e;
+                }
+                Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+            }
         }
     }
 }

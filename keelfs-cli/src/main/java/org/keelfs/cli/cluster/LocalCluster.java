@@ -374,7 +374,7 @@ public final class LocalCluster implements AutoCloseable {
         for (NodeProcess node : getNodes()) {
             if (node.getState() == NodeProcess.State.STOPPED) {
                 List<String> lines = Files.readAllLines(node.getLogFile());
-                throw new IOException(node.getName() + " exited; the end of " + node.getLogFile() + ":\n"
+                throw new IOException(node.describeExit() + "; the end of " + node.getLogFile() + ":\n"
                         + String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size())));
             }
         }

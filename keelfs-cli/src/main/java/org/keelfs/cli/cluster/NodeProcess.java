@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.support.Polling;
 
@@ -30,6 +32,8 @@ public final class NodeProcess {
     private final NodeKind kind;
     private final String name;
     private final Path directory;
+    /** The latest process that this object has started. It serves only {@link #describeExit}. */
+    private volatile @Nullable Process childProcess;
 
     NodeProcess(NodeKind kind, String name, Path directory) {
         this.kind = kind;
@@ -89,10 +93,22 @@ public final class NodeProcess {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
         builder.environment().put("CLASSPATH", JvmCommand.getClassPath());
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
-        long pid = builder.start().pid();
+        Process process = builder.start();
+        childProcess = process;
+        long pid = process.pid();
         long startTicks = ProcessStat.read(pid).map(ProcessStat::startTicks).orElse(0L);
         Path temporaryFile = Files.writeString(directory.resolve("node.pid.tmp"), pid + " " + startTicks + "\n");
         Files.move(temporaryFile, getPidFile(), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Describes a stopped node. Only the exit code shows a signal, which leaves nothing in the log. */
+    String describeExit() {
+        Process process = childProcess;
+        // The JVM collects the exit code shortly after the process has become a zombie.
+        return name + " exited" + (process == null ? "" : process.onExit()
+                .thenApply(exited -> " with code " + exited.exitValue())
+                .completeOnTimeout("", 1, TimeUnit.SECONDS)
+                .join());
     }
 
     /** Sends SIGKILL, if the process exists, and does not wait. */

@@ -57,7 +57,10 @@ final class ScriptDriver implements ClientDriver {
 
     @Override
     public void close() throws IOException {
-        process.getProcess().descendants().forEach(ProcessHandle::destroyForcibly);
+        // descendants() matches the parent by pid alone, and another process may have taken that of an exited driver.
+        if (process.getProcess().isAlive()) {
+            process.getProcess().descendants().forEach(ProcessHandle::destroyForcibly);
+        }
         process.close();
         Files.deleteIfExists(socketFile);
         Files.deleteIfExists(socketFile.resolveSibling(""));
