@@ -47,7 +47,8 @@ public final class RouterProbe {
 
     /** A router listens before it has a link to its server, and refuses the call until then and while it reconnects. */
     private static void waitForStatus(HAServiceProtocol proxy) throws IOException {
-        long deadlineNanos = System.nanoTime() + Duration.ofMillis(TIMEOUT_MILLIS).toNanos();
+        long deadlineNanos =
+                System.nanoTime() + Duration.ofMillis(TIMEOUT_MILLIS).toNanos();
         while (true) {
             try {
                 proxy.getServiceStatus();

@@ -105,10 +105,13 @@ public final class NodeProcess {
     String describeExit() {
         Process process = childProcess;
         // The JVM collects the exit code shortly after the process has become a zombie.
-        return name + " exited" + (process == null ? "" : process.onExit()
-                .thenApply(exited -> " with code " + exited.exitValue())
-                .completeOnTimeout("", 1, TimeUnit.SECONDS)
-                .join());
+        return name + " exited"
+                + (process == null
+                        ? ""
+                        : process.onExit()
+                                .thenApply(exited -> " with code " + exited.exitValue())
+                                .completeOnTimeout("", 1, TimeUnit.SECONDS)
+                                .join());
     }
 
     /** Sends SIGKILL, if the process exists, and does not wait. */

@@ -3,7 +3,6 @@ package org.keelfs.cli.client;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.apache.hadoop.thirdparty.protobuf.Empty;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.ha.proto.HAServiceProtocolProtos.GetServiceStatusResponseProto;
 import org.apache.hadoop.ha.proto.HAServiceProtocolProtos.HAServiceStateProto;
+import org.apache.hadoop.thirdparty.protobuf.Empty;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.NodeAddress;
@@ -50,7 +50,8 @@ class RouterProbeTest {
         EventLoopGroup eventLoops = NettyTransport.createGroup("router", 1);
         try (RpcServer server = new RpcServer(
                 eventLoops, new InetSocketAddress(HOST, 0), Configuration.of(Map.of()), List.of(protocol))) {
-            return RouterProbe.findFailure(new NodeAddress(HOST, server.getAddress().getPort()));
+            return RouterProbe.findFailure(
+                    new NodeAddress(HOST, server.getAddress().getPort()));
         } finally {
             eventLoops.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
         }
