@@ -6,7 +6,7 @@
 
 **Cause.** A failed open recorded no late error. The postponed check was forgotten at the next scan. The scan tolerated only quick errors after the open.
 
-**Fix.** Such files count as missing, also in a scan. A late error is kept until the replica is listed anew, and after one prompt check each scan doubles the delay, from 10 minutes to 43 hours. A first version had no prompt check, so one transient error hid an intact replica, and its node finished draining. A third tester found that (`reinstatesReplicaAfterOneSlowErrorOfItsInode`).
+**Fix.** Such files count as missing, also in a scan. A late error is kept until the replica is listed anew, and after one prompt check each scan doubles the delay, from 10 minutes to 43 hours. A first version had no prompt check, so one transient error hid an intact replica, and its node finished draining. A third tester found that (`reinstatesReplicaAfterOneSlowErrorOfItsInode`). In that version the node also denied having such a replica after 10 minutes, so that recovery closed a flushed file of replication 1 as empty. It now never denies a file that exists.
 
 **Test.** `HungVolumeTest.unlistsReplicaIfItsBadInodeOutlastsTheTimeout`, `keepsVolumeInServiceWithTwoSlowBadSectors`, `scansVolumeWithAnUnreadableOpenReplica` and `VolumeFaultTest.scansVolumeWithAnOpenReplicaWhoseInodeIsUnreadable` failed without the fix.
 

@@ -48,7 +48,8 @@ final class LateReadErrors {
         if (entry == null || entry.operation() != Operation.OPEN) {
             return false;
         }
-        volume.getSuspects().addSlowSuspect(replica, name, entry.scanCount().getAndIncrement());
+        volume.getSuspects()
+                .addUnreadableSuspect(replica, name, entry.scanCount().getAndIncrement());
         return true;
     }
 
@@ -73,7 +74,7 @@ final class LateReadErrors {
                     catalog.markMissing(replica, "its open timed the volume out, and then failed");
                 }
                 volume.getSuspects()
-                        .addSlowSuspect(replica, name, entry.scanCount().getAndIncrement());
+                        .addUnreadableSuspect(replica, name, entry.scanCount().getAndIncrement());
             }
         }
     }

@@ -210,8 +210,12 @@ final class ReplicaCatalog {
         try {
             return volume.runChecked(() -> volume.openFile(getName(replica), mode));
         } catch (FileSystemException e) {
-            if (e instanceof NoSuchFileException || isInodeDamaged(volume, getName(replica))) {
+            ReplicaName name = getName(replica);
+            if (e instanceof NoSuchFileException) {
                 markMissing(replica, e.toString());
+            } else if (isInodeDamaged(volume, name)) {
+                markMissing(replica, e.toString());
+                volume.getSuspects().addUnreadableSuspect(replica, name, 0);
             } else if (isDamageError(e) && isLateError(replica, e)) {
                 lateReadErrors.addError(replica, LateReadErrors.Operation.OPEN);
             }

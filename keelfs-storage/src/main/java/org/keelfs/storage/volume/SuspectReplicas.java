@@ -1,9 +1,11 @@
 package org.keelfs.storage.volume;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.storage.replica.Replica;
 
@@ -29,6 +31,10 @@ final class SuspectReplicas {
     }
 
     private final Clock clock;
+
+    /** The suspects whose file exists but cannot be read. The node never claims that it lacks those. */
+    private final Set<Long> unreadableBlockIds = new HashSet<>();
+
     private final Map<Long, Suspect> suspectsByBlockId = new LinkedHashMap<>();
 
     SuspectReplicas(Clock clock) {
@@ -40,8 +46,9 @@ final class SuspectReplicas {
         addSuspect(replica, name, MIN_DELAY_NANOS);
     }
 
-    /** Adds a replica that has timed the volume out. After one prompt check, each of the {@code scanCount} scans doubles the delay. */
-    synchronized void addSlowSuspect(Replica replica, ReplicaName name, int scanCount) {
+    /** Adds a replica whose file cannot be read. Each of the {@code scanCount} scans since its first check timed the volume out doubles the delay. */
+    synchronized void addUnreadableSuspect(Replica replica, ReplicaName name, int scanCount) {
+        unreadableBlockIds.add(replica.blockId());
         addSuspect(
                 replica,
                 name,
@@ -57,6 +64,7 @@ final class SuspectReplicas {
 
     synchronized void removeSuspect(long blockId) {
         suspectsByBlockId.remove(blockId);
+        unreadableBlockIds.remove(blockId);
     }
 
     synchronized boolean containsSuspect(Suspect suspect) {
@@ -70,7 +78,9 @@ final class SuspectReplicas {
 
     synchronized boolean isRecentlyMissing(long blockId) {
         Suspect suspect = suspectsByBlockId.get(blockId);
-        return suspect != null && suspect.isMissing() && clock.nowNanos() - suspect.foundNanos() < UNCERTAIN_NANOS;
+        return suspect != null
+                && suspect.isMissing()
+                && (unreadableBlockIds.contains(blockId) || clock.nowNanos() - suspect.foundNanos() < UNCERTAIN_NANOS);
     }
 
     synchronized List<Suspect> listDueSuspects() {

@@ -171,7 +171,7 @@ final class VolumeScanner {
             }
             hasUnreadableFile = true;
             LOG.error("Cannot open the file of {}: {}", replica, e.toString());
-            volume.getSuspects().addSuspect(replica, name);
+            volume.getSuspects().addUnreadableSuspect(replica, name, 0);
         }
     }
 

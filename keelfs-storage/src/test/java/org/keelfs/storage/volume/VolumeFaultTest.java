@@ -137,10 +137,11 @@ final class VolumeFaultTest {
         fixture.disk.failOperations(fixture.findFiles(3).getFirst());
         fixture.restartStore();
         assertThat(fixture.getVolumeStates()).containsOnly(HEALTHY);
+        fixture.simulation.runFor(Duration.ofMinutes(11));
         assertRefused(Reason.FILE_MISSING, () -> fixture.store.fenceReplica(3, 2));
 
         fixture.disk.clearFaults();
-        fixture.simulation.runFor(Duration.ofMinutes(1));
+        fixture.simulation.runFor(Duration.ofMinutes(4));
         assertThat(fixture.readBlock(3)).isEqualTo(CONTENTS);
     }
 
