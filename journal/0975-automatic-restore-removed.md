@@ -16,7 +16,8 @@ covers only open replicas, and the failed append's replica was finalized.
 
 ## Checks
 
-`RecoveryEvidenceTest.servesAnAppendedBlockThatWasDeclaredLostOnceItsMembersReturn` is expected to fail again.
+`RecoveryEvidenceTest.servesAnAppendedBlockThatWasDeclaredLostOnceItsMembersReturn` is expected to fail again. The reproduction
+passed in one run. Its variant with two appends of one length still fails (0976).
 
 ## Cost
 

@@ -547,13 +547,7 @@ class RecoveryEvidenceTest {
         appendAndSync(cluster.getStorageNode(0));
         cluster.getStorageNode(0).crash();
         closeEmptyAppend();
-        cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false));
-        for (int index : List.of(1, 2)) {
-            ReplicaWriter writer = resumeReplica(cluster.getStorageNode(index), stamp);
-            ScriptedCluster.writeBytes(writer, blockId + 1, 1000);
-            writer.finalizeReplica();
-        }
-        cluster.call(new ClientRequest.Complete("/file", 0, GO_CLIENT, new BlockVersion(blockId, stamp, 1000)));
+        appendDifferentBytes(1000);
         cluster.killAndDeclareLost(cluster.getStorageNode(1), cluster.getStorageNode(2));
 
         cluster.nodes.startNode(cluster.getStorageNode(0));
@@ -562,6 +556,30 @@ class RecoveryEvidenceTest {
         assertThatThrownBy(() -> cluster.callAdmin(
                         RepairOperations.RESTORE_APPENDED, RestoreAppendedRequest.getDefaultInstance()))
                 .hasMessageContaining("no node could copy 1 ");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After declare-lost --blocks, a failed Go append's replica is served if a later one has its length",
+            withExceptions = AssertionError.class)
+    void servesNoReplicaOfAFailedAppendAfterAnAppendOfTheSameLength() throws IOException {
+        SimulatedNode divergentNode = cluster.getStorageNode(0);
+        startAppend(GO_CLIENT);
+        ReplicaWriter writer = resumeReplica(divergentNode, stamp);
+        ScriptedCluster.writeBytes(writer, blockId, 1400);
+        writer.finalizeReplica();
+        cluster.killAndDeclareLost(file.members().toArray(SimulatedNode[]::new));
+        runRecovery();
+        acceptLoss();
+        cluster.nodes.startNode(cluster.getStorageNode(1));
+        cluster.nodes.startNode(cluster.getStorageNode(2));
+        cluster.runSeconds(5);
+        appendDifferentBytes(1400);
+
+        cluster.nodes.startNode(divergentNode);
+        cluster.runSeconds(2);
+
+        assertThat(getLastBlockNodes()).map(NodeLocation::name).doesNotContain(divergentNode.getName());
     }
 
     @Test
@@ -637,12 +655,7 @@ class RecoveryEvidenceTest {
         cluster.nodes.startStoppedNodes();
         cluster.runSeconds(30);
 
-        assertThat(cluster.call(new ClientRequest.GetFileInfo("/file", true, false))
-                        .orElseThrow()
-                        .locations()
-                        .lastBlock()
-                        .nodes())
-                .isNotEmpty();
+        assertThat(getLastBlockNodes()).isNotEmpty();
     }
 
     @Test
@@ -706,6 +719,14 @@ class RecoveryEvidenceTest {
         cluster.runSeconds(70);
     }
 
+    private List<NodeLocation> getLastBlockNodes() {
+        return cluster.call(new ClientRequest.GetFileInfo("/file", true, false))
+                .orElseThrow()
+                .locations()
+                .lastBlock()
+                .nodes();
+    }
+
     private void failVolumes(int nodeIndex) {
         SimulatedCluster.VOLUMES.forEach(cluster.getStorageNode(nodeIndex).getDisk()::failOperations);
     }
@@ -715,6 +736,17 @@ class RecoveryEvidenceTest {
         for (SimulatedNode member : file.members()) {
             ScriptedCluster.writeBytes(resumeReplica(member, stamp), blockId, length);
         }
+    }
+
+    /** Completes a Go append to {@code length} on nodes 1 and 2, with bytes that differ from those of a failed append on node 0. */
+    private void appendDifferentBytes(int length) throws IOException {
+        cluster.call(new ClientRequest.Append("/file", GO_CLIENT, false));
+        for (int index : List.of(1, 2)) {
+            ReplicaWriter writer = resumeReplica(cluster.getStorageNode(index), stamp);
+            ScriptedCluster.writeBytes(writer, blockId + 1, length);
+            writer.finalizeReplica();
+        }
+        cluster.call(new ClientRequest.Complete("/file", 0, GO_CLIENT, new BlockVersion(blockId, stamp, length)));
     }
 
     private void appendAndSync(SimulatedNode member) throws IOException {
