@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class HeartbeatServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatServer.class);
     private static final int TICKS_PER_SILENCE_TIMEOUT = 40;
-    static final int MAX_NAME_LENGTH = 255;
+    private static final int MAX_NAME_LENGTH = 255;
 
     /**
      * The highest log positions that the nodes of one namespace have seen.
@@ -264,7 +264,6 @@ public final class HeartbeatServer implements AutoCloseable {
                     .setSequence(heartbeat.getSequence())
                     .setRefusal(refusal.reason())
                     .setRefusalIsPermanent(refusal.permanent() && replyTemplate.getActive())
-                    .setAssignedName(replyTemplate.getActive() ? refusal.assignedName() : "")
                     .build());
         }
 

@@ -18,19 +18,11 @@ import org.keelfs.core.runtime.Clock;
 /**
  * Admits one process for each node name, address and volume id. Of two that claim the same one, the process that the
  * roster describes has priority, and then the older one. A claim lasts until its process is silent, so a node that has
- * moved is admitted after the silence timeout. If the move was a copy, both processes hold replicas of their own, so the
- * displaced one becomes a separate node. Used on the heartbeat thread only.
+ * moved is admitted after the silence timeout. Used on the heartbeat thread only.
  */
 final class NodeAdmission {
-    /**
-     * @param permanent whether the process must stay refused after its rival has stopped
-     * @param assignedName the name under which the process is admitted instead, or empty
-     */
-    record Refusal(String reason, boolean permanent, String assignedName) {
-        Refusal(String reason, boolean permanent) {
-            this(reason, permanent, "");
-        }
-    }
+    /** @param permanent whether the process must stay refused after its rival has stopped */
+    record Refusal(String reason, boolean permanent) {}
 
     private record Identifier(String kind, String value) {}
 
@@ -46,7 +38,6 @@ final class NodeAdmission {
         private long receivedNanos;
         private long processStartNanos = Long.MAX_VALUE;
         private boolean closed;
-        private boolean admitted;
 
         /** The listening time of the latest refusal. */
         long refusedNanos;
@@ -83,27 +74,10 @@ final class NodeAdmission {
         for (Map.Entry<Claim, Long> conflict : claim.conflictSequences.entrySet()) {
             Refusal refusal = resolveConflict(claim, conflict.getKey(), conflict.getValue());
             if (refusal != null) {
-                if (!refusal.assignedName().isEmpty()) {
-                    removeClaim(claim);
-                }
                 return refusal;
             }
         }
-        if (!claim.admitted && awaitsCopy(heartbeat)) {
-            return new Refusal(
-                    "node '" + heartbeat.getNodeName() + "' regains its name when its copy is silent", false);
-        }
-        claim.admitted = true;
         return null;
-    }
-
-    /** Keeps a displaced node and its copy from exchanging their names when the former reaches a restarted server first. */
-    private boolean awaitsCopy(Heartbeat heartbeat) {
-        RosterNode node = roster.findNode(heartbeat.getNodeName());
-        return node != null
-                && roster.findNode(createSeparateName(heartbeat)) != null
-                && !matchesRoster(heartbeat)
-                && !liveness.isSilent(node.index());
     }
 
     void closeClaim(Claim claim) {
@@ -156,19 +130,13 @@ final class NodeAdmission {
             // Version 0.1 registered cloned volumes, and both nodes may since have stored blocks on theirs.
             RosterNode node = roster.findNode(ours.getNodeName());
             boolean admitted = shared.kind().equals(VOLUME_KIND)
-                    ? ours.getNameAssigned() || (node != null && roster.findVolume(node, shared.value()) != null)
+                    ? node != null && roster.findVolume(node, shared.value()) != null
                     : rival.closed;
             return admitted ? null : new Refusal(reason + "; give each node its own address and volumes", false);
         }
         // The rival has received a reply that was sent after this process had started, so it is not a predecessor.
         boolean concurrent =
                 ours.getSessionId() != theirs.getSessionId() && theirs.getAcknowledgedSequence() > conflictSequence;
-        if (concurrent
-                && ours.getAdmittedBefore()
-                && !hasSameAddress(ours, theirs)
-                && createSeparateName(ours).length() <= HeartbeatServer.MAX_NAME_LENGTH) {
-            return assignSeparateName(ours);
-        }
         if (concurrent) {
 
             return new Refusal(
@@ -177,19 +145,6 @@ final class NodeAdmission {
         return hasSameAddress(ours, theirs)
                 ? null
                 : new Refusal(reason + "; a node that has moved is admitted when its old address is silent", false);
-    }
-
-    private static Refusal assignSeparateName(Heartbeat heartbeat) {
-        String name = createSeparateName(heartbeat);
-        return new Refusal(
-                "a copy of node '%s' has taken its name, so the process at %s continues as node '%s'"
-                        .formatted(heartbeat.getNodeName(), formatAddress(heartbeat), name),
-                false,
-                name);
-    }
-
-    private static String createSeparateName(Heartbeat heartbeat) {
-        return heartbeat.getNodeName() + "@" + formatAddress(heartbeat);
     }
 
     private boolean matchesRoster(Heartbeat heartbeat) {

@@ -48,7 +48,6 @@ import org.keelfs.storage.scrub.Scrubber;
 public final class StorageNode implements AutoCloseable {
     private final EventLoop heartbeatLoop;
     private final EventLoop controlLoop;
-    private final NodeAddress address;
     private final ReadGate readGate = new ReadGate();
     private final FeatureVersion featureVersion = new FeatureVersion();
     private final LogPositionStore positionStore;
@@ -60,7 +59,6 @@ public final class StorageNode implements AutoCloseable {
     private final DuplicateRemover duplicateRemover;
     private final CopyService copies;
     private final Listener orderListener;
-    private volatile String nodeName;
     private volatile Supplier<DataPathStatus> dataPathSource = DataPathStatus::getDefaultInstance;
     private volatile LongConsumer heartbeatLatencyListener = _ -> {};
     private volatile Consumer<Boolean> unreachableListener = _ -> {};
@@ -74,8 +72,6 @@ public final class StorageNode implements AutoCloseable {
             EventLoop controlLoop)
             throws IOException {
         this.controlLoop = controlLoop;
-        nodeName = identity.name();
-        address = identity.address();
         heartbeatLoop = runtime.getEventLoop("heartbeat");
         heartbeatLoop.raisePriority();
         positionStore = new LogPositionStore(runtime, controlLoop, store);
@@ -95,12 +91,12 @@ public final class StorageNode implements AutoCloseable {
         copies = new CopyService(runtime, controlLoop, store, identity.address(), repairBytesPerSecond);
         OrderExecutor orderExecutor =
                 new OrderExecutor(runtime, controlLoop, store, copies, repairBytesPerSecond, this::getSessionId);
-        OrderReceiver orderReceiver = new OrderReceiver(() -> nodeName, positionStore, orderExecutor, orderLog);
+        OrderReceiver orderReceiver = new OrderReceiver(identity.name(), positionStore, orderExecutor, orderLog);
         reports = new ReportService(
                 new ReportContext(
                         runtime,
                         controlLoop,
-                        () -> nodeName,
+                        identity.name(),
                         store,
                         positionStore::getNamespaceId,
                         readGate,
@@ -117,7 +113,6 @@ public final class StorageNode implements AutoCloseable {
         }
         HeartbeatContent content = new HeartbeatContent(
                 identity,
-                () -> nodeName,
                 store,
                 positionStore,
                 () -> transferCount.getAsInt() + copies.getTransferCount(),
@@ -238,13 +233,6 @@ public final class StorageNode implements AutoCloseable {
         });
     }
 
-    private void assumeName(String name) {
-        if (!name.equals(nodeName)) {
-            nodeName = name;
-            heartbeatSenders.forEach(sender -> sender.reconnect("this node continues as '" + name + "'"));
-        }
-    }
-
     /** Hands the events of one heartbeat connection over to the control loop. */
     private final class ServerEvents implements HeartbeatSender.Events {
         private final int serverIndex;
@@ -265,18 +253,10 @@ public final class StorageNode implements AutoCloseable {
                 tokenClock.recordServerTime(serverIndex, reply.getWallTimeMillis());
                 controlLoop.execute(() -> positionStore.setTokenLag(tokenClock.getLag()));
             }
-            if (!reply.getAssignedName().isEmpty()) {
-                heartbeatLoop.execute(() -> assumeName(reply.getAssignedName()));
-            }
             if (reply.getActive() && reply.getRefusal().isEmpty()) {
                 unreachableListener.accept(reply.getUnreachable());
                 featureVersion.raiseTo(reply.getFeatureVersion());
-                controlLoop.execute(() -> {
-                    if (positionStore.observePosition(reply.getNamespaceId(), reply.getPosition())
-                            && featureVersion.isAtLeast(FeatureVersion.V3)) {
-                        positionStore.recordAdmission(address);
-                    }
-                });
+                controlLoop.execute(() -> positionStore.observePosition(reply.getNamespaceId(), reply.getPosition()));
             }
         }
     }

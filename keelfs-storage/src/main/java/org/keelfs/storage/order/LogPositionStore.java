@@ -1,15 +1,11 @@
 package org.keelfs.storage.order;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.report.proto.LogPosition;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
@@ -80,20 +76,6 @@ public final class LogPositionStore {
                 .setEpoch(position.getEpoch())
                 .setCommittedTransactionId(position.getCommittedTransactionId())
                 .build();
-    }
-
-    /** Returns whether an active server has last admitted these volumes at {@code address}. */
-    public boolean wasAdmittedAt(NodeAddress address) {
-        return current.getAdmittedAddressHash() == hashAddress(address);
-    }
-
-    public void recordAdmission(NodeAddress address) {
-        if (!wasAdmittedAt(address)) {
-            current = current.toBuilder()
-                    .setAdmittedAddressHash(hashAddress(address))
-                    .build();
-            saveIfChanged();
-        }
     }
 
     public TokenLag getTokenLag() {
@@ -195,8 +177,7 @@ public final class LogPositionStore {
         if (haveSameEpoch(saved, current)) {
             releaseWaiters(true);
             saveListener.run();
-        }
-        if (!haveSameEpoch(saved, current) || saved.getAdmittedAddressHash() != current.getAdmittedAddressHash()) {
+        } else {
             saveIfChanged();
         }
     }
@@ -205,12 +186,6 @@ public final class LogPositionStore {
         List<Consumer<Boolean>> waiters = List.copyOf(epochWaiters);
         epochWaiters.clear();
         waiters.forEach(waiter -> waiter.accept(isSaved));
-    }
-
-    private static long hashAddress(NodeAddress address) {
-        return UUID.nameUUIDFromBytes(
-                        address.toString().toLowerCase(Locale.ROOT).getBytes(StandardCharsets.UTF_8))
-                .getLeastSignificantBits();
     }
 
     private List<FenceWaiter> takeFenceWaiters() {

@@ -3,7 +3,6 @@ package org.keelfs.storage.order;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.order.OrderProtocol;
@@ -21,14 +20,14 @@ public final class OrderReceiver {
     /** Keeps a barrier's answer within the size limit of a report message. */
     private static final int MAX_RUNNING_ORDERS_BYTES = 512 << 10;
 
-    private final Supplier<String> nodeName;
+    private final String nodeName;
     private final LogPositionStore positionStore;
     private final OrderExecutor executor;
     private final OrderLog orderLog;
     private Order lastAdmitted = Order.getDefaultInstance();
 
     public OrderReceiver(
-            Supplier<String> nodeName, LogPositionStore positionStore, OrderExecutor executor, OrderLog orderLog) {
+            String nodeName, LogPositionStore positionStore, OrderExecutor executor, OrderLog orderLog) {
         this.nodeName = nodeName;
         this.positionStore = positionStore;
         this.executor = executor;
@@ -49,9 +48,9 @@ public final class OrderReceiver {
 
     /** Returns why the order is refused, or empty after admitting it. */
     private Optional<String> admitOrder(Order order) {
-        if (!order.getNodeName().equals(nodeName.get())) {
+        if (!order.getNodeName().equals(nodeName)) {
             return Optional.of(
-                    "the order is for node '" + order.getNodeName() + "', and this is '" + nodeName.get() + "'");
+                    "the order is for node '" + order.getNodeName() + "', and this is '" + nodeName + "'");
         }
         LogPosition position = LogPosition.newBuilder()
                 .setIncarnation(order.getIncarnation())
@@ -89,7 +88,7 @@ public final class OrderReceiver {
 
         @Override
         public void onMessage(Order order) {
-            orderLog.logOrder(order, nodeName.get());
+            orderLog.logOrder(order, nodeName);
             Optional<String> refusal = admitOrder(order);
             if (refusal.isPresent()) {
                 sendResult(order, OrderProtocol.createResult(Outcome.OUTCOME_REFUSED, refusal.get()));

@@ -15,13 +15,11 @@ import org.keelfs.storage.replica.VolumeStatus;
 /**
  * The sources of a heartbeat's fields. None of them blocks.
  *
- * @param nodeName returns the name in {@code identity}, or the one that a server has assigned instead
  * @param permanentRefusal why a server has refused this process for good, or empty
  * @param startStamp the lowest start stamp in any reply, or {@link Long#MAX_VALUE}
  */
 public record HeartbeatContent(
         NodeIdentity identity,
-        Supplier<String> nodeName,
         ReplicaInventory inventory,
         LogPositionStore positionStore,
         IntSupplier transferCount,
@@ -37,9 +35,7 @@ public record HeartbeatContent(
                 .setSessionId(sessionId)
                 .setPermanentRefusal(permanentRefusal.get())
                 .setUptimeMillis(TimeUnit.NANOSECONDS.toMillis(uptimeNanos))
-                .setNodeName(nodeName.get())
-                .setNameAssigned(!nodeName.get().equals(identity.name()))
-                .setAdmittedBefore(positionStore.wasAdmittedAt(identity.address()))
+                .setNodeName(identity.name())
                 .setRack(identity.rack())
                 .setHost(identity.address().host())
                 .setPort(identity.address().port())

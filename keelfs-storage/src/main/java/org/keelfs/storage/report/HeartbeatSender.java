@@ -86,13 +86,6 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
         return lastRefusal;
     }
 
-    /** Replaces an open connection, and with it the report stream. */
-    public void reconnect(String reason) {
-        if (connected) {
-            onClosed(reason);
-        }
-    }
-
     public void close() {
         timer.cancel();
         if (connection != null) {

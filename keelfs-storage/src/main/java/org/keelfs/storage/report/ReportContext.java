@@ -3,7 +3,6 @@ package org.keelfs.storage.report;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.keelfs.core.report.proto.RunningOrders;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
@@ -20,7 +19,7 @@ import org.keelfs.storage.replica.ReplicaInventory;
 public record ReportContext(
         NodeRuntime runtime,
         EventLoop loop,
-        Supplier<String> nodeName,
+        String nodeName,
         ReplicaInventory inventory,
         LongSupplier namespaceId,
         ReadGate readGate,

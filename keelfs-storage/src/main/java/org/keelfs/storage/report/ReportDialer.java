@@ -103,7 +103,7 @@ final class ReportDialer implements ConnectionHandler<ServerReportMessage> {
         connection = context.runtime().getNetwork().connect(server, ReportProtocols.REPORT, context.loop(), this);
         connection.send(NodeReportMessage.newBuilder()
                 .setHello(ReportHello.newBuilder()
-                        .setNodeName(context.nodeName().get())
+                        .setNodeName(context.nodeName())
                         .setNamespaceId(context.namespaceId().getAsLong())
                         .setSessionId(changeLog.getSessionId()))
                 .build());
