@@ -2,12 +2,14 @@ package org.keelfs.journal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.keelfs.journal.backup.CommittedLogSource;
 import org.keelfs.journal.backup.LogEnd;
 import org.keelfs.journal.protocol.Positions;
+import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
 
@@ -115,6 +117,31 @@ class BackupEndTest {
         cluster.startStoppedNodes();
         cluster.awaitConvergence();
         assertThat(findEnd().isComplete()).isTrue();
+    }
+
+    @Test
+    void laggingNodeAndVoterWithRemovedTailAreIncomplete() throws IOException {
+        cluster.getServer(0).getJournal().setNamespaceId(1);
+        cluster.runPastTimeouts();
+        SimulatedDisk serverDisk = cluster.serverMachines.getFirst().getDisk();
+        SimulatedDisk.Snapshot oldServerDisk = serverDisk.createSnapshot();
+        cluster.journalMachines.get(2).crash();
+        long lastId = cluster.writeRecords(1);
+        simulation.getNodes().forEach(SimulatedNode::crash);
+        serverDisk.restore(oldServerDisk);
+        cluster.corruptRecord(0, "record 1");
+        cluster.startJournalNode(0);
+        cluster.startJournalNode(2);
+        cluster.startServer(0);
+        cluster.startServer(1);
+        cluster.runPastTimeouts();
+        assertThat(findEnd().isComplete()).isFalse();
+
+        cluster.startStoppedNodes();
+        cluster.awaitConvergence();
+        LogEnd end = findEnd();
+        assertThat(end.isComplete()).isTrue();
+        assertThat(end.position().getTransactionId()).isGreaterThanOrEqualTo(lastId);
     }
 
     @Test

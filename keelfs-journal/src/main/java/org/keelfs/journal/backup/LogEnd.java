@@ -50,11 +50,17 @@ public record LogEnd(Position position, long unresolvedCount, boolean bounded) {
     private static boolean isBounded(List<NodeReport> reports, int nodeCount) {
         long voterCount = reports.stream().filter(NodeReport::getVoting).count();
         List<NodeReport> verified = reports.stream()
-                .filter(report -> report.getAdmitted() || report.getAllWatermarksReceived())
+                .filter(LogEnd::isVerified)
                 .toList();
         return (reports.size() == nodeCount && voterCount > nodeCount / 2)
                 || (verified.size() > nodeCount / 2
                         && verified.stream().anyMatch(report -> report.getVoting() && !report.getTailRemoved()));
+    }
+
+    /** As in an election, the watermarks do not verify a voter that has removed a tail, because a server may have an old disk. */
+    private static boolean isVerified(NodeReport report) {
+        return report.getAdmitted()
+                || (report.getAllWatermarksReceived() && !(report.getVoting() && report.getTailRemoved()));
     }
 
     /** Marks and watermarks also reveal records that no reachable node holds. */
