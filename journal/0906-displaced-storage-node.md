@@ -1,5 +1,7 @@
 # A copy of a storage node hid the original's replicas
 
+**Reverted:** See 0917.
+
 **Found by:** The project's own records (K8).
 
 **Cause:** A copy that starts while the original is silent cannot be told from a move. The returning original was then refused for

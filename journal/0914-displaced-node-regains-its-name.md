@@ -1,5 +1,7 @@
 # A displaced storage node never regained its name
 
+**Reverted:** See 0917.
+
 **Found by:** An independent tester (a model), with `displaced-node-loses-open-files`. 0906 caused it.
 
 **Cause:** The separate name was permanent, and open blocks name the former node as their member.

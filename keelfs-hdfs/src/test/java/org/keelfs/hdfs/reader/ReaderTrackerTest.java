@@ -107,6 +107,19 @@ final class ReaderTrackerTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A Rust read fails once if the file was truncated and has grown between a status and the open",
+            withExceptions = AssertionError.class)
+    void grantsRustAFileThatWasTruncatedBeforeItsOpen() {
+        fetchStatus(RUST);
+        blockId++;
+        fileLength = 30_000;
+        fetchStatus(RUST);
+
+        assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isTrue();
+    }
+
+    @Test
     void checksGoLengthAfterFailover() {
         fetchStatus(GO);
         tracker = createTracker();

@@ -330,6 +330,23 @@ class RetriedCallsTest extends NamespaceFixture {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "After one refused change, its JVM's next 63 equal calls through another router can fail",
+            withExceptions = AssertionError.class)
+    void fencesAtMostOneCallForEachRefusedCall() {
+        Delete delete = new Delete("/f", false);
+        writeFile("/f", 1);
+        cluster.safeMode = true;
+        simulation.awaitResult(submit(createRoutedContext(7, 1), delete));
+        cluster.safeMode = false;
+
+        simulation.awaitResult(submit(createRoutedContext(7, 2), delete));
+        simulation.awaitResult(submit(createRoutedContext(7, 2), delete));
+
+        assertThat(exists("/f")).isFalse();
+    }
+
+    @Test
     void keepsThePairingOfHedgedCopiesInACheckpoint() {
         Rename rename = new Rename("/f", "/g");
         writeFile("/f", 1);
