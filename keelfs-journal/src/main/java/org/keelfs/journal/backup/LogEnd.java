@@ -49,9 +49,7 @@ public record LogEnd(Position position, long unresolvedCount, boolean bounded) {
      */
     private static boolean isBounded(List<NodeReport> reports, int nodeCount) {
         long voterCount = reports.stream().filter(NodeReport::getVoting).count();
-        List<NodeReport> verified = reports.stream()
-                .filter(LogEnd::isVerified)
-                .toList();
+        List<NodeReport> verified = reports.stream().filter(LogEnd::isVerified).toList();
         return (reports.size() == nodeCount && voterCount > nodeCount / 2)
                 || (verified.size() > nodeCount / 2
                         && verified.stream().anyMatch(report -> report.getVoting() && !report.getTailRemoved()));

@@ -26,8 +26,7 @@ public final class OrderReceiver {
     private final OrderLog orderLog;
     private Order lastAdmitted = Order.getDefaultInstance();
 
-    public OrderReceiver(
-            String nodeName, LogPositionStore positionStore, OrderExecutor executor, OrderLog orderLog) {
+    public OrderReceiver(String nodeName, LogPositionStore positionStore, OrderExecutor executor, OrderLog orderLog) {
         this.nodeName = nodeName;
         this.positionStore = positionStore;
         this.executor = executor;
@@ -49,8 +48,7 @@ public final class OrderReceiver {
     /** Returns why the order is refused, or empty after admitting it. */
     private Optional<String> admitOrder(Order order) {
         if (!order.getNodeName().equals(nodeName)) {
-            return Optional.of(
-                    "the order is for node '" + order.getNodeName() + "', and this is '" + nodeName + "'");
+            return Optional.of("the order is for node '" + order.getNodeName() + "', and this is '" + nodeName + "'");
         }
         LogPosition position = LogPosition.newBuilder()
                 .setIncarnation(order.getIncarnation())
