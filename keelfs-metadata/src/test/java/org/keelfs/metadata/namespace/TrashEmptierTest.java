@@ -157,6 +157,21 @@ class TrashEmptierTest extends NamespaceFixture {
         assertThat(getStatus("/user/alice").permission()).isEqualTo(0700);
     }
 
+    @Test
+    void createsAPrivateTrashInAnExistingHome() {
+        makeDirectory("/user/ana", 0755);
+        makeDirectory("/user/ben", 0755);
+
+        makeDirectory("/user/ana/.Trash/Current/runs", 0755);
+        makeDirectory("/user/ben/.Trash", 0755);
+        makeDirectory("/user/ben/.Trash2", 0755);
+
+        assertThat(getStatus("/user/ana/.Trash").permission()).isEqualTo(0700);
+        assertThat(getStatus("/user/ben/.Trash").permission()).isEqualTo(0700);
+        assertThat(getStatus("/user/ben/.Trash2").permission()).isEqualTo(0755);
+        assertThat(getStatus("/user/ana").permission()).isEqualTo(0755);
+    }
+
     private void assertExpiresAfterTenToFourteenMinutes() {
         simulation.runFor(Duration.ofMinutes(10));
         assertThat(image.blocks().getBlockCount()).isEqualTo(1);

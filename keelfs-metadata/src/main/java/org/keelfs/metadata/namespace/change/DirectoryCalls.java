@@ -3,6 +3,7 @@ package org.keelfs.metadata.namespace.change;
 import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.Delete;
@@ -30,6 +31,10 @@ import org.keelfs.metadata.namespace.tree.InodeTable;
 public final class DirectoryCalls {
     /** A removed file loses the protection of its directories, and only Hadoop's shell asks for a private trash. */
     private static final int HOME_PERMISSION = 0700;
+
+    private static final int HOME_DEPTH = 2;
+    private static final Pattern TRASH_PATH = Pattern.compile(
+            "/" + TrashEmptier.HOME_PARENT_NAME + "/[^/]+/" + Pattern.quote(TrashEmptier.TRASH_NAME) + "(/.*)?", Pattern.DOTALL);
 
     private final InodeTable inodes;
     private final PathResolver resolver;
@@ -72,7 +77,10 @@ public final class DirectoryCalls {
             NewPaths.checkParentExists(path);
         }
         NewPath newPath = newPaths.planDirectory(call.getUser(), path, request);
-        if (createsHome) {
+        boolean createsTrash = isNewTrashInExistingHome(path);
+        if (createsTrash && newPath.getNamesCount() == 1) {
+            newPath = newPath.toBuilder().setPermission(HOME_PERMISSION).build();
+        } else if (createsHome || createsTrash) {
             newPath = newPath.toBuilder().setAncestorPermission(HOME_PERMISSION).build();
         }
         edits.appendCallEdit(
@@ -110,7 +118,11 @@ public final class DirectoryCalls {
                 && path.text()
                         .startsWith("/" + TrashEmptier.HOME_PARENT_NAME + "/" + user.name() + "/"
                                 + TrashEmptier.TRASH_NAME + "/")
-                && state.getTree().getDepth(path.deepestInode()) < 2;
+                && state.getTree().getDepth(path.deepestInode()) < HOME_DEPTH;
+    }
+
+    private boolean isNewTrashInExistingHome(ResolvedPath path) {
+        return TRASH_PATH.matcher(path.text()).matches() && state.getTree().getDepth(path.deepestInode()) == HOME_DEPTH;
     }
 
     /** Creates {@code /user} for the root's owner. As the first user's private directory, it would lock the others out. */
