@@ -39,7 +39,7 @@ public final class GroupResolver {
     private static final int MAX_AGE_INTERVAL_COUNT = 5;
 
     /** A failed lookup is repeated at most this often in one interval, so that its user's retries delay no other user. */
-    private static final int MAX_FAILURES_PER_INTERVAL = 12;
+    static final int MAX_FAILURES_PER_INTERVAL = 12;
 
     private final UserDirectory users;
     private final boolean enabled;
@@ -167,7 +167,7 @@ public final class GroupResolver {
     }
 
     /** The retry cache never sees this attempt, so an earlier one may have taken effect, and is not fenced. */
-    private static ClientException markUnknownOutcome(
+    static ClientException markUnknownOutcome(
             CallContext context, ClientRequest<?> request, ClientException error) {
         boolean mayBeRetry = AttemptNumbers.getClientRetryCount(context.retryCount()) != 0
                 && context.origin().connectionId() == 0;

@@ -9,12 +9,15 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.ForwardingReply;
 import org.keelfs.metadata.api.GroupLookupRequiredException;
 import org.keelfs.metadata.api.Reply;
@@ -33,12 +36,15 @@ final class MembershipVerifier {
     private final VerifyingGroupSource source;
     private final UserDirectory users;
     private final Executor lookupThreads;
+    private final Executor failureExpiryExecutor;
     private final LoadingCache<String, Memberships> membershipsByUser;
 
     MembershipVerifier(VerifyingGroupSource source, UserDirectory users, Executor lookupThreads, Duration maxAge) {
         this.source = source;
         this.users = users;
         this.lookupThreads = lookupThreads;
+        failureExpiryExecutor = CompletableFuture.delayedExecutor(
+                maxAge.dividedBy(GroupResolver.MAX_FAILURES_PER_INTERVAL).toMillis(), TimeUnit.MILLISECONDS, lookupThreads);
         membershipsByUser =
                 CacheBuilder.newBuilder().expireAfterWrite(maxAge).build(CacheLoader.from(Memberships::new));
     }
@@ -85,8 +91,15 @@ final class MembershipVerifier {
                         public void fail(ClientException error) {
                             if (error instanceof GroupLookupRequiredException required) {
                                 var _ = startLookup(required.getGroup())
-                                        .thenRun(() ->
-                                                runWhenWritable(() -> submitCall(service, context, request, reply)));
+                                        .whenComplete((_, failure) -> {
+    if (failure == null) {
+        runWhenWritable(() -> submitCall(service, context, request, reply));
+    } else {
+        ClientException lookupError = new ClientException(ErrorKind.RETRIABLE,
+            "Cannot look up group " + required.getGroup() + " for user " + user + ": " + failure.getCause());
+        delegate.fail(GroupResolver.markUnknownOutcome(context, request, lookupError));
+    }
+});
                             } else {
                                 delegate.fail(error);
                             }
@@ -105,8 +118,9 @@ final class MembershipVerifier {
                         ? User.EXCLUDED_GROUP_PREFIX + group
                         : source.readMembership(user, group);
             } catch (IOException | InterruptedException e) {
-                LOG.warn("A group lookup failed, so the group denies access: {}", e.toString());
-                return User.UNCONFIRMED_GROUP_PREFIX + group;
+                LOG.warn("A group lookup failed, so its calls get a retryable error: {}", e.toString());
+                failureExpiryExecutor.execute(() -> lookupsByGroup.keySet().remove(group));
+                throw new CompletionException(e);
             }
         }
 

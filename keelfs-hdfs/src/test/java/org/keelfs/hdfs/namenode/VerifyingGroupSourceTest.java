@@ -1,7 +1,9 @@
 package org.keelfs.hdfs.namenode;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +15,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.metadata.admin.CallbackReply;
 import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
+import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.GroupLookupRequiredException;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.namespace.access.UserDirectory;
@@ -42,6 +46,43 @@ class VerifyingGroupSourceTest {
     void looksUpAGroupWithItsNameAsText() throws Exception {
         assertThat(GroupSource.isSystemGroup("root")).isTrue();
         assertThat(GroupSource.isSystemGroup("--help")).isFalse();
+    }
+
+    @Test
+    void failedLookupGivesARetryableErrorAndIsRepeated() {
+        reachable = false;
+        VerifyingGroupSource failingSource = new VerifyingGroupSource(
+                _ -> {
+                    if (!reachable) {
+                        throw new IOException("id failed");
+                    }
+                    return Set.of();
+                },
+                _ -> true);
+        List<Set<String>> verifiedGroups = new ArrayList<>();
+        List<ClientException> errors = new ArrayList<>();
+        ClientService service = new MembershipVerifier(failingSource, new UserDirectory(Configuration.of(Map.of())), Runnable::run, Duration.ofSeconds(12))
+                .wrapService(new ClientService() {
+                    @Override
+                    public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+                        if (context.groups().size() == 1) {
+                            reply.fail(new GroupLookupRequiredException("remote"));
+                        } else {
+                            verifiedGroups.add(context.groups());
+                        }
+                    }
+                });
+        Runnable call = () -> service.submit(
+                new CallContext("bob", 1, 2, 0, 0, "host"), new ClientRequest.CheckAccess("/runs", 4), new CallbackReply<>(_ -> {}, errors::add));
+
+        call.run();
+
+        assertThat(errors).extracting(ClientException::getKind).containsExactly(ErrorKind.RETRIABLE);
+        reachable = true;
+        await().untilAsserted(() -> {
+            call.run();
+            assertThat(verifiedGroups).containsExactly(Set.of("incomplete:", "excluded:remote"));
+        });
     }
 
     @ParameterizedTest
