@@ -27,6 +27,7 @@ import org.apache.hadoop.fs.permission.AclStatus;
 import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.protocol.DirectoryListing;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.ipc.RetriableException;
 import org.apache.hadoop.security.AccessControlException;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Response;
@@ -89,7 +90,7 @@ final class JsonResponses {
 
     /** Gives an open file the length that a download would have, because fsspec reads no further than the status says. */
     static Object createStatus(Exchange exchange) throws IOException {
-        boolean open = isOpenFile(exchange);
+        boolean open = !isHadoopClient(exchange) && isOpenFile(exchange);
         HdfsFileStatus status = getStatus(exchange);
         if (!open || status.isDirectory()) {
             return convertStatus(status);
@@ -101,6 +102,8 @@ final class JsonResponses {
         } catch (FileNotFoundException | AccessControlException _) {
             // The user cannot read this file either.
             return convertStatus(status);
+        } catch (IOException e) {
+            throw new RetriableException("Cannot read the length of the open file " + exchange.path() + ": " + e.getMessage());
         }
     }
 
@@ -193,6 +196,11 @@ final class JsonResponses {
                     "name", attribute.getKey(), "value", XAttrCodec.encodeValue(attribute.getValue(), encoding)));
         }
         return attributes;
+    }
+
+    /** Hadoop's client sends the default agent of {@code HttpURLConnection}, and reads to the end of a download. */
+    private static boolean isHadoopClient(Exchange exchange) {
+        return String.valueOf(exchange.request().getHeaders().get(HttpHeader.USER_AGENT)).startsWith("Java/");
     }
 
     private static boolean isOpenFile(Exchange exchange) throws IOException {

@@ -169,15 +169,17 @@ class HttpGatewayIT {
     }
 
     @Test
-    void statusOfAnOpenFileIncludesItsSyncedBytes() throws IOException {
+    void statusOfAnOpenFileIncludesItsSyncedBytes() throws Exception {
         Path file = new Path("/user/ana/synced");
+        String target = "/webhdfs/v1" + file + "?op=GETFILESTATUS&user.name=ana";
         try (FSDataOutputStream output = hdfs.create(file)) {
             for (int index = 0; index < 3; index++) {
                 output.write(CONTENT, 0, 1000);
                 output.hsync();
             }
-            assertThat(webHdfs.getFileStatus(file).getLen()).isEqualTo(3000);
+            assertThat(sendRequest("GET", target).body()).containsPattern("\"length\":3000[,}]");
             hdfs.setPermission(file, new FsPermission("600"));
+            assertThat(sendRequest("GET", target).statusCode()).isEqualTo(200);
             assertThat(webHdfs.exists(file)).isTrue();
         }
     }
@@ -224,6 +226,19 @@ class HttpGatewayIT {
 
         assertThat(path).hasSize(8000);
         assertThat(hdfs.exists(new Path(path))).as(response).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A refused upload to a path of nearly 8,000 characters leaves its parent directories",
+            withExceptions = AssertionError.class)
+    void refusedUploadToALongPathCreatesNoParents() throws Exception {
+        String parent = "/user/ana/" + "r".repeat(84);
+        String path = parent + ("/" + "r".repeat(84)).repeat(93).substring(0, 7904) + "/x";
+
+        sendRequest("PUT", "/webhdfs/v1" + path + "?op=CREATE&data=true&replication=600&user.name=ana");
+
+        assertThat(hdfs.exists(new Path(parent))).isFalse();
     }
 
     @Test

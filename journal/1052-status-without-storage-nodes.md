@@ -1,0 +1,14 @@
+# The HTTP status of an open file needed its storage nodes
+
+**Found by** an independent tester (a model). It was a regression of 1041.
+
+**Cause.** The gateway opens the file to read its length, which only the storage nodes know.
+
+**Partial fix.** A request whose `User-Agent` starts with `Java/` gets the recorded length: Hadoop's `WebHdfsFileSystem` reads up to
+the download's `Content-Length`. Other clients get `RetriableException`, because the recorded length would make fsspec read short.
+
+**Test.** `GatewayStatusIT`, which was not run without the fix. `HttpGatewayIT.statusOfAnOpenFileIncludesItsSyncedBytes` now asks
+for the length with a plain request.
+
+**Still open.** The status fails for those other clients. If their user may not read the file, the audit log shows a denied open.
+The same tester found that 1049 leaves the parents of a refused upload to a very long path. Each has a test that is expected to fail.

@@ -1,0 +1,104 @@
+package org.keelfs.test.tools;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelfs.cli.cluster.ClusterSpec;
+import org.keelfs.cli.cluster.LocalCluster;
+import org.keelfs.cli.gateway.HttpGateway;
+
+/** Requests the status of an open file whose only storage node is down. */
+class GatewayStatusIT {
+    private static final Path FILE = new Path("/log");
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static java.nio.file.Path directory;
+
+    @AutoClose
+    static LocalCluster cluster;
+
+    @AutoClose
+    static HttpGateway gateway;
+
+    static DistributedFileSystem hdfs;
+
+    @BeforeAll
+    static void writeFileAndKillStorageNode() throws Exception {
+        cluster = LocalCluster.start(directory.resolve("cluster"), ClusterSpec.DEFAULT.withStorageNodes(1, 1));
+        gateway = new HttpGateway(
+                cluster.getConfiguration(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), List.of());
+        hdfs = (DistributedFileSystem) cluster.createFileSystem();
+        FSDataOutputStream output = hdfs.create(FILE, (short) 1);
+        output.write(new byte[1000]);
+        output.hsync();
+        hdfs.setOwner(FILE, "ana", null);
+        hdfs.setPermission(FILE, new FsPermission("600"));
+        hdfs.getClient().closeAllFilesBeingWritten(true);
+        cluster.kill("storage-0");
+    }
+
+    @Test
+    void hadoopClientNeedsNoStorageNode() throws Exception {
+        try (FileSystem webHdfs = FileSystem.newInstance(
+                URI.create("webhdfs://127.0.0.1:" + gateway.getPort()), new Configuration(), "ana")) {
+            assertThat(webHdfs.getFileStatus(FILE).getOwner()).isEqualTo("ana");
+        }
+    }
+
+    @Test
+    void unknownLengthGivesARetryableError() throws Exception {
+        assertThat(requestStatus("ana").body()).contains("RetriableException", "open file /log");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "GETFILESTATUS of an open file fails while its storage nodes are down",
+            withExceptions = AssertionError.class)
+    void otherClientsNeedNoStorageNode() throws Exception {
+        assertThat(requestStatus("ana").statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "GETFILESTATUS of an unreadable open file is audited as a denied open",
+            withExceptions = AssertionError.class)
+    void permittedStatusIsNotAuditedAsADenial() throws Exception {
+        java.nio.file.Path log =
+                cluster.getDirectory().resolve(cluster.getActiveServerName(), "data", "audit", "hdfs-audit.log");
+
+        requestStatus("bob");
+        hdfs.mkdirs(new Path("/after-status"));
+        await().atMost(TIMEOUT).ignoreExceptions().until(() -> Files.readString(log).contains("/after-status"));
+
+        assertThat(log).content().doesNotContain("allowed=false");
+    }
+
+    private static HttpResponse<String> requestStatus(String user) throws Exception {
+        URI uri = URI.create("http://127.0.0.1:" + gateway.getPort() + "/webhdfs/v1" + FILE + "?op=GETFILESTATUS&user.name=" + user);
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
+        }
+    }
+}
