@@ -6,6 +6,6 @@
 
 **Fix.** `mkdirs` also does so when it creates `/user/NAME/.Trash` in an existing home.
 
-**Test.** `TrashEmptierTest.createsAPrivateTrashInAnExistingHome` fails without the fix.
+**Test.** `TrashEmptierTest.createsAPrivateTrashInAnExistingHome` fails without the fix. The reproduction passes.
 
 **Cost.** An existing trash keeps its mode.

@@ -103,7 +103,8 @@ final class JsonResponses {
             // The user cannot read this file either.
             return convertStatus(status);
         } catch (IOException e) {
-            throw new RetriableException("Cannot read the length of the open file " + exchange.path() + ": " + e.getMessage());
+            throw new RetriableException(
+                    "Cannot read the length of the open file " + exchange.path() + ": " + e.getMessage());
         }
     }
 
@@ -200,7 +201,8 @@ final class JsonResponses {
 
     /** Hadoop's client sends the default agent of {@code HttpURLConnection}, and reads to the end of a download. */
     private static boolean isHadoopClient(Exchange exchange) {
-        return String.valueOf(exchange.request().getHeaders().get(HttpHeader.USER_AGENT)).startsWith("Java/");
+        return String.valueOf(exchange.request().getHeaders().get(HttpHeader.USER_AGENT))
+                .startsWith("Java/");
     }
 
     private static boolean isOpenFile(Exchange exchange) throws IOException {

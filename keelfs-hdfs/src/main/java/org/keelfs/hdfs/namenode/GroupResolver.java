@@ -167,8 +167,7 @@ public final class GroupResolver {
     }
 
     /** The retry cache never sees this attempt, so an earlier one may have taken effect, and is not fenced. */
-    static ClientException markUnknownOutcome(
-            CallContext context, ClientRequest<?> request, ClientException error) {
+    static ClientException markUnknownOutcome(CallContext context, ClientRequest<?> request, ClientException error) {
         boolean mayBeRetry = AttemptNumbers.getClientRetryCount(context.retryCount()) != 0
                 && context.origin().connectionId() == 0;
         return mayBeRetry && request instanceof ClientRequest.Change

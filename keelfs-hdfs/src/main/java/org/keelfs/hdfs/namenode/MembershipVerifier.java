@@ -44,7 +44,9 @@ final class MembershipVerifier {
         this.users = users;
         this.lookupThreads = lookupThreads;
         failureExpiryExecutor = CompletableFuture.delayedExecutor(
-                maxAge.dividedBy(GroupResolver.MAX_FAILURES_PER_INTERVAL).toMillis(), TimeUnit.MILLISECONDS, lookupThreads);
+                maxAge.dividedBy(GroupResolver.MAX_FAILURES_PER_INTERVAL).toMillis(),
+                TimeUnit.MILLISECONDS,
+                lookupThreads);
         membershipsByUser =
                 CacheBuilder.newBuilder().expireAfterWrite(maxAge).build(CacheLoader.from(Memberships::new));
     }
@@ -90,16 +92,17 @@ final class MembershipVerifier {
                         @Override
                         public void fail(ClientException error) {
                             if (error instanceof GroupLookupRequiredException required) {
-                                var _ = startLookup(required.getGroup())
-                                        .whenComplete((_, failure) -> {
-    if (failure == null) {
-        runWhenWritable(() -> submitCall(service, context, request, reply));
-    } else {
-        ClientException lookupError = new ClientException(ErrorKind.RETRIABLE,
-            "Cannot look up group " + required.getGroup() + " for user " + user + ": " + failure.getCause());
-        delegate.fail(GroupResolver.markUnknownOutcome(context, request, lookupError));
-    }
-});
+                                var _ = startLookup(required.getGroup()).whenComplete((_, failure) -> {
+                                    if (failure == null) {
+                                        runWhenWritable(() -> submitCall(service, context, request, reply));
+                                    } else {
+                                        ClientException lookupError = new ClientException(
+                                                ErrorKind.RETRIABLE,
+                                                "Cannot look up group " + required.getGroup() + " for user " + user
+                                                        + ": " + failure.getCause());
+                                        delegate.fail(GroupResolver.markUnknownOutcome(context, request, lookupError));
+                                    }
+                                });
                             } else {
                                 delegate.fail(error);
                             }

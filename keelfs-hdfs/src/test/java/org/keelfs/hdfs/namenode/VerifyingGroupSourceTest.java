@@ -61,7 +61,11 @@ class VerifyingGroupSourceTest {
                 _ -> true);
         List<Set<String>> verifiedGroups = new ArrayList<>();
         List<ClientException> errors = new ArrayList<>();
-        ClientService service = new MembershipVerifier(failingSource, new UserDirectory(Configuration.of(Map.of())), Runnable::run, Duration.ofSeconds(12))
+        ClientService service = new MembershipVerifier(
+                        failingSource,
+                        new UserDirectory(Configuration.of(Map.of())),
+                        Runnable::run,
+                        Duration.ofSeconds(12))
                 .wrapService(new ClientService() {
                     @Override
                     public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
@@ -73,7 +77,9 @@ class VerifyingGroupSourceTest {
                     }
                 });
         Runnable call = () -> service.submit(
-                new CallContext("bob", 1, 2, 0, 0, "host"), new ClientRequest.CheckAccess("/runs", 4), new CallbackReply<>(_ -> {}, errors::add));
+                new CallContext("bob", 1, 2, 0, 0, "host"),
+                new ClientRequest.CheckAccess("/runs", 4),
+                new CallbackReply<>(_ -> {}, errors::add));
 
         call.run();
 

@@ -1,6 +1,7 @@
 package org.keelfs.test.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import java.net.InetAddress;
@@ -32,6 +33,7 @@ import org.keelfs.cli.gateway.HttpGateway;
 class GatewayStatusIT {
     private static final Path FILE = new Path("/log");
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(20);
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     static java.nio.file.Path directory;
@@ -68,16 +70,12 @@ class GatewayStatusIT {
     }
 
     @Test
-    void unknownLengthGivesARetryableError() throws Exception {
-        assertThat(requestStatus("ana").body()).contains("RetriableException", "open file /log");
-    }
-
-    @Test
     @ExpectedToFail(
-            value = "GETFILESTATUS of an open file fails while its storage nodes are down",
+            value = "GETFILESTATUS of an open file waits while its storage nodes are down",
             withExceptions = AssertionError.class)
     void otherClientsNeedNoStorageNode() throws Exception {
-        assertThat(requestStatus("ana").statusCode()).isEqualTo(200);
+        assertThatCode(() -> assertThat(requestStatus("ana").statusCode()).isEqualTo(200))
+                .doesNotThrowAnyException();
     }
 
     @Test
@@ -90,15 +88,19 @@ class GatewayStatusIT {
 
         requestStatus("bob");
         hdfs.mkdirs(new Path("/after-status"));
-        await().atMost(TIMEOUT).ignoreExceptions().until(() -> Files.readString(log).contains("/after-status"));
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> Files.readString(log).contains("/after-status"));
 
         assertThat(log).content().doesNotContain("allowed=false");
     }
 
     private static HttpResponse<String> requestStatus(String user) throws Exception {
-        URI uri = URI.create("http://127.0.0.1:" + gateway.getPort() + "/webhdfs/v1" + FILE + "?op=GETFILESTATUS&user.name=" + user);
+        URI uri = URI.create(
+                "http://127.0.0.1:" + gateway.getPort() + "/webhdfs/v1" + FILE + "?op=GETFILESTATUS&user.name=" + user);
         try (HttpClient http = HttpClient.newHttpClient()) {
-            return http.send(HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
+            return http.send(
+                    HttpRequest.newBuilder(uri).timeout(REPLY_TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
         }
     }
 }

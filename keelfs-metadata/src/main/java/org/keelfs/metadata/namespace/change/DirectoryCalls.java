@@ -34,7 +34,8 @@ public final class DirectoryCalls {
 
     private static final int HOME_DEPTH = 2;
     private static final Pattern TRASH_PATH = Pattern.compile(
-            "/" + TrashEmptier.HOME_PARENT_NAME + "/[^/]+/" + Pattern.quote(TrashEmptier.TRASH_NAME) + "(/.*)?", Pattern.DOTALL);
+            "/" + TrashEmptier.HOME_PARENT_NAME + "/[^/]+/" + Pattern.quote(TrashEmptier.TRASH_NAME) + "(/.*)?",
+            Pattern.DOTALL);
 
     private final InodeTable inodes;
     private final PathResolver resolver;
