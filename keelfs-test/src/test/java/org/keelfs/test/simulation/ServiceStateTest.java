@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
@@ -96,6 +97,20 @@ class ServiceStateTest {
         cluster.runSeconds(30);
 
         assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DECOMMISSIONED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A node is decommissioned while it cannot open the file of a block's only replica",
+            withExceptions = AssertionError.class)
+    void keepsDrainingWhileAnOnlyReplicaIsUnreadable() throws IOException {
+        long blockId = cluster.writeFile("/file", 1, 0);
+        firstNode.getDisk().failOperations(cluster.getReplicaFile(firstNode, blockId));
+
+        cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, firstNode);
+        cluster.runSeconds(30);
+
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DRAINING);
     }
 
     @Test
