@@ -1,6 +1,6 @@
 # Fences in the start-up safe mode hid a rollback
 
-**Found by.** An independent tester (a model), `b-calls/safe-mode-fences-hide-rollback`.
+**Found by.** An independent tester (a model), `safe-mode-fences-hide-rollback`.
 
 **Symptom.** Old metadata was put back, and 40 clients retried a change before the storage nodes started. Safe mode ended, with 10
 acknowledged directories missing. A regression of 0733.

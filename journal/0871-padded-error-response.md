@@ -1,6 +1,6 @@
 # Hadoop rejected a padded error
 
-**Found by.** An independent tester (a model), `b-calls/padded-response-breaks-connection`.
+**Found by.** An independent tester (a model), `padded-response-breaks-connection`.
 
 **Symptom.** A slow admin call failed with "RPC response length mismatch" instead of its error. A regression of 0744.
 

@@ -1,6 +1,6 @@
 # The hedged copy of a repeated `delete` ran
 
-**Found by.** An independent tester (a model), `b-calls/hedged-copy-of-repeated-delete-runs`.
+**Found by.** An independent tester (a model), `hedged-copy-of-repeated-delete-runs`.
 
 **Symptom.** With Hadoop 3.3's hedging provider, a JVM deleted a directory twice and wrote a file in it. A paused router resumed, and
 the file disappeared.

@@ -17,7 +17,7 @@ in `BlackBoxIT` and `RollingRestartIT`, and a tester (a model) made it fail a he
 nothing identifies the hedging one.
 
 **A regression.** Before finalization the pairing uses a `RetryCache` on the heap, one of whose tables was 8 bytes too small. An independent tester (a model) halted the
-active server with 560,000 clients (`b2-calls/unfinalized-client-filter-overflows`). `RetryCacheTest.cacheOnTheHeapTakesAnyNumberOfClients` failed in the same way.
+active server with 560,000 clients (`unfinalized-client-filter-overflows`). `RetryCacheTest.cacheOnTheHeapTakesAnyNumberOfClients` failed in the same way.
 
 **Test.** `RetriedCallsTest.runsOneOfTheHedgedCopiesAcrossAFailover`, formerly an expected failure.
 

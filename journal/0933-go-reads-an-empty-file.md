@@ -1,6 +1,6 @@
 # After a router's kill, Go read a file as empty
 
-**Found by.** An independent tester (a model), `t2-history/go-reads-empty-file-after-router-kill`.
+**Found by.** An independent tester (a model), `go-reads-empty-file-after-router-kill`.
 
 **Symptom.** `io.ReadAll` of 100,000 bytes returned none, and no error.
 

@@ -1,6 +1,6 @@
 # Go and Rust read a prefix of a file that was truncated and rewritten
 
-**Found by.** An independent tester (a model), `t2-history/go-rust-read-prefix-after-truncate`.
+**Found by.** An independent tester (a model), `go-rust-read-prefix-after-truncate`.
 
 **Symptom.** After a truncate and a `concat` between open and read, both returned the new bytes, cut to the old length.
 
@@ -13,7 +13,7 @@
 **Rerun.** Both reads failed with an error. Go's read of a growing log still passed.
 
 Rust's record first kept only the block of its shortest status, which another tester got past with an earlier status of the empty file
-(`b2-calls/rust-earlier-status-hides-truncate`). It now keeps the last eight. `refusesRustATruncatedFileDespiteAnEarlierShorterStatus` failed before.
+(`rust-earlier-status-hides-truncate`). It now keeps the last eight. `refusesRustATruncatedFileDespiteAnEarlierShorterStatus` failed before.
 
 **Not covered.** A status that was taken while the last block was open and empty records no block.
 

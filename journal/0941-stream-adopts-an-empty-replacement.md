@@ -1,6 +1,6 @@
 # A stream took an empty replacement for its own file
 
-**Found by.** An independent tester (a model), `t2-users/shared-stream-reads-replacement`.
+**Found by.** An independent tester (a model), `shared-stream-reads-replacement`.
 
 **Symptom.** With expired tokens, a shared Java stream returned a false end of file, or the new file's bytes.
 

@@ -1,6 +1,6 @@
 # The hedged copy of a refused `delete` ran
 
-**Found by.** An independent tester (a model), `b2-calls/hedged-copy-of-refused-call-runs`.
+**Found by.** An independent tester (a model), `hedged-copy-of-refused-call-runs`.
 
 **Symptom.** A hedging client retried a `delete` through 8 s of safe mode, and then wrote a file. A paused router resumed, and the file disappeared.
 
