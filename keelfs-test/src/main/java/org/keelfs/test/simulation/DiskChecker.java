@@ -1,5 +1,6 @@
 package org.keelfs.test.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.util.ArrayList;
@@ -16,10 +17,13 @@ import java.util.stream.IntStream;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
+import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.proto.TruncateEdit;
+import org.keelfs.metadata.namespace.proto.UpdatePipelineEdit;
 import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.proto.ServiceState;
 import org.keelfs.metadata.server.MetadataState;
@@ -36,6 +40,9 @@ final class DiskChecker {
     private static final class Holding {
         List<DiskReplica> replicas = List.of();
         final Set<BlockVersion> finalizedVersions = new HashSet<>();
+
+        /** Every generation stamp that a replica's header has had on this node. */
+        final Set<Long> generationStamps = new HashSet<>();
 
         /** The bytes that the node has synced, and so must keep. */
         byte[] syncedData = {};
@@ -201,6 +208,8 @@ final class DiskChecker {
             checkMinimumReplicas(record.getNamespace().getClose().getInode());
         } else if (record.getNamespace().hasFinishRecovery()) {
             checkMinimumReplicas(record.getNamespace().getFinishRecovery().getInode());
+        } else if (record.getNamespace().hasUpdatePipeline()) {
+            checkCommittedStamp(record.getNamespace().getUpdatePipeline());
         }
         reference.getLiveBlocks().forEach(this::updateRepairNeed);
     }
@@ -272,6 +281,7 @@ final class DiskChecker {
             updateRepairNeed(facts);
         }
         for (DiskReplica replica : holding.replicas) {
+            holding.generationStamps.add(replica.generationStamp());
             if (replica.finalizedVersion() != null) {
                 holding.finalizedVersions.add(replica.finalizedVersion());
             }
@@ -324,6 +334,32 @@ final class DiskChecker {
                     .forEach(holders::add);
             check(holders.size() >= expectedCount, "I5: block %d was closed on %s only", blockId, holders);
         }
+    }
+
+    /**
+     * A committed stamp makes every replica without it stale, so the minimum count of members must have had it (I5). A block
+     * without a recorded length is exempt, because its recovery also accepts an older stamp.
+     */
+    private void checkCommittedStamp(UpdatePipelineEdit edit) {
+        NamespaceState namespace = reference.state.namespace();
+        Lease lease = requireNonNull(namespace.getLeases().findLease(edit.getInode()));
+        if (lease.getSavedBlockLength() == 0) {
+            return;
+        }
+        long blockId = namespace.getFileBlocks().findOpenBlock(edit.getInode());
+        List<String> members = reference.getMembers(blockId);
+        List<String> resumedMembers = members.stream()
+                .filter(name -> getHolding(new Key(cluster.simulation.getNode(name), blockId))
+                        .generationStamps
+                        .contains(edit.getGeneration()))
+                .toList();
+        check(
+                resumedMembers.size() >= lease.getMinReplicaCount(),
+                "I5: stamp %d of block %d was committed for %s, but only %s had it",
+                edit.getGeneration(),
+                blockId,
+                members,
+                resumedMembers);
     }
 
     /** A replica counts until it is ordered deleted or the log declares its node lost, however long the node has been silent (I8). */
