@@ -199,6 +199,36 @@ class DuplicateIdentityTest {
         assertThat(cluster.getServer(1).isActive()).isFalse();
     }
 
+    @Test
+    @ExpectedToFail(
+            value =
+                    "After 40 restarts of journal nodes within one outage, the servers do not record the process that a copy replaces",
+            withExceptions = AssertionError.class)
+    void originalFormsNoMajorityAfterManyRestartsWithinOneOutage() throws IOException {
+        assertOriginalFormsNoMajorityAfterRestarts(45);
+    }
+
+    @Test
+    void originalFormsNoMajorityAfterSomeRestartsWithinOneOutage() throws IOException {
+        assertOriginalFormsNoMajorityAfterRestarts(15);
+    }
+
+    private void assertOriginalFormsNoMajorityAfterRestarts(int restartCount) throws IOException {
+        cluster.getServer(0).getJournal().setNamespaceId(1);
+        cluster.runPastTimeouts();
+        nodes.get(0).pause();
+        for (int index = 0; index < restartCount; index++) {
+            nodes.get(1).crash();
+            cluster.startJournalNode(1);
+            simulation.runFor(Duration.ofSeconds(3));
+        }
+        nodes.get(1).pause();
+
+        commitOnCopyAndResumeOriginal();
+
+        assertThat(cluster.getServer(1).isActive()).isFalse();
+    }
+
     /** The standby's first heartbeats after its pause name the predecessor of journal-1's process. */
     @Test
     void restartedNodeVotesAfterStaleProcessIdFromPausedServer() {

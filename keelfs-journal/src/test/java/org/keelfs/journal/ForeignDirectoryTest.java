@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.disk.RecordFile;
 import org.keelfs.journal.backup.BackupDirectory;
 import org.keelfs.journal.checkpoint.Checkpoint;
@@ -48,6 +49,32 @@ class ForeignDirectoryTest {
                 .isEqualTo(earlier.getNodeStatus(2).lastTransactionId());
         assertThat(cluster.getNodeStatus(0).checkpointTransactionId()).isZero();
         assertThat(cluster.writeRecords(1)).isEqualTo(lastId + 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Before finalization, one journal directory of another file system replaces the majority's log",
+            withExceptions = AssertionError.class)
+    void majorityKeepsItsLogBesideAForeignDirectoryBeforeFinalization() {
+        SimulatedJournal unfinalized = startCluster(0);
+        unfinalized.writeRecords(20);
+        SimulatedNode machine = unfinalized.journalMachines.get(2);
+        machine.setHaltHandler((reason, _) -> haltReasons.add(reason));
+        unfinalized.serverMachines.forEach(SimulatedNode::crash);
+
+        machine.crash();
+        machine.getDisk()
+                .restore(createEarlierCluster(0, 100)
+                        .journalMachines
+                        .get(2)
+                        .getDisk()
+                        .createSnapshot());
+        unfinalized.startJournalNode(2);
+        unfinalized.runPastTimeouts();
+
+        assertThat(unfinalized.getNodeStatus(0).checkpointTransactionId())
+                .as("checkpoint of journal-0")
+                .isZero();
     }
 
     @ParameterizedTest

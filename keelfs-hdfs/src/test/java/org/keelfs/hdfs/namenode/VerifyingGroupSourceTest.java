@@ -12,6 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.metadata.admin.CallbackReply;
 import org.keelfs.metadata.api.CallContext;
@@ -40,6 +41,20 @@ class VerifyingGroupSourceTest {
         assertThat(source.readGroups("alice")).containsOnly("local", "remote");
         member = false;
         assertThat(source.readGroups("alice")).containsOnly("local");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A group stops denying access if an outage hides the membership while the name service has cached the group",
+            withExceptions = AssertionError.class)
+    void keepsAHiddenMembershipWhileTheNameServiceHasCachedItsGroup() throws Exception {
+        VerifyingGroupSource cachingSource =
+                new VerifyingGroupSource(_ -> reachable ? Set.of("local", "remote") : Set.of("local"), _ -> true);
+        cachingSource.readGroups("alice");
+        reachable = false;
+
+        assertThat(cachingSource.readGroups("alice")).contains("unconfirmed:remote");
     }
 
     @Test

@@ -84,6 +84,23 @@ final class ReaderTrackerTest {
         assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
     }
 
+    /** The status of a file whose last block is open and empty has block id 0. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Go and Rust read a prefix of a truncated and rewritten file if its last block was open and empty at their open",
+            withExceptions = AssertionError.class)
+    void refusesATruncatedFileWhoseLastBlockWasEmptyAtItsStatus() {
+        blockId = 0;
+        fetchStatus(GO);
+        fetchStatus(RUST);
+        blockId = 2;
+        fileLength++;
+
+        assertThat(List.of(canRead(GO, 0, 10_000), canRead(RUST, 0, Long.MAX_VALUE)))
+                .containsOnly(false);
+    }
+
     @Test
     @ExpectedToFail(
             value = "Go's first read fails if the file has grown and the server has failed over since the open",

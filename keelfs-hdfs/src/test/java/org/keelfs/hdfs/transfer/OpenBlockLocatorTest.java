@@ -18,8 +18,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseProto;
+import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -433,6 +436,32 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "An open HBase log is unreadable while one of its members does not answer",
+            withExceptions = AssertionError.class)
+    void readsTheBlockOfAFanOutWriterWhileOneMemberIsSilent() throws IOException {
+        for (int node = 0; node < 3; node++) {
+            openFanOutPipeline(node).sendPacket(contents, 0, 1000);
+        }
+        silenceNode(2);
+
+        assertThat(locateBlock(0).nodes()).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Go and Rust get the recorded length of an open file whose members run an earlier release",
+            withExceptions = AssertionError.class)
+    void givesGoAndRustNoShortLengthIfTheMembersLackTheQuery() throws IOException {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2).sendPacket(contents, 0, 5000);
+        for (int node = 0; node < 3; node++) {
+            refuseLengthQuery(node);
+        }
+
+        assertThat(requestStatus(createOpenFileStatus()).length()).isEqualTo(5000);
+    }
+
+    @Test
     void addsAcknowledgedBytesToLengthsForGoAndRust() throws IOException {
         openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2).sendPacket(contents, 0, 5000);
         FileStatus status = createOpenFileStatus();
@@ -507,6 +536,21 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
     private void silenceNode(int node) throws IOException {
         addresses.set(node, (InetSocketAddress)
                 closeLater(new ServerSocket(0, 50, LOOPBACK)).getLocalSocketAddress());
+    }
+
+    /** Answers one request as a storage node of an earlier release answers an unknown operation. */
+    private void refuseLengthQuery(int node) throws IOException {
+        ServerSocket listener = closeLater(new ServerSocket(0, 50, LOOPBACK));
+        addresses.set(node, (InetSocketAddress) listener.getLocalSocketAddress());
+        Thread.startVirtualThread(new FutureTask<>(() -> {
+            try (Socket socket = listener.accept()) {
+                BlockOpResponseProto.newBuilder()
+                        .setStatus(Status.ERROR_INVALID)
+                        .build()
+                        .writeDelimitedTo(socket.getOutputStream());
+                return socket.getInputStream().readAllBytes();
+            }
+        }));
     }
 
     /** A synced copy is in the same state as an open replica after a restart. */

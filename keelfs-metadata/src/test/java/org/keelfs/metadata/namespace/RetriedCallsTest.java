@@ -315,6 +315,20 @@ class RetriedCallsTest extends NamespaceFixture {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Both copies of a hedged change run if their call ids are more than 64 apart",
+            withExceptions = AssertionError.class)
+    void runsOneOfTheHedgedCopiesWithDistantCallIds() {
+        FileStatus first = call(createRoutedContext(7, 1), createRequest("/f", true));
+        for (int index = 0; index < 100; index++) {
+            createContext();
+        }
+        simulation.awaitResult(submit(createRoutedContext(7, 2), createRequest("/f", true)));
+
+        assertThat(getStatus("/f").fileId()).isEqualTo(first.fileId());
+    }
+
+    @Test
     void fencesTheHedgedCopyOfACallThatSafeModeRefused() {
         Delete delete = new Delete("/f", false);
         CallContext copy = createRoutedContext(7, 1);
@@ -512,6 +526,22 @@ class RetriedCallsTest extends NamespaceFixture {
         assertThat(call(createAttempt(-1, 1, first), createRequest("/f", true))).isEqualTo(firstStatus);
         assertThat(call(createAttempt(-1, 1, second), createRequest("/f", true)))
                 .isEqualTo(secondStatus);
+    }
+
+    /** The first call on a Go client's later connection has no connection id, because it can be a retry. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "After a reconnect, a Go change passes for the retry of an equal change by another client with the same id",
+            withExceptions = AssertionError.class)
+    void runsTheFirstCallAfterAReconnectIfTwoClientsHaveTheSameId() {
+        Mkdirs mkdirs = new Mkdirs("/d", 0755, true);
+        call(createAttempt(-1, 0, new CallOrigin(7, 11, 1)), mkdirs);
+        call(new Delete("/d", true));
+
+        call(createAttempt(-1, 0, new CallOrigin(7, 0, 2)), mkdirs);
+
+        assertThat(exists("/d")).isTrue();
     }
 
     @Test

@@ -359,6 +359,24 @@ class OverwriteUnderStreamIT {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A stream with a short prefetch size takes a replacement without a block for the end of its file",
+            withExceptions = AssertionError.class)
+    void streamWithShortPrefetchDoesNotTakeAnEmptyReplacementForItsEnd() throws IOException {
+        Path path = new Path("/short-prefetch-emptied");
+        try (FileSystem fileSystem = createShortPrefetchFileSystem()) {
+            writeFile(fileSystem, path, OLD_BYTE);
+            try (FSDataInputStream stream = fileSystem.open(path)) {
+                invalidateTokens(stream);
+                fileSystem.create(path).close();
+
+                assertThatIOException().isThrownBy(() -> stream.read(0, new byte[1], 0, 1));
+                assertThatIOException().as("the second read").isThrownBy(stream::read);
+            }
+        }
+    }
+
+    @Test
     void streamDoesNotEndAtABlockBoundaryToWhichItsFileWasTruncated() throws IOException {
         Path path = new Path("/truncated");
         try (FileSystem fileSystem = createFileSystem(3)) {

@@ -1,6 +1,7 @@
 package org.keelfs.test.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -124,6 +125,19 @@ class RouterFaultIT {
 
     @Test
     @ExpectedToFail(
+            value = "A slow call fails if its URI spells the host differently from cluster.metadata-servers",
+            withExceptions = AssertionError.class)
+    void callToAnotherNameOfTheHostOutlastsTheGeneratedTimeout() {
+        URI uri = URI.create("hdfs://localhost:"
+                + NodeSettings.getAddress(cluster.getConfiguration(), "router-0")
+                        .port());
+
+        assertThatNoException()
+                .isThrownBy(() -> runDuringServerPause(uri, fileSystem -> fileSystem.exists(new Path("/"))));
+    }
+
+    @Test
+    @ExpectedToFail(
             value = "A Go client waits for a hung router although the other one serves",
             withExceptions = AssertionError.class)
     void goClientLeavesHungRouter() throws Exception {
@@ -196,7 +210,12 @@ class RouterFaultIT {
     /** Runs {@code query} at router-0 with the generated configuration, while the servers pause for three RPC timeouts. */
     private static boolean runDuringServerPause(FunctionRaisingIOE<DistributedFileSystem, Boolean> query)
             throws Exception {
-        URI uri = URI.create("hdfs://" + NodeSettings.getAddress(cluster.getConfiguration(), "router-0"));
+        return runDuringServerPause(
+                URI.create("hdfs://" + NodeSettings.getAddress(cluster.getConfiguration(), "router-0")), query);
+    }
+
+    private static boolean runDuringServerPause(URI uri, FunctionRaisingIOE<DistributedFileSystem, Boolean> query)
+            throws Exception {
         FutureTask<Boolean> resumption = new FutureTask<>(() -> {
             Thread.sleep(Duration.ofSeconds(3));
             cluster.resume("metadata-0", "metadata-1");

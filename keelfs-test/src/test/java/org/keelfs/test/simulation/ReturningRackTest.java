@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -18,6 +19,24 @@ import org.keelfs.sim.SimulatedNode;
 class ReturningRackTest {
     private static final int SERVER_PROCESSOR_COUNT = 4;
     private static final int RACK_SIZE = 15;
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "With three racks, each block that is written during a rack's short absence is copied, and one replica deleted",
+            withExceptions = AssertionError.class)
+    void copiesNothingAfterARacksShortAbsence() throws IOException {
+        ScriptedCluster cluster = new ScriptedCluster(1, 9, Map.of());
+        List.of(0, 3, 6).forEach(index -> cluster.getStorageNode(index).crash());
+        cluster.runSeconds(12);
+        cluster.writeFile("/two-racks", 3);
+        cluster.runSeconds(13);
+
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(30);
+
+        cluster.assertOrderCounts(0, 0);
+    }
 
     @Test
     @ExpectedToFail(

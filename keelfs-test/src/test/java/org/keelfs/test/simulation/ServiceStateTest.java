@@ -12,10 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus.State;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.BlockVersion;
@@ -101,6 +103,42 @@ class ServiceStateTest {
         cluster.runSeconds(15);
 
         assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DRAINING);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A node that was lost while draining stays DECOMMISSIONED if a failover follows its return before the next scan",
+            withExceptions = AssertionError.class)
+    void nodeThatWasLostWhileDrainingDrainsAgainIfAFailoverFollowsItsReturn() throws IOException {
+        returnLostDrainingNodeInSafeMode();
+
+        cluster.failOver();
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.runSeconds(120);
+
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DRAINING);
+    }
+
+    @Test
+    void nodeThatWasLostWhileDrainingDrainsAgainIfItReturnsInSafeMode() throws IOException {
+        returnLostDrainingNodeInSafeMode();
+
+        cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        cluster.runSeconds(120);
+
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DRAINING);
+    }
+
+    /** No scan runs in safe mode. */
+    private void returnLostDrainingNodeInSafeMode() throws IOException {
+        cluster.writeFile("/file", 5);
+        cluster.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, firstNode);
+        cluster.killAndDeclareLost(firstNode);
+        cluster.runSeconds(15);
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+        cluster.nodes.startNode(firstNode);
+        cluster.runSeconds(15);
     }
 
     @Test
