@@ -18,4 +18,4 @@ asked every member that is not lost, and at least two. 1,500 seeds passed, with 
 
 **All planted bugs.** 45 of 46 were caught, each within 520 seeds: 29 on 92860174, and the others with the new checks. "Recovery trusts a single restarted
 member" took 30 seeds, against 14,053 in [0112](0112-biased-simulation.md). "A pipeline update commits a stamp that no replica has" was missed in 700 seeds,
-and we did not try more. `RecoveryEvidenceTest` has two scripted cases of that rule.
+and is caught since [1380](1380-planted-stamp-bug.md).
