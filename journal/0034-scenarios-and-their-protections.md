@@ -12,7 +12,7 @@ average 20 to 100). Orders are counted where the nodes receive them. Each row is
 | Heartbeats queued behind reports, window 8, no repair gate, no grace period | 0 | 0 | 2,183 ms and 1,119 ms |
 | A pause counts as silence; 1 million blocks, two runs | 14 and 0 | 0 | |
 
-The 20 ms target was missed in every run on this machine; the best of several dozen restarts was 18 ms. A restart at full
+The 20 ms target was missed in every run on the test machine; the best of several dozen restarts was 18 ms. A restart at full
 scale and 40,000 operations a second on a separate, idle 32-core machine measured 17 ms. Across a slow network it was far higher (journal 0063).
 
 We expected copies from the second row and got none. The whole storm is over in a few seconds, long before a 10 s timeout,

@@ -44,7 +44,7 @@ quickly would look idle and attract every copy.
   proof.
 - Four copies per node gained nothing over one here, against our expectation: the limiter's 50 ms of credit hides the gap
   between two copies. Four stays the default so that a sync on one hard disk does not idle a node's other volumes, which
-  this machine cannot show.
+  the test machine cannot show.
 - With tiny blocks, the connection and the syncs of each copy are the limit: 7.6 ms per copy and node. The first
   formula ignored that, so a replica now counts as at least 40 ms of a node's bandwidth.
 

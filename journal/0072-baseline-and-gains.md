@@ -46,5 +46,5 @@ the JIT has not compiled yet. The warm-up was not measured alone.
 | `3a0eb41` | 95 million | During a checkpoint on the active | 66 ms | |
 
 ZGC did not remove the tail, so G1 stays. The tail follows checkpoints, whose writes share one disk with the three
-journals on this machine. That is a correlation, not a profile: the loads also differ in their clients and in which
+journals on the test machine. That is a correlation, not a profile: the loads also differ in their clients and in which
 directories are the busiest. In the run at `3d86d4f`, a checkpoint requested under overload had not finished after 100 s.

@@ -29,7 +29,7 @@ Garbage is still 4.5 kB a call, and no source has more than a tenth of it.
 ## The scheduler
 
 After these changes the p99 at 150,000 calls a second was 49 ms, with ten processors idle. `/proc/PID/task/TID/schedstat` showed the
-eleven network threads running for 5.0 cores and waiting in run queues for 4.9, and the same in the generator. This machine's kernel
+eleven network threads running for 5.0 cores and waiting in run queues for 4.9, and the same in the generator. The test machine's kernel
 packs woken threads onto few virtual processors. Giving the busy threads one processor each, in the middle of the same run:
 
 | Calls/s offered | p99, as scheduled | p99, pinned |

@@ -67,7 +67,7 @@ out why. The two series also ran on different hosts.
 
 ## Throughput, 10 million blocks
 
-Commit `57a3fbd`, threads not pinned. No run had a violation. KeelFS's third `ingest` run was skipped for lack of time, and
+Commit `57a3fbd`, threads not pinned. No run had a violation. KeelFS's third `ingest` run was skipped, and
 HDFS's failover was not measured.
 
 ```sh

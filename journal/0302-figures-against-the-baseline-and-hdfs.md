@@ -37,7 +37,7 @@ bin/keelfs-bench restart --blocks 10000000 --warm-up 12 --interval 3   # --syste
 | Stolen cores | 0.2, 0.0, 0.0 | 0.0, 0.1, 0.2 |
 
 Nothing on the restart's path has changed since 0202, whose write outages were 7.3 to 10.2 s. So this series meets both targets
-through variation between runs, not through a gain. Likewise the ratio to HDFS rose from 9 to 12 because HDFS was slower on this machine.
+through variation between runs, not through a gain. Likewise the ratio to HDFS rose from 9 to 12 because HDFS was slower on the test machine.
 
 ## Failovers, 95 million blocks
 

@@ -69,7 +69,7 @@ Failovers go to a standby that has finished its warm-up. While a standby starts 
 up to 2.3 s. Cutting off needs relay processes, which overloaded the machine at 40,000 operations a second.
 [The journal](0302-figures-against-the-baseline-and-hdfs.md) lists every run.
 
-This machine's kernel packs threads onto few processors, so `--pin-threads` gives each busy thread its own
+The test machine's kernel packs threads onto few processors, so `--pin-threads` gives each busy thread its own
 ([why](0153-the-scheduler-and-pinned-threads.md)). At saturation, reads outrun changes, which flatters that rate.
 The load takes 45% of the processors, which puts [the limit](0230-what-limits-the-tail.md) for a p99 of 10 ms near 225,000 calls/s.
 

@@ -45,7 +45,7 @@ those left out.
 **Coverage to first write.** A server that has replayed the log is elected, and serves reads in safe mode. The waiting clients then take the
 processors from the last reports, and the short grace period needs every volume. The phase took 0.2–0.9 s in the seven restarts of the first
 two variants, and none when the reports ended before the replay. So faster replay, a shorter edit backlog and replay during loading can shorten
-the read outage on this machine, but we expect nothing for the first write. They were not built. Holding reads until the last report would trade
+the read outage on the test machine, but we expect nothing for the first write. They were not built. Holding reads until the last report would trade
 one outage for the other, and was not tried.
 
 **The backlog is mostly the load's CPU.** While it drains, the 300 Hadoop clients use 5–9 cores, the synthetic nodes 3–7, the light clients

@@ -27,7 +27,7 @@ access, so we read them as cache and TLB misses.
 ## Floor
 
 The router's kernel time is 14 µs a call. Of that, 5 µs is the receive path of its peers, which loopback charges to the sender. Path lookup, locating and
-encoding take 10 µs, and applying changes 3 µs. So with free routing, scheduling and journal rounds, **a call would still cost 27 µs on this machine**.
+encoding take 10 µs, and applying changes 3 µs. So with free routing, scheduling and journal rounds, **a call would still cost 27 µs on the test machine**.
 
 The generator, the synthetic nodes, the journal nodes and the standby take another 60 µs a call at 120,000 calls/s. The generator's five threads are then
 running or runnable all the time, so the tail at high rates is the load's as much as the server's. At these costs, 250,000 calls/s need 30 fully busy processors.

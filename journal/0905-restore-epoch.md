@@ -1,6 +1,6 @@
 # A restore accepted an epoch that no segment name can hold
 
-**Found by:** The fixer (a model), while testing a lead about wrong clocks.
+**Found by:** A developer (a model), while testing a lead about wrong clocks.
 
 **Cause:** `--epoch` in nanoseconds has 19 digits, and a node lists only segments whose names have 18.
 

@@ -7,7 +7,7 @@
 so we cannot prove that this happened. But a pause of `metadata-0` for 3.4 s at that point left the old code in the same wait, with both servers ready.
 
 **Fix.** The wait accepts either assignment of the roles, with the same conditions. `startAll` then runs `admin failover` if the requested
-server is not the active one. With the same pause, it returned with `metadata-0` active. We checked this by hand, and added no test.
+server is not the active one. With the same pause, it returned with `metadata-0` active. We checked this once, and added no test.
 `ScenariosIT` and `BenchmarksIT` now keep a failed run's directory.
 
 **Not fixed.** `BenchmarksIT.failoversLoseNothingAndOrderNothing` failed once with "an election without a fault", on five cores that also ran `UpgradeIT`. During the

@@ -50,7 +50,7 @@ public final class NamespaceSettings {
             4_000_000,
             1,
             RetryCache.MAX_CAPACITY,
-            "The number of changes whose results are kept for retries, at 60 bytes each. It is fixed when the file"
+            "The number of changes whose results are kept for retries, at about 100 bytes each. It is fixed when the file"
                     + " system first starts.");
 
     public static final ConfigKey<Duration> COMPLETE_TIMEOUT = ConfigKey.ofPositiveDuration(
