@@ -71,6 +71,22 @@ class ReleaseArchiveIT {
         assertThat(output).contains("M%FCller is not valid UTF-8", "exit code 1");
     }
 
+    /** A storage node recognizes a damaged inode by the C library's message. */
+    @Test
+    void launcherDisablesTranslatedSystemErrorMessages() throws Exception {
+        String script = """
+                cd "$1" && touch regular-file
+                printf 'cluster.id = test\\ncluster.metadata-servers = 127.0.0.1:8020\\n' >keelfs.conf
+                LANGUAGE=de LC_ALL=C.UTF-8 "$0" client-conf --config keelfs.conf --output regular-file/conf
+                echo "exit code $?"
+                """;
+
+        String output = runProcess(List.of(
+                "sh", "-c", script, unpackArchive().resolve("bin/keelfs").toString(), directory.toString()));
+
+        assertThat(output).contains("Not a directory");
+    }
+
     @Test
     void shellHasTheXzCodecOfAvro() throws Exception {
         // The file has one record, the integer 987654.
