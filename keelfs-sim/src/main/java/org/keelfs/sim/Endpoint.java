@@ -33,6 +33,7 @@ final class Endpoint<O extends MessageLite, I extends MessageLite> implements Co
     private final Simulation simulation;
     private final SimulatedNetwork network;
     private final SimulatedProcess process;
+    private final String protocolName;
     private final int maxMessageBytes;
     private final int maxWireVersion;
     private final EventLoop eventLoop;
@@ -63,6 +64,7 @@ final class Endpoint<O extends MessageLite, I extends MessageLite> implements Co
         this.eventLoop = eventLoop;
         this.peerDescription = peerDescription;
         network = simulation.getNetwork();
+        protocolName = protocol.name();
         maxMessageBytes = protocol.maxMessageBytes();
         maxWireVersion = network.getMaxWireVersion(process.getNode());
         closed = process.hasEnded();
@@ -118,6 +120,10 @@ final class Endpoint<O extends MessageLite, I extends MessageLite> implements Co
         if (!established) {
             fail("the handshake with " + peerDescription + " timed out");
         }
+    }
+
+    String getProtocolName() {
+        return protocolName;
     }
 
     /** Delivers nothing that this end has sent for {@code duration}. */

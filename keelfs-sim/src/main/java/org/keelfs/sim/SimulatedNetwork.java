@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.net.Protocol;
 import org.keelfs.core.version.FeatureVersion;
 
 /**
@@ -130,6 +131,13 @@ public final class SimulatedNetwork {
     public void stallConnections(SimulatedNode node, int ratio, Duration duration) {
         findEndpoints(endpoint ->
                         (endpoint.getNode() == node || endpoint.getPeerNode() == node) && random.nextInt(ratio) == 0)
+                .forEach(endpoint -> endpoint.stall(duration));
+    }
+
+    /** Stalls both directions of the open connections of {@code node} that use {@code protocol}. */
+    public void stallConnections(SimulatedNode node, Protocol<?, ?> protocol, Duration duration) {
+        findEndpoints(endpoint -> (endpoint.getNode() == node || endpoint.getPeerNode() == node)
+                        && endpoint.getProtocolName().equals(protocol.name()))
                 .forEach(endpoint -> endpoint.stall(duration));
     }
 

@@ -2,10 +2,15 @@ package org.keelfs.metadata.replication;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.metadata.membership.RosterNode;
+import org.keelfs.metadata.membership.VolumeAccounting.ReportState;
 import org.keelfs.metadata.order.OrderSender;
 
 /**
@@ -16,8 +21,11 @@ import org.keelfs.metadata.order.OrderSender;
 final class PendingReplicaAuditor {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
-    /** For this long, a responsive node may refuse order connections before its unreported replicas count as missing. */
-    private static final Duration REFUSAL_TIMEOUT = Duration.ofMinutes(1);
+    /**
+     * After a reporting node has refused order connections for this long, its report connection is reset, because it may be
+     * stalled. After the same time on a new connection, its unreported replicas count as missing.
+     */
+    private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(30);
 
     private static final int MAX_BLOCKS_PER_AUDIT = 100;
     private static final int MAX_OUTSTANDING_COUNT = 1_000;
@@ -27,7 +35,9 @@ final class PendingReplicaAuditor {
     private final OrderSender orders;
     private final CopyScheduler copies;
     private final LongConsumer blockEnqueuer;
+    private final Consumer<RosterNode> reportResetter;
     private final Int2LongMap firstRefusalNanosByNode = new Int2LongOpenHashMap();
+    private final IntSet resetNodes = new IntOpenHashSet();
     private int outstandingCount;
 
     PendingReplicaAuditor(
@@ -35,18 +45,21 @@ final class PendingReplicaAuditor {
             RepairEvidence evidence,
             OrderSender orders,
             CopyScheduler copies,
-            LongConsumer blockEnqueuer) {
+            LongConsumer blockEnqueuer,
+            Consumer<RosterNode> reportResetter) {
         this.cluster = cluster;
         this.evidence = evidence;
         this.orders = orders;
         this.copies = copies;
         this.blockEnqueuer = blockEnqueuer;
+        this.reportResetter = reportResetter;
     }
 
     void auditOverdueReplicas() {
         firstRefusalNanosByNode
                 .keySet()
                 .removeIf((int nodeIndex) -> !isReporting(nodeIndex) || !evidence.isAwaited(nodeIndex));
+        resetNodes.removeIf((int nodeIndex) -> !evidence.isAwaited(nodeIndex));
         evidence.pollOverdueBlocks(REPORT_TIMEOUT, MAX_BLOCKS_PER_AUDIT).forEach(blockId -> {
             for (int nodeIndex : evidence.getAwaitedNodes(blockId)) {
                 if (outstandingCount < MAX_OUTSTANDING_COUNT
@@ -60,25 +73,42 @@ final class PendingReplicaAuditor {
 
     private boolean isReporting(int nodeIndex) {
         return cluster.liveness().isResponsive(nodeIndex)
-                && cluster.accounting().isNodeAccounted(nodeIndex);
+                && cluster.accounting().isNodeAccounted(nodeIndex)
+                && !cluster.roster()
+                        .hasVolume(
+                                cluster.roster().getNode(nodeIndex),
+                                volume ->
+                                        cluster.accounting().getReportState(volume.index()) == ReportState.INTERRUPTED);
+    }
+
+    /** Handles a refused order, and returns whether the node's unreported replicas count as missing. */
+    private boolean handleRefusal(int nodeIndex) {
+        firstRefusalNanosByNode.putIfAbsent(nodeIndex, cluster.nowNanos());
+        if (!isReporting(nodeIndex)
+                || cluster.nowNanos() - firstRefusalNanosByNode.get(nodeIndex) < REFUSAL_TIMEOUT.toNanos()) {
+            return false;
+        }
+        if (resetNodes.add(nodeIndex)) {
+            firstRefusalNanosByNode.remove(nodeIndex);
+            reportResetter.accept(cluster.roster().getNode(nodeIndex));
+            return false;
+        }
+        return true;
     }
 
     private void askNode(ReplicaVersion version, int nodeIndex) {
         outstandingCount++;
         orders.sendConfirmOrder(nodeIndex, version, false, result -> {
             outstandingCount--;
-            if (result.getOutcome() == Outcome.OUTCOME_REFUSED) {
-                firstRefusalNanosByNode.putIfAbsent(nodeIndex, cluster.nowNanos());
-            } else {
+            if (result.getOutcome() != Outcome.OUTCOME_REFUSED) {
                 firstRefusalNanosByNode.remove(nodeIndex);
+                resetNodes.remove(nodeIndex);
             }
             boolean lacksReplica = switch (result.getOutcome()) {
                 case OUTCOME_NOT_FOUND, OUTCOME_MISMATCH -> true;
                 case OUTCOME_VOLUME_UNAVAILABLE ->
                     cluster.accounting().areOtherVolumesLostOrFailed(nodeIndex, result.getSearchedVolumeIdsList());
-                case OUTCOME_REFUSED ->
-                    isReporting(nodeIndex)
-                            && cluster.nowNanos() - firstRefusalNanosByNode.get(nodeIndex) >= REFUSAL_TIMEOUT.toNanos();
+                case OUTCOME_REFUSED -> handleRefusal(nodeIndex);
                 default -> false;
             };
             if (lacksReplica && cluster.isCurrent(version)) {

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.BlockId;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.runtime.Cancellable;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockListener;
 import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.block.BlockTable;
@@ -147,10 +146,10 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         }
         int replicaCount = countReplicas(blockId);
         unreportedCopies.recordEdit(blockId, oldReplication - replicaCount);
-        // Before version 3 no row records a lowering, so any raise may restore a target.
-        int earlierReplication = blocks.getFeatureVersion().isAtLeast(FeatureVersion.V3)
-                ? blocks.getLoweredReplication(blockId)
-                : newReplication;
+        // No row records a lowering from before version 3, or an untrimmed copy.
+        int loweredReplication = blocks.getLoweredReplication(blockId);
+        int earlierReplication =
+                loweredReplication > 0 || blocks.isOnlyOnOriginalMembers(blockId) ? loweredReplication : newReplication;
         int unreportedCount = Math.max(
                 oldReplication - Math.max(getWitnessedCount(blockId), replicaCount),
                 Math.min(earlierReplication - replicaCount, cluster.accounting().getUnaccountedNodeCount()));

@@ -13,6 +13,7 @@ import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockListener;
 import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
 import org.keelfs.metadata.proto.BlocksDeclaredLost;
@@ -87,6 +88,7 @@ public final class RepairManager implements AutoCloseable {
             RepairEvidence evidence,
             BlockPlacement placement,
             OrderSender orders,
+            Consumer<RosterNode> reportResetter,
             BalancerState balancerState,
             EditLog editLog) {
         this.cluster = cluster;
@@ -98,8 +100,8 @@ public final class RepairManager implements AutoCloseable {
         nodeCounter = new NodeCounter(cluster, placement, barrier, configuration);
         queue = new RepairQueue(cluster, evidence, placement, nodeCounter, orders, editLog, barrier, configuration);
         scanner = new ReplicationScanner(cluster, evidence);
-        pendingReplicaAuditor =
-                new PendingReplicaAuditor(cluster, evidence, orders, queue.getCopies(), queue::enqueueBlock);
+        pendingReplicaAuditor = new PendingReplicaAuditor(
+                cluster, evidence, orders, queue.getCopies(), queue::enqueueBlock, reportResetter);
         obsoleteReplicaDeleter = new ObsoleteReplicaDeleter(cluster, orders);
         drainMonitor = new DrainMonitor(cluster, evidence, editLog);
         appendHolds = new AppendHolds(cluster, evidence, queue.getCopies());

@@ -98,6 +98,12 @@ final class NodeReportStream {
         }
     }
 
+    void resetConnection() {
+        if (connection != null) {
+            rejectConnection("the node refuses orders, and an incremental report is overdue");
+        }
+    }
+
     void receiveMessage(Connection<ServerReportMessage> source, NodeReportMessage message) {
         if (source != connection) {
             return;

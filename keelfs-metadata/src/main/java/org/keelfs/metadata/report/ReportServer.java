@@ -130,6 +130,11 @@ public final class ReportServer implements AutoCloseable {
         streamsByName.values().forEach(stream -> stream.getExecutor().execute(stream::requestBarrier));
     }
 
+    /** Closes the report connection of {@code node}. Its volumes are interrupted until it resumes on a new one. */
+    public void resetConnection(RosterNode node) {
+        runOnStream(node, NodeReportStream::resetConnection);
+    }
+
     @Override
     public void close() {
         closed = true;

@@ -118,6 +118,7 @@ public final class ActiveServices implements AutoCloseable {
                 standing.getRepairEvidence(),
                 placement,
                 orders,
+                reportServer::resetConnection,
                 state.balancer(),
                 editLog);
         editLog.runWhenCommitted(() -> reportServer.requestBarrier(editLog.getEpoch()));

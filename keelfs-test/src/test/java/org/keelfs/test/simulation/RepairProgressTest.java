@@ -17,7 +17,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.OrderSettings;
+import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
@@ -89,6 +91,30 @@ class RepairProgressTest {
         slow.runSeconds(60);
 
         assertThat(slow.findHolders(blockId)).hasSize(3).doesNotContain(target);
+    }
+
+    @Test
+    void awaitsAFinishedCopyWhileItsTargetRefusesOrdersAndItsReportsStall() throws IOException {
+        ScriptedCluster small = new ScriptedCluster(1, 6, Map.of());
+        long blockId = small.writeFile("/file", 2, 0, 1);
+        small.nodes
+                .storageMachines
+                .subList(2, 6)
+                .forEach(node -> node.setWorkerDelay(Duration.ofSeconds(2), Duration.ofSeconds(3)));
+        small.call(new ClientRequest.SetReplication("/file", 3));
+        small.runSeconds(1);
+        SimulatedNode target = small.orders.getFirst().node();
+        small.simulation.getNetwork().stallConnections(target, ReportProtocols.REPORT, Duration.ofMinutes(5));
+        small.simulation.getNetwork().stallConnections(target, OrderProtocol.PROTOCOL, Duration.ofMinutes(5));
+        small.simulation.getNetwork().refuseConnections(target);
+
+        small.runSeconds(290);
+        assertThat(small.findHolders(blockId)).contains(target);
+        small.assertOrderCounts(1, 0);
+
+        small.runSeconds(30);
+        small.assertOrderCounts(1, 0);
+        assertThat(small.explainBlock(blockId)).contains("3 of 3");
     }
 
     @ParameterizedTest
@@ -265,18 +291,24 @@ class RepairProgressTest {
 
     @Test
     void copiesNothingForARestoredTargetBeforeFinalization() throws IOException {
-        assertRestoredTargetCausesNoCopy(false);
+        assertRestoredTargetCausesNoCopy(/* finalizes= */ false, 2);
+    }
+
+    @Test
+    void copiesNothingForATargetThatIsRestoredAcrossFinalization() throws IOException {
+        assertRestoredTargetCausesNoCopy(/* finalizes= */ true, 2);
     }
 
     @Test
     @ExpectedToFail(
-            value = "Restoring a replication that was lowered before finalization copies an unreported replica",
+            value =
+                    "Restoring a replication that was lowered both before and after finalization copies an unreported replica",
             withExceptions = AssertionError.class)
-    void copiesNothingForATargetThatIsRestoredAcrossFinalization() throws IOException {
-        assertRestoredTargetCausesNoCopy(true);
+    void copiesNothingForATargetThatIsLoweredAgainAfterFinalization() throws IOException {
+        assertRestoredTargetCausesNoCopy(/* finalizes= */ true, 1);
     }
 
-    private static void assertRestoredTargetCausesNoCopy(boolean finalizes) throws IOException {
+    private static void assertRestoredTargetCausesNoCopy(boolean finalizes, int lastReplication) throws IOException {
         ScriptedCluster old = new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "2"));
         old.writeFile("/file", 3, 0, 1, 2);
         restartServersWithoutNodes(old, 2);
@@ -291,6 +323,9 @@ class RepairProgressTest {
         restartServersWithoutNodes(old, 2);
         if (finalizes) {
             old.changeSafeMode(SafeModeRequest.Action.LEAVE);
+        }
+        if (lastReplication < 2) {
+            old.call(new ClientRequest.SetReplication("/file", lastReplication));
         }
 
         old.call(new ClientRequest.SetReplication("/file", 3));
