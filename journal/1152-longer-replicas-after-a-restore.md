@@ -1,4 +1,4 @@
-# After a restore, replicas that Go extended block repair, or are deleted (open)
+# After a restore, replicas that Go extended block repair, or are deleted
 
 **Found by:** An independent tester (a model), on four nodes: replication 4, `setrep 3`, a backup, a Go append, and the restore. `restore-trash` brought back the
 trimmed replica. The block stayed at 1 of 3 replicas, its copies failed once a second, and appends got no answer in 60 s. On six nodes it was repaired, and the three
@@ -15,3 +15,5 @@ No independent test of the larger change was possible any more.
 
 **Tests:** `RestoreAppendedTest.restoresReplicationOfABlockWhoseOtherReplicasAreLongerUnderItsStamp` and
 `keepsLongerReplicasWithTheStampOfABlockThatHasItsReplication` are expected to fail.
+
+[1321](1321-longer-replicas-are-kept.md) fixed it for feature version 3.

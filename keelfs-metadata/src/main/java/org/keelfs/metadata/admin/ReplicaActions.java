@@ -17,6 +17,8 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.block.ReplicaScanner;
 import org.keelfs.metadata.editlog.EditLog;
+import org.keelfs.metadata.lease.ClientLibrary;
+import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
@@ -89,15 +91,27 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders, 
         } else if (editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
             request.getBlockIdsList().stream()
                     .filter(blockId -> cluster.blocks().exists(blockId)
-                            && !cluster.blocks().isOpen(blockId))
+                            && (!cluster.blocks().isOpen(blockId)
+                                    || cluster.blocks().isFromBeforeRestore(blockId)))
                     .forEach(blockId -> order.putCommittedStamps(
                                     blockId, cluster.blocks().getStamp(blockId))
-                            .putCommittedLengths(blockId, cluster.blocks().getLength(blockId)));
+                            .putCommittedLengths(blockId, computeMinCurrentLength(blockId)));
         }
         List<RosterNode> skippedNodes = unavailableNodes.stream()
                 .filter(node -> selectedNodes.isEmpty() || selectedNodes.contains(node))
                 .toList();
         sendRestoreOrders(nodes, order.build(), skippedNodes, reply);
+    }
+
+    /** An open append without a new stamp may record no length, so only a longer replica is known to have its bytes. */
+    private long computeMinCurrentLength(long blockId) {
+        long length = cluster.blocks().getLength(blockId);
+        Lease lease = cluster.leases().findLease(cluster.blocks().getOwner(blockId));
+        return cluster.blocks().isOpen(blockId)
+                        && lease != null
+                        && ClientLibrary.of(lease.getClientName()).mayAppendWithoutNewStamp()
+                ? Math.max(length, lease.getSavedBlockLength() + 1)
+                : length;
     }
 
     private void sendRestoreOrders(

@@ -42,12 +42,16 @@ public final class BlockTable implements DurableState {
     /** What only an open block has. */
     record Pipeline(long blockId, long lastIssuedStamp, int[] memberNodeIndexes) {}
 
+    /** The stamp and length of a block from before a restore, when a copy with a new id replaced it. */
+    private record ReplacedBlock(long blockId, long stamp, long length) {}
+
     private final FeatureVersion featureVersion;
     private final BlockRows rows;
     private final ReplicaMap replicaMap;
     private final StampCounter stamps = new StampCounter();
     private final UndoLog undoLog = new UndoLog();
     private final Map<Integer, Pipeline> pipelinesBySlot = new ConcurrentHashMap<>();
+    private final Map<Long, ReplacedBlock> replacedBlocksById = new ConcurrentHashMap<>();
     private final List<BlockListener> listeners = new CopyOnWriteArrayList<>();
 
     private volatile int slotCount = 1;
@@ -151,8 +155,12 @@ public final class BlockTable implements DurableState {
      * those of an append that was declared lost, or that a restore has discarded.
      */
     public boolean mayHaveDivergentReplicas(long blockId) {
-        return rows.hasDivergentFlag(BlockId.getSlot(blockId))
-                || StampCounter.getIncarnation(getStamp(blockId)) != stamps.getIncarnation();
+        return rows.hasDivergentFlag(BlockId.getSlot(blockId)) || isFromBeforeRestore(blockId);
+    }
+
+    /** Returns whether the block's committed stamp is of an earlier incarnation. */
+    public boolean isFromBeforeRestore(long blockId) {
+        return StampCounter.getIncarnation(getStamp(blockId)) != stamps.getIncarnation();
     }
 
     /**
@@ -375,6 +383,15 @@ public final class BlockTable implements DurableState {
         }
     }
 
+    /** Like {@link #delete}, for a closed block that a copy has replaced. It leaves {@link #isExtendedAfterBackup} unchanged. */
+    public void deleteReplacedBlock(long blockId) {
+        if (featureVersion.isAtLeast(FeatureVersion.V3) && isFromBeforeRestore(blockId)) {
+            replacedBlocksById.put(blockId, new ReplacedBlock(blockId, getStamp(blockId), getLength(blockId)));
+            undoLog.addAction(() -> replacedBlocksById.remove(blockId));
+        }
+        delete(blockId);
+    }
+
     /** Excludes a closed block from safe mode's threshold. Accepts any value, and ignores other blocks. */
     public void declareLost(long blockId) {
         int slot = BlockId.getSlot(blockId);
@@ -421,7 +438,15 @@ public final class BlockTable implements DurableState {
                 .setExpectedBlockCount(expectedBlockCount)
                 .addAllLastStamps(stamps.save());
         List<Pipeline> pipelines = new ArrayList<>(pipelinesBySlot.values());
+        List<ReplacedBlock> replacedBlocks = new ArrayList<>(replacedBlocksById.values());
         return () -> {
+            replacedBlocks.sort(Comparator.comparingLong(ReplacedBlock::blockId));
+            for (ReplacedBlock block : replacedBlocks) {
+                section.addReplacedBlocks(BlockTableSection.ReplacedBlock.newBuilder()
+                        .setBlockId(block.blockId())
+                        .setStamp(block.stamp())
+                        .setLength(block.length()));
+            }
             pipelines.sort(Comparator.comparingInt(pipeline -> BlockId.getSlot(pipeline.blockId())));
             for (Pipeline pipeline : pipelines) {
                 section.addOpenBlocks(BlockTableSection.OpenBlock.newBuilder()
@@ -442,6 +467,10 @@ public final class BlockTable implements DurableState {
         blockCount = section.getBlockCount();
         expectedBlockCount = section.getExpectedBlockCount();
         stamps.load(section.getLastStampsList());
+        for (BlockTableSection.ReplacedBlock block : section.getReplacedBlocksList()) {
+            replacedBlocksById.put(
+                    block.getBlockId(), new ReplacedBlock(block.getBlockId(), block.getStamp(), block.getLength()));
+        }
         for (BlockTableSection.OpenBlock block : section.getOpenBlocksList()) {
             int[] memberNodeIndexes = new IntArrayList(block.getMemberNodeIndexesList()).toIntArray();
             pipelinesBySlot.put(
@@ -454,6 +483,23 @@ public final class BlockTable implements DurableState {
     @Nullable
     Pipeline findPipeline(int slot) {
         return rows.getState(slot) == BlockRows.OPEN ? pipelinesBySlot.get(slot) : null;
+    }
+
+    /**
+     * Returns whether {@code replica} has the stamp and exceeds the length of a closed or replaced block from before a restore. A
+     * newer backup may need its bytes. It is false before feature version 3, whose checkpoints cannot list the replaced blocks.
+     */
+    boolean isExtendedAfterBackup(Replica replica) {
+        long blockId = replica.blockId();
+        if (StampCounter.getIncarnation(replica.stamp()) == stamps.getIncarnation()
+                || !featureVersion.isAtLeast(FeatureVersion.V3)) {
+            return false;
+        }
+        if (exists(blockId)) {
+            return !isOpen(blockId) && replica.stamp() == getStamp(blockId) && replica.length() > getLength(blockId);
+        }
+        ReplacedBlock replaced = replacedBlocksById.get(blockId);
+        return replaced != null && replica.stamp() == replaced.stamp() && replica.length() > replaced.length();
     }
 
     BlockRows getRows() {

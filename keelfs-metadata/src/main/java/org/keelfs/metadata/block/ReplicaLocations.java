@@ -161,6 +161,9 @@ public final class ReplicaLocations {
                 || !blocks.getStampCounter().isIssued(replica.stamp())) {
             return Verdict.UNKNOWN;
         }
+        if (replica.status() != ReplicaStatus.REPLICA_STATUS_CORRUPT && blocks.isExtendedAfterBackup(replica)) {
+            return Verdict.UNKNOWN;
+        }
         if (state == BlockRows.DELETED || blockId != rows.getBlockId(slot)) {
             return Verdict.OBSOLETE;
         }

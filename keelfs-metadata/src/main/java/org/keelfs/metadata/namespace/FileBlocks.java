@@ -224,7 +224,7 @@ public final class FileBlocks {
         }
         long lastBlockId = getLastBlock(file) == blockId ? reservedBlockId : getLastBlock(file);
         inodes.setBlocks(file, inodes.getBlockCount(file), BlockId.getSlot(firstBlockId), BlockId.getSlot(lastBlockId));
-        blocks.delete(blockId);
+        blocks.deleteReplacedBlock(blockId);
     }
 
     /** Moves all blocks of {@code source}, which has some, to the end of {@code target}. */

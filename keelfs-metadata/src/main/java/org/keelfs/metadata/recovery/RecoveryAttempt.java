@@ -252,19 +252,12 @@ final class RecoveryAttempt {
         if (length == 0 && isRestored() && cluster.accounting().hasUnaccountedVolume()) {
             return "the metadata was restored, and an unreported volume may hold the block";
         }
-        if (isRestored() && (holderCount == 0 || mayHaveRemovedAppend())) {
+        // The trash can have returned a replica from before an append, which then looks like an unused one.
+        if (isRestored() && members.stream().filter(this::hasUsableReplica).allMatch(this::mayPredateAppend)) {
             return "the metadata was restored, and the block may be in a trash; run 'keelfs admin restore-trash --block "
                     + request.blockId() + "'";
         }
         return null;
-    }
-
-    /** Returns whether every usable replica may be from before an append without a new stamp, and a member has none. */
-    private boolean mayHaveRemovedAppend() {
-        return members.stream().filter(this::hasUsableReplica).allMatch(this::mayPredateAppend)
-                && members.stream()
-                        .anyMatch(member ->
-                                isInPipeline(member) && member.result.getOutcome() == Outcome.OUTCOME_NOT_FOUND);
     }
 
     /** Returns whether a power loss explains that the members have less than the writer recorded, which {@code hflush} does too. */

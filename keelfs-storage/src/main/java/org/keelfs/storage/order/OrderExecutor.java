@@ -253,9 +253,12 @@ public final class OrderExecutor {
         return result.toBuilder().setReplicaCount(restoredCount).build();
     }
 
-    /** Returns whether the node has no replica of the block, or a stale one while {@code trashed} is not stale. */
+    /** Returns whether the node has no replica of the block, or a stale one while {@code trashed} is neither stale nor corrupt. */
     private static boolean canRestore(RestoreOrder order, TrashedReplica trashed, @Nullable Replica existing) {
-        return existing == null || (isStale(order, existing) && !isStale(order, trashed.replica()));
+        return existing == null
+                || (isStale(order, existing)
+                        && !isStale(order, trashed.replica())
+                        && trashed.replica().state() != ReplicaState.CORRUPT);
     }
 
     private static boolean isStale(RestoreOrder order, Replica replica) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
+import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,7 +15,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.order.proto.Order;
+import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.ClientRequest;
@@ -25,7 +28,7 @@ import org.keelfs.storage.replica.ReplicaWriter;
 class RestoreAppendedTest {
     private static final long LATER_STAMP = 1000;
 
-    private final ScriptedCluster cluster = new ScriptedCluster(1, 3, Map.of());
+    private ScriptedCluster cluster = new ScriptedCluster(1, 3, Map.of());
 
     /** The discarded history can have trimmed the replicas of members that have never restarted. */
     @Test
@@ -171,10 +174,11 @@ class RestoreAppendedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "After a restore, repair cannot use the nodes whose replicas Go or Rust has extended",
-            withExceptions = AssertionError.class)
     void restoresReplicationOfABlockWhoseOtherReplicasAreLongerUnderItsStamp() throws IOException {
+        assertRepairedBesideLongerReplicas();
+    }
+
+    private void assertRepairedBesideLongerReplicas() throws IOException {
         long blockId = cluster.writeFile("/file", 3);
         appendToReplicas(cluster.writeFile("/other", 1, 0), LATER_STAMP, 0);
         appendToReplicas(blockId, getStore(0).findReplica(blockId).generationStamp(), 0, 1);
@@ -187,10 +191,11 @@ class RestoreAppendedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Replicas that Go or Rust extended after a restored backup are deleted as stale",
-            withExceptions = AssertionError.class)
     void keepsLongerReplicasWithTheStampOfABlockThatHasItsReplication() throws IOException {
+        assertLongerReplicasOutlastATrim();
+    }
+
+    private void assertLongerReplicasOutlastATrim() throws IOException {
         long blockId = cluster.writeFile("/file", 3);
         appendToReplicas(cluster.writeFile("/other", 1, 0), LATER_STAMP, 0);
         appendToReplicas(blockId, getStore(0).findReplica(blockId).generationStamp(), 0, 1);
@@ -201,6 +206,61 @@ class RestoreAppendedTest {
         cluster.runSeconds(120);
 
         assertThat(cluster.findHolders(blockId)).contains(cluster.getStorageNode(0), cluster.getStorageNode(1));
+    }
+
+    @Test
+    void keepsLongerReplicasWithTheStampOfAReplacedBlockAfterItsSlotIsReused() throws IOException {
+        long blockId = cluster.writeFile("/file", 3);
+        appendToReplicas(cluster.writeFile("/other", 1, 0), LATER_STAMP, 0);
+        appendToReplicas(blockId, getStore(0).findReplica(blockId).generationStamp(), 0, 1);
+        overrideRollback();
+        restoreAppended();
+        cluster.runSeconds(10);
+
+        for (int index = 0; index < 3; index++) {
+            cluster.writeFile("/new-" + index, 3);
+        }
+        cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
+        cluster.restartServers();
+        cluster.runSeconds(60);
+
+        assertCopied(blockId, getBlockIds("/file").getFirst());
+        cluster.assertReplicas(blockId, 2, 2 * BLOCK_LENGTH);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Before finalization, repair after a restore cannot use the nodes whose replicas Go has extended",
+            withExceptions = AssertionError.class)
+    void restoresReplicationBesideLongerReplicasBeforeFinalization() throws IOException {
+        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "2"));
+
+        assertRepairedBesideLongerReplicas();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Before finalization, replicas that Go extended after a restored backup are deleted as stale",
+            withExceptions = AssertionError.class)
+    void keepsLongerReplicasBeforeFinalization() throws IOException {
+        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "2"));
+
+        assertLongerReplicasOutlastATrim();
+    }
+
+    @Test
+    void releasesTheBlockOfAFailedCopyInSafeMode() throws IOException {
+        long blockId = cluster.writeFile("/file", 1, 0);
+        appendToReplicas(blockId, LATER_STAMP, 0);
+        corruptPrefix(blockId, 0);
+        overrideRollback();
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+
+        assertThatThrownBy(this::restoreAppended).hasMessageContaining("no node could copy 1 others");
+
+        assertThat(cluster.callAdmin(RepairOperations.FSCK, FsckRequest.getDefaultInstance())
+                        .getOpenBlocks())
+                .isZero();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
+import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -25,13 +26,15 @@ import org.keelfs.storage.replica.ReplicaWriter;
 
 /** {@code admin restore-trash}, with the only replica of a live block in the trash, as after a restore of the metadata. */
 class RestoreTrashTest {
-    private final ScriptedCluster cluster = new ScriptedCluster(1, 3, Map.of());
-    private final SimulatedNode node = cluster.getStorageNode(0);
-    private final ReplicaStore store = cluster.getStore(node);
+    private ScriptedCluster cluster = new ScriptedCluster(1, 3, Map.of());
+    private SimulatedNode node;
+    private ReplicaStore store;
     private long blockId;
 
     @BeforeEach
     void moveReplicaToTrash() throws IOException {
+        node = cluster.getStorageNode(0);
+        store = cluster.getStore(node);
         blockId = cluster.writeFile("/file", 1, 0);
         store.deleteReplica(blockId, store.findReplica(blockId).generationStamp());
     }
@@ -111,9 +114,6 @@ class RestoreTrashTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A restored Go append closes short if every member's trash returns a replica from before it",
-            withExceptions = AssertionError.class)
     void recoveryOfARestoredGoAppendWaitsAlthoughItsMemberRestoresAnOlderReplica() throws IOException {
         long stamp = store.listTrash().getFirst().replica().generationStamp();
         writeFinalizedReplica(node, new BlockVersion(blockId, stamp, 0));
@@ -130,6 +130,73 @@ class RestoreTrashTest {
         cluster.runSeconds(15);
 
         cluster.assertClosedWithLength("/file", 2 * BLOCK_LENGTH);
+    }
+
+    /** Its replicas look like those that a trash has returned from before the append. */
+    @Test
+    void unusedGoAppendFromBeforeARestoreClosesOnceItsLossIsDeclared() throws IOException {
+        restoreTrash();
+        cluster.runSeconds(1);
+        cluster.call(new ClientRequest.Append("/file", "go-hdfs-1", false));
+        overrideRollback();
+        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
+        cluster.runSeconds(15);
+        restoreNamedBlock();
+        cluster.runSeconds(15);
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/file"))).isFalse();
+
+        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.runSeconds(15);
+
+        cluster.assertClosedWithLength("/file", BLOCK_LENGTH);
+        cluster.assertReplicas(blockId, 1, BLOCK_LENGTH);
+    }
+
+    @Test
+    void namedBlockReplacesAStaleReplicaOfAnOpenBlock() throws IOException {
+        long stamp = store.listTrash().getFirst().replica().generationStamp();
+        writeFinalizedReplica(node, new BlockVersion(blockId, stamp, 0));
+        cluster.runSeconds(1);
+        cluster.call(new ClientRequest.Append("/file", "DFSClient_1", false));
+        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
+        cluster.runSeconds(5);
+        appendWithoutNewStamp("/file");
+        trashUnderLaterStamp();
+        store.restoreReplica(store.listTrash().getFirst());
+        assertThat(store.findReplica(blockId).generationStamp()).isEqualTo(stamp);
+
+        restoreNamedBlock();
+
+        assertThat(store.findReplica(blockId).generationStamp()).isEqualTo(1000);
+    }
+
+    @Test
+    void namedBlockKeepsTheReplicaOfAnAppendThatFollowedTheRestore() throws IOException {
+        overrideRollback();
+        blockId = cluster.writeFile("/new", 1, 0);
+        long stamp = store.findReplica(blockId).generationStamp();
+        try (ReplicaWriter writer = store.resumeReplica(blockId, 0, stamp, BLOCK_LENGTH, BLOCK_LENGTH)) {
+            ScriptedCluster.writeBytes(writer, blockId, 2 * BLOCK_LENGTH);
+        }
+        store.deleteReplica(blockId, stamp);
+        writeFinalizedReplica(node, new BlockVersion(blockId, stamp, 0));
+        cluster.runSeconds(1);
+        cluster.call(new ClientRequest.Append("/new", "go-hdfs-1", false));
+
+        restoreNamedBlock();
+
+        assertThat(store.findReplica(blockId).length()).isEqualTo(BLOCK_LENGTH);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Before finalization, a stale replica keeps restore-trash --block from restoring a newer one",
+            withExceptions = AssertionError.class)
+    void namedBlockReplacesAStaleReplicaBeforeFinalization() throws IOException {
+        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "2"));
+        moveReplicaToTrash();
+
+        assertReplacedOnlyIfStale(true);
     }
 
     @Test
@@ -151,6 +218,10 @@ class RestoreTrashTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void namedBlockReplacesOnlyAStaleReplica(boolean stale) throws IOException {
+        assertReplacedOnlyIfStale(stale);
+    }
+
+    private void assertReplacedOnlyIfStale(boolean stale) throws IOException {
         long stamp = store.listTrash().getFirst().replica().generationStamp();
         writeFinalizedReplica(node, new BlockVersion(blockId, stamp, 0));
         cluster.runSeconds(1);
@@ -205,16 +276,21 @@ class RestoreTrashTest {
     private void recoverLeaseBeforeRestoringTrash(String path) throws IOException {
         cluster.restartServers();
         cluster.runSeconds(20);
-        try (ReplicaWriter writer = cluster.writeReplica(node, new BlockVersion(blockId + 100, 1000, 0), 1)) {
-            writer.finalizeReplica();
-        }
-        cluster.runSeconds(2);
-        cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
+        overrideRollback();
         cluster.call(new ClientRequest.RecoverLease(path, "other"));
         cluster.runSeconds(15);
 
         restoreTrash();
         cluster.runSeconds(15);
+    }
+
+    /** Reports a replica with a stamp that the metadata has not issued, and accepts the rollback. */
+    private void overrideRollback() throws IOException {
+        try (ReplicaWriter writer = cluster.writeReplica(node, new BlockVersion(blockId + 100, 1000, 0), 1)) {
+            writer.finalizeReplica();
+        }
+        cluster.runSeconds(2);
+        cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
     }
 
     private void restoreNamedBlock() {

@@ -70,6 +70,9 @@ public final class BlockReplacer {
                 && copy.holders().length >= cluster.getCurrentNodes(blockId).length
                 && blocks.getVersion(blockId).equals(version)) {
             edits.appendServerEdit(copy.createReplaceEdit(blockId));
+        } else {
+            // The periodic release does not run in safe mode.
+            copies.releaseBlock(copy.reservedBlockId());
         }
     }
 }

@@ -69,9 +69,13 @@ public final class PrefixCopies {
     public void releaseUnusedBlocks() {
         for (long blockId : blocks.getReservedBlocks()) {
             if (!runningBlockIds.contains(blockId)) {
-                edits.appendServerEdit(NamespaceEdit.newBuilder()
-                        .setReleaseBlock(ReleaseBlockEdit.newBuilder().setBlockId(blockId)));
+                releaseBlock(blockId);
             }
         }
+    }
+
+    void releaseBlock(long reservedBlockId) {
+        edits.appendServerEdit(NamespaceEdit.newBuilder()
+                .setReleaseBlock(ReleaseBlockEdit.newBuilder().setBlockId(reservedBlockId)));
     }
 }
