@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.namenode;
 
+import com.google.common.primitives.Bytes;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.apache.hadoop.hdfs.protocol.proto.AclProtos.FsPermissionProto;
@@ -89,37 +90,56 @@ final class ResultEncoder {
         com.google.protobuf.ByteString lastToken =
                 lastBlock == null ? com.google.protobuf.ByteString.EMPTY : lastBlock.issueToken();
         if (blocks.sharedList() != null) {
-            writeSharedBlocks(output, blocks.blocks(), blocks.sharedList());
+            writeSharedBlocks(output, blocks, blocks.sharedList());
         } else {
             for (LocatedBlock block : blocks.blocks()) {
                 writeBlock(
                         output,
                         LocatedBlocksProto.BLOCKS_FIELD_NUMBER,
                         block,
-                        block == lastBlock ? lastToken : block.issueToken());
+                        block == lastBlock ? lastToken : block.issueToken(),
+                        getPoolId(blocks, block));
             }
         }
         output.writeBoolean(LocatedBlocksProto.UNDERCONSTRUCTION_FIELD_NUMBER, blocks.underConstruction());
         if (lastBlock != null) {
-            writeBlock(output, LocatedBlocksProto.LASTBLOCK_FIELD_NUMBER, lastBlock, lastToken);
+            writeBlock(output, LocatedBlocksProto.LASTBLOCK_FIELD_NUMBER, lastBlock, lastToken, poolId);
         }
         output.writeBoolean(LocatedBlocksProto.ISLASTBLOCKCOMPLETE_FIELD_NUMBER, blocks.lastBlockComplete());
         output.endMessage(message);
     }
 
     void writeBlock(MessageWriter output, int fieldNumber, LocatedBlock block) {
-        writeBlock(output, fieldNumber, block, block.issueToken());
+        writeBlock(output, fieldNumber, block, block.issueToken(), poolId);
+    }
+
+    /**
+     * A Java stream that opens its file again compares pool ids and block ids, but of later blocks only some. So the first block's pool
+     * id changes with each truncate. Storage nodes ignore it.
+     */
+    private byte[] getPoolId(LocatedBlocks located, LocatedBlock block) {
+        return located.truncateMarker() == 0 || block.offset() != 0
+                ? poolId
+                : Bytes.concat(
+                        poolId, ("-" + Long.toHexString(located.truncateMarker())).getBytes(StandardCharsets.UTF_8));
     }
 
     /** Copies the runs of {@code blocks} that are shared, and encodes only the others. */
-    private void writeSharedBlocks(MessageWriter output, List<LocatedBlock> blocks, SharedBlockList sharedList) {
+    private void writeSharedBlocks(MessageWriter output, LocatedBlocks located, SharedBlockList sharedList) {
+        List<LocatedBlock> blocks = located.blocks();
         SharedBlockList.Encoding encoding = sharedList.getEncoding(this::encodeBlocks);
         int[] offsets = encoding.offsets();
         int runStart = 0;
         for (int index = 0; index < blocks.size(); index++) {
-            if (blocks.get(index) != sharedList.getBlocks().get(index)) {
+            LocatedBlock block = blocks.get(index);
+            if (block != sharedList.getBlocks().get(index) || (index == 0 && located.truncateMarker() != 0)) {
                 output.writeRawBytes(encoding.bytes(), offsets[runStart], offsets[index]);
-                writeBlock(output, LocatedBlocksProto.BLOCKS_FIELD_NUMBER, blocks.get(index));
+                writeBlock(
+                        output,
+                        LocatedBlocksProto.BLOCKS_FIELD_NUMBER,
+                        block,
+                        block.issueToken(),
+                        getPoolId(located, block));
                 runStart = index + 1;
             }
         }
@@ -137,10 +157,14 @@ final class ResultEncoder {
     }
 
     private void writeBlock(
-            MessageWriter output, int fieldNumber, LocatedBlock block, com.google.protobuf.ByteString token) {
+            MessageWriter output,
+            int fieldNumber,
+            LocatedBlock block,
+            com.google.protobuf.ByteString token,
+            byte[] blockPoolId) {
         int message = output.beginMessage(fieldNumber);
         int version = output.beginMessage(LocatedBlockProto.B_FIELD_NUMBER);
-        output.writeBytes(ExtendedBlockProto.POOLID_FIELD_NUMBER, poolId);
+        output.writeBytes(ExtendedBlockProto.POOLID_FIELD_NUMBER, blockPoolId);
         output.writeInteger(
                 ExtendedBlockProto.BLOCKID_FIELD_NUMBER, block.block().blockId());
         output.writeInteger(

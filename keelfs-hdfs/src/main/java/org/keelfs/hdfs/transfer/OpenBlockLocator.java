@@ -211,7 +211,11 @@ public final class OpenBlockLocator implements ClientService {
                 located.underConstruction(),
                 blocks,
                 lastBlock,
-                true);
+                true,
+                null,
+                located.underConstruction(),
+                Map.of(),
+                located.truncateMarker());
     }
 
     private List<MemberLength> collectAnswers(LocatedBlocks located, LocatedBlock block) {

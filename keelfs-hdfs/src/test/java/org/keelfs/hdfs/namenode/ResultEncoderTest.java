@@ -2,9 +2,12 @@ package org.keelfs.hdfs.namenode;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.GetBlockLocationsResponseProto;
 import org.junit.jupiter.api.Test;
 import org.keelfs.hdfs.rpc.MessageWriter;
 import org.keelfs.metadata.api.BlockTokenSource;
@@ -28,6 +31,24 @@ class ResultEncoderTest {
             assertThat(encodeBlocks(unshared.withBlocks(blocks, sharedList))).isEqualTo(encodeBlocks(unshared));
             blocks.set(index, createBlock(index, "local"));
         }
+    }
+
+    @Test
+    void addsTheTruncateMarkerToThePoolIdOfTheFirstBlockOnly() throws IOException {
+        List<LocatedBlock> blocks = List.of(createBlock(0, "far"), createBlock(1, "far"));
+        LocatedBlocks marked =
+                new LocatedBlocks(1, 2, false, blocks, blocks.getLast(), true, null, false, Map.of(), 0xab);
+
+        assertThat(decodePoolIds(marked)).containsExactly("pool-ab", "pool");
+        assertThat(decodePoolIds(marked.withBlocks(blocks, new SharedBlockList(blocks))))
+                .containsExactly("pool-ab", "pool");
+        assertThat(decodePoolIds(marked.withBlocks(blocks.subList(1, 2), null))).containsExactly("pool");
+    }
+
+    private List<String> decodePoolIds(LocatedBlocks blocks) throws IOException {
+        return GetBlockLocationsResponseProto.parseFrom(encodeBlocks(blocks)).getLocations().getBlocksList().stream()
+                .map(block -> block.getB().getPoolId())
+                .toList();
     }
 
     private byte[] encodeBlocks(LocatedBlocks blocks) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayAppendWithoutNewStamp whether a writer can have extended a finalized replica of {@code lastBlock} under its stamp
  * @param originalSessionIds by node name, the session id of each member of an open {@code lastBlock} whose process is older than the
  *     writer's first byte under that stamp; otherwise 0 or absent
+ * @param truncateMarker identifies the last truncate that kept the file's first block; 0 for none
  */
 public record LocatedBlocks(
         long fileId,
@@ -23,7 +24,8 @@ public record LocatedBlocks(
         boolean lastBlockComplete,
         @Nullable SharedBlockList sharedList,
         boolean mayAppendWithoutNewStamp,
-        Map<String, Long> originalSessionIds) {
+        Map<String, Long> originalSessionIds,
+        long truncateMarker) {
     /** Is encoded as a response without locations, which hdfs-native, unlike any exception, reports as a missing file. */
     public static final LocatedBlocks ABSENT = new LocatedBlocks(0, 0, false, List.of(), null, false);
 
@@ -46,6 +48,30 @@ public record LocatedBlocks(
                 Map.of());
     }
 
+    /** Creates the locations of a file without a truncate marker. */
+    public LocatedBlocks(
+            long fileId,
+            long fileLength,
+            boolean underConstruction,
+            List<LocatedBlock> blocks,
+            @Nullable LocatedBlock lastBlock,
+            boolean lastBlockComplete,
+            @Nullable SharedBlockList sharedList,
+            boolean mayAppendWithoutNewStamp,
+            Map<String, Long> originalSessionIds) {
+        this(
+                fileId,
+                fileLength,
+                underConstruction,
+                blocks,
+                lastBlock,
+                lastBlockComplete,
+                sharedList,
+                mayAppendWithoutNewStamp,
+                originalSessionIds,
+                0);
+    }
+
     public LocatedBlocks withBlocks(List<LocatedBlock> newBlocks, @Nullable SharedBlockList newSharedList) {
         return new LocatedBlocks(
                 fileId,
@@ -56,7 +82,8 @@ public record LocatedBlocks(
                 lastBlockComplete,
                 newSharedList,
                 mayAppendWithoutNewStamp,
-                originalSessionIds);
+                originalSessionIds,
+                truncateMarker);
     }
 
     public LocatedBlocks withLastBlock(LocatedBlock newLastBlock) {
@@ -69,6 +96,7 @@ public record LocatedBlocks(
                 lastBlockComplete,
                 sharedList,
                 mayAppendWithoutNewStamp,
-                originalSessionIds);
+                originalSessionIds,
+                truncateMarker);
     }
 }

@@ -206,14 +206,28 @@ class BlockLocationsTest extends NamespaceFixture {
 
     @Test
     @ExpectedToFail(
-            value = "After a failover, a stream that opened a file with an unreported block can miss a truncate",
+            value =
+                    "Before finalization, a stream that opened a file with an unreported block can miss a truncate after a failover",
             withExceptions = AssertionError.class)
     void refusesALaterRangeToAStreamWithAPlaceholderAfterATruncateAndAFailover() {
+        featureVersion = new FeatureVersion();
+        featureVersion.raiseTo(FeatureVersion.V2);
         GetBlockLocations range = openWithPlaceholder();
         truncateSecondBlock();
         failOver();
 
         assertFails(ErrorKind.IO, submit(range));
+    }
+
+    @Test
+    void refusesAStreamsRangeBeyondTheEndAfterAFailover() {
+        openWithPlaceholder();
+        truncateSecondBlock();
+        failOver();
+
+        assertRefused(
+                ErrorKind.IO,
+                new GetBlockLocations("/f", 2 * BLOCK_SIZE, GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH));
     }
 
     @Test
@@ -225,18 +239,6 @@ class BlockLocationsTest extends NamespaceFixture {
 
         assertThat(call(open).blocks().getLast().nodes()).isEmpty();
         assertRefused(RETRIABLE, open);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A new stream fails at a token expiry if its JVM had a placeholder for the file before a truncate",
-            withExceptions = AssertionError.class)
-    void grantsALaterRangeToAStreamThatOpenedAfterAPlaceholderAndATruncate() {
-        GetBlockLocations range = openWithPlaceholder();
-        truncateSecondBlock();
-        call(new GetBlockLocations("/f", 0, PREFETCH_LENGTH));
-
-        assertThat(call(range).blocks()).hasSize(1);
     }
 
     /** Returns the stream's request for its placeholder, whose block is reported by now. */

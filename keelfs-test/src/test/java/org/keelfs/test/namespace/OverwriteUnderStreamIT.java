@@ -163,9 +163,6 @@ class OverwriteUnderStreamIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A stream with a short prefetch size misses a truncate in the block that was open at its open",
-            withExceptions = AssertionError.class)
     void streamWithShortPrefetchNoticesATruncateOfItsOpenLastBlock() throws Exception {
         Path path = new Path("/short-prefetch-open-then-closed");
         try (FileSystem fileSystem = createShortPrefetchFileSystem();
@@ -184,9 +181,6 @@ class OverwriteUnderStreamIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A stream with a short prefetch size misses a truncate in its eleventh block while that is open",
-            withExceptions = AssertionError.class)
     void streamWithShortPrefetchNoticesATruncateWhileTheNewLastBlockIsOpen() throws Exception {
         Path path = new Path("/short-prefetch-closed-then-open");
         int lastOffset = 11 * BLOCK_BYTES - 100;
@@ -463,6 +457,81 @@ class OverwriteUnderStreamIT {
             }
         } finally {
             cluster.startAll();
+        }
+    }
+
+    @Test
+    void streamNoticesATruncateInItsUnreportedBlockAfterAFailover() throws IOException {
+        Path path = new Path("/unreported-truncated-inside");
+        try (FileSystem fileSystem = createFileSystem(1)) {
+            long unreportedOffset =
+                    writeFileWithUnreportedBlock(fileSystem, path).unreportedOffset();
+            try (FSDataInputStream stream = fileSystem.open(path)) {
+                cluster.startAll();
+                fileSystem.truncate(path, unreportedOffset + 1);
+                try (OutputStream output = fileSystem.append(path)) {
+                    output.write(NEW_BYTE);
+                }
+                cluster.restart(cluster.getActiveServerName());
+                stream.seek(unreportedOffset);
+
+                assertThatIOException().isThrownBy(stream::readAllBytes).withMessageContaining("has changed");
+            }
+        } finally {
+            cluster.startAll();
+        }
+    }
+
+    @Test
+    void streamOpenedAfterAPlaceholderAndATruncateRenewsItsTokens() throws IOException {
+        Path path = new Path("/unreported-truncated-reopened");
+        try (FileSystem fileSystem = createFileSystem(1)) {
+            writeFileWithUnreportedBlock(fileSystem, path);
+            fileSystem.open(path).close();
+            cluster.startAll();
+            fileSystem.truncate(path, FILE_BYTES - 1);
+            try (FSDataInputStream stream = fileSystem.open(path)) {
+                invalidateTokens(stream);
+                stream.seek(BLOCK_BYTES);
+
+                assertThat(stream.readAllBytes())
+                        .hasSize(FILE_BYTES - 1 - BLOCK_BYTES)
+                        .containsOnly(OLD_BYTE);
+            }
+        } finally {
+            cluster.startAll();
+        }
+    }
+
+    @Test
+    void streamOpenedAfterATruncateRenewsItsTokensAfterAnAppendAndAFailover() throws IOException {
+        Path path = new Path("/truncated-unchanged");
+        try (FileSystem fileSystem = createFileSystem(3)) {
+            writeFile(fileSystem, path, OLD_BYTE);
+            fileSystem.truncate(path, 2 * BLOCK_BYTES);
+            try (FSDataInputStream stream = fileSystem.open(path)) {
+                invalidateTokens(stream);
+                appendFileBytes(fileSystem, path);
+                cluster.restart(cluster.getActiveServerName());
+
+                assertThat(stream.readNBytes(2 * BLOCK_BYTES))
+                        .hasSize(2 * BLOCK_BYTES)
+                        .containsOnly(OLD_BYTE);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RUST", "GO"})
+    void nativeClientReadsATruncatedFile(ClientKind kind) throws Exception {
+        String path = "/truncated-" + kind;
+        try (ClientDriver driver = startDriver(kind);
+                ClientSession session = driver.openSession(Duration.ofMinutes(1));
+                FileSystem fileSystem = createFileSystem(3)) {
+            writeFile(fileSystem, new Path(path), OLD_BYTE);
+            fileSystem.truncate(new Path(path), BLOCK_BYTES + 1);
+
+            assertThat(session.readFile(path)).hasSize(BLOCK_BYTES + 1).containsOnly(OLD_BYTE);
         }
     }
 

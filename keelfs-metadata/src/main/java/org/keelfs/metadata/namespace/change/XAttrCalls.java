@@ -15,6 +15,7 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.ExtendedAttribute;
 import org.keelfs.metadata.api.ExtendedAttribute.Namespace;
 import org.keelfs.metadata.namespace.Limits;
+import org.keelfs.metadata.namespace.TruncateMarkers;
 import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.Permissions;
 import org.keelfs.metadata.namespace.access.User;
@@ -38,12 +39,14 @@ public final class XAttrCalls {
     private final PathResolver resolver;
     private final Permissions permissions;
     private final EditWriter edits;
+    private final TruncateMarkers markers;
 
     public XAttrCalls(CallSupport support) {
         this.inodes = support.state().getInodes();
         this.resolver = support.resolver();
         this.permissions = support.permissions();
         this.edits = support.edits();
+        this.markers = new TruncateMarkers(support.state());
     }
 
     public List<ExtendedAttribute> getXAttrs(User user, GetXAttrs request) throws ClientException {
@@ -53,6 +56,7 @@ public final class XAttrCalls {
         int inode = resolver.resolveInode(user, request.path(), READ);
         if (request.names().isEmpty()) {
             return inodes.getXAttrs(inode).stream()
+                    .filter(stored -> !TruncateMarkers.isMarker(stored))
                     .map(XAttrCalls::decodeAttribute)
                     .filter(attribute -> isVisible(user, attribute))
                     .toList();
@@ -97,7 +101,7 @@ public final class XAttrCalls {
             Limits.checkRange(
                     ErrorKind.IO,
                     "The number of attributes",
-                    inodes.countXAttrs(inode) + 1L,
+                    inodes.countXAttrs(inode) + (markers.getMarker(inode) == TruncateMarkers.NONE ? 1L : 0L),
                     0,
                     Limits.MAX_XATTR_COUNT);
         }
@@ -125,11 +129,16 @@ public final class XAttrCalls {
         return inode;
     }
 
-    private Done appendEdit(Call call, int inode, StoredXAttr attribute, boolean remove) throws ClientException {
+    /** Fails unless {@code inode} can take one more attribute of any size. */
+    public static void checkCapacity(InodeTable inodes, int inode) throws ClientException {
         // Converting from the format of version 1 copies every attribute.
         if (!inodes.hasXAttrCapacity((inodes.countXAttrs(inode) + 1) * MAX_STORED_BYTES)) {
             throw new ClientException(ErrorKind.IO, "The table of extended attributes is full");
         }
+    }
+
+    private Done appendEdit(Call call, int inode, StoredXAttr attribute, boolean remove) throws ClientException {
+        checkCapacity(inodes, inode);
         NamespaceEdit.Builder edit = NamespaceEdit.newBuilder();
         if (edits.isVersion2()) {
             edit.setUpdateXattr(UpdateXAttrEdit.newBuilder()
@@ -153,6 +162,9 @@ public final class XAttrCalls {
     private static void checkNamespace(User user, ExtendedAttribute attribute) throws ClientException {
         if (!isVisible(user, attribute)) {
             throw createError(ErrorKind.ACCESS_DENIED, attribute, "is in a namespace closed to user " + user.name());
+        }
+        if (TruncateMarkers.isMarker(encodeAttribute(attribute))) {
+            throw createError(ErrorKind.ACCESS_DENIED, attribute, "is reserved for the server");
         }
     }
 

@@ -28,6 +28,7 @@ import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.NamespaceState;
+import org.keelfs.metadata.namespace.TruncateMarkers;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 import org.keelfs.metadata.proto.ServiceState;
 
@@ -40,6 +41,7 @@ public final class BlockLocator {
     private final BlockTokens tokens;
     private final ReportProgress reports;
     private final FeatureVersion featureVersion;
+    private final TruncateMarkers markers;
 
     public BlockLocator(
             NamespaceState state,
@@ -54,6 +56,7 @@ public final class BlockLocator {
         this.blocks = state.getFileBlocks();
         this.cluster = cluster;
         this.tokens = tokens;
+        this.markers = new TruncateMarkers(state);
     }
 
     /** Returns the first block that {@link #locateBlocks} would list without locations, or null. It builds no reply. */
@@ -192,7 +195,8 @@ public final class BlockLocator {
                 !lastBlockOpen,
                 null,
                 lease != null && ClientLibrary.of(lease.getClientName()).mayAppendWithoutNewStamp(),
-                lease != null && lastBlockOpen ? findOriginalSessions(lease, lastBlock.block()) : Map.of());
+                lease != null && lastBlockOpen ? findOriginalSessions(lease, lastBlock.block()) : Map.of(),
+                markers.getMarker(file));
     }
 
     /** Returns the latest stamp known to have been issued before the writer could send a byte under the stamp of {@code block}. */

@@ -76,14 +76,18 @@ public final class ReaderLocations {
         }
         if (fromStream && context.retryCount() >= 0) {
             if (placeholderStreams.hasLostLastBlock(FileReaderKey.of(context, inodes.getFileId(file)))) {
-                throw new ClientException(
-                        ErrorKind.IO, "File " + request.path() + " has changed since this client opened it");
+                throw createChangedError(request);
             }
             checkReported(locator.findUnlocatedBlock(file, offset, offset));
             // Only a stream asks for this length. It keeps its later entries, and compares them when it opens the file
             // again.
             boolean singleBlock = request.length() == GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH;
-            return locator.locateForScheduling(file, offset, singleBlock ? offset : endOffset, context);
+            LocatedBlocks range = locator.locateForScheduling(file, offset, singleBlock ? offset : endOffset, context);
+            if (singleBlock && range.blocks().isEmpty()) {
+                // For an empty list the stream throws EOFException, which programs take for the end of the file.
+                throw createChangedError(request);
+            }
+            return range;
         }
         LocatedBlocks located = locateRange(file, offset, endOffset, context);
         return offset == 0 && request.mayHavePrefetchLength() ? listEmptyFirstBlock(located) : located;
@@ -219,6 +223,10 @@ public final class ReaderLocations {
         if (unlocatedBlock != null && reports.mayBeUnreported(unlocatedBlock)) {
             throw BlockLocator.createUnreportedError(unlocatedBlock.blockId());
         }
+    }
+
+    private static ClientException createChangedError(GetBlockLocations request) {
+        return new ClientException(ErrorKind.IO, "File " + request.path() + " has changed since this client opened it");
     }
 
     private static boolean hasNoLocations(LocatedBlocks located) {

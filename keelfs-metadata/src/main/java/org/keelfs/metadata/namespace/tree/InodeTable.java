@@ -216,7 +216,8 @@ public final class InodeTable {
 
     /** Returns the attribute with the namespace and name of {@code key}, or null. */
     public @Nullable StoredXAttr findXAttr(int inode, StoredXAttr key) {
-        return xattrs.findAttribute(getXAttrReference(inode), key);
+        int reference = getXAttrReference(inode);
+        return reference == 0 ? null : xattrs.findAttribute(reference, key);
     }
 
     public void replaceXAttrs(int inode, StoredXAttrs attributes) {

@@ -9,10 +9,12 @@ import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.Limits;
+import org.keelfs.metadata.namespace.TruncateMarkers;
 import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
+import org.keelfs.metadata.namespace.change.XAttrCalls;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.TruncateEdit;
 import org.keelfs.metadata.namespace.tree.InodeTable;
@@ -30,6 +32,7 @@ public final class TruncateCalls {
     private final LeaseManager leaseManager;
     private final EditWriter edits;
     private final AwaitedCopies copies;
+    private final TruncateMarkers markers;
 
     public TruncateCalls(CallSupport support, LeaseManager leaseManager, AwaitedCopies copies) {
         this.inodes = support.state().getInodes();
@@ -38,6 +41,7 @@ public final class TruncateCalls {
         this.leaseManager = leaseManager;
         this.edits = support.edits();
         this.copies = copies;
+        this.markers = new TruncateMarkers(support.state());
     }
 
     /** Returns null while the call is held. */
@@ -54,9 +58,17 @@ public final class TruncateCalls {
         TruncateEdit.Builder edit = TruncateEdit.newBuilder().setInode(file).setNewLength(newLength);
         Prefix prefix = findPrefix(file, newLength);
         if (prefix.length() > 0) {
+            // A stream notices a replaced first block without a marker.
+            boolean needsMarker = edits.isVersion3() && prefix.blockId() != blocks.getFirstBlock(file);
+            if (needsMarker) {
+                XAttrCalls.checkCapacity(inodes, file);
+            }
             PrefixCopies.Copy copy = copies.awaitCopy(call, file, prefix, "truncate " + request.path());
             if (copy == null) {
                 return null;
+            }
+            if (needsMarker) {
+                edits.appendServerEdit(markers.createEdit(file));
             }
             if (edits.isVersion3() || prefix.length() < blocks.getLength(prefix.blockId())) {
                 edit.setReservedBlockId(copy.reservedBlockId()).addAllMembers(IntList.of(copy.holders()));

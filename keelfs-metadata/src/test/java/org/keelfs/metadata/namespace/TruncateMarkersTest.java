@@ -1,0 +1,124 @@
+package org.keelfs.metadata.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.metadata.api.ClientRequest.Concat;
+import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
+import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
+import org.keelfs.metadata.api.ClientRequest.GetXAttrs;
+import org.keelfs.metadata.api.ClientRequest.RemoveXAttr;
+import org.keelfs.metadata.api.ClientRequest.SetXAttr;
+import org.keelfs.metadata.api.ClientRequest.Truncate;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.ExtendedAttribute;
+import org.keelfs.metadata.api.ExtendedAttribute.Namespace;
+
+class TruncateMarkersTest extends NamespaceFixture {
+    @BeforeEach
+    void writeThreeBlocks() {
+        writeFile("/f", 3 * BLOCK_SIZE);
+    }
+
+    @Test
+    void changesWithEachTruncateButNotWithGrowthOrAFailover() {
+        assertThat(getMarker()).isEqualTo(TruncateMarkers.NONE);
+        truncateFile(2 * BLOCK_SIZE);
+        long firstMarker = getMarker();
+        assertThat(firstMarker).isNotEqualTo(TruncateMarkers.NONE);
+
+        writeFile("/tail", 1);
+        call(new Concat("/f", List.of("/tail")));
+        failOver();
+        assertThat(getMarker()).isEqualTo(firstMarker);
+        failOver(image.copyThroughCheckpoint());
+        assertThat(call(new GetFileInfo("/f", true, true))
+                        .orElseThrow()
+                        .locations()
+                        .truncateMarker())
+                .isEqualTo(firstMarker);
+
+        truncateFile(2 * BLOCK_SIZE);
+        assertThat(getMarker()).isNotIn(TruncateMarkers.NONE, firstMarker);
+    }
+
+    @Test
+    void differsBetweenTheTwoRecordsOfATruncateAndAfterThem() {
+        truncateFile(2 * BLOCK_SIZE);
+        long finalMarker = getMarker();
+
+        records.subList(
+                        records.indexOf(records.stream()
+                                .filter(record -> record.getNamespace().hasTruncate())
+                                .findFirst()
+                                .orElseThrow()),
+                        records.size())
+                .clear();
+        failOver();
+
+        assertThat(getBlocks("/f")).hasSize(3);
+        assertThat(getMarker()).isNotIn(TruncateMarkers.NONE, finalMarker);
+    }
+
+    @Test
+    void isHiddenFromSuperusersAndLeavesEveryAttributeAvailable() {
+        truncateFile(2 * BLOCK_SIZE);
+        ExtendedAttribute marker = new ExtendedAttribute(Namespace.TRUSTED, "keelfs.truncate", ByteString.EMPTY);
+
+        assertThat(call(new GetXAttrs("/f", List.of()))).isEmpty();
+        assertRefused(ErrorKind.ACCESS_DENIED, new GetXAttrs("/f", List.of(marker)));
+        assertRefused(ErrorKind.ACCESS_DENIED, new SetXAttr("/f", marker, true, true));
+        assertRefused(ErrorKind.ACCESS_DENIED, new RemoveXAttr("/f", marker));
+        for (int index = 0; index < Limits.MAX_XATTR_COUNT; index++) {
+            call(createAttributeRequest(Namespace.TRUSTED, "name-" + index));
+        }
+        assertRefused(ErrorKind.IO, createAttributeRequest(Namespace.USER, "excess"));
+
+        truncateFile(BLOCK_SIZE + 1);
+        assertThat(call(new GetXAttrs("/f", List.of()))).hasSize(Limits.MAX_XATTR_COUNT);
+    }
+
+    @Test
+    void isNotStoredBeforeFinalization() {
+        truncateAtVersion2();
+
+        assertThat(records).noneMatch(record -> record.getNamespace().hasUpdateXattr());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Before finalization, a stream with a short prefetch size can miss a truncate of an open last block",
+            withExceptions = AssertionError.class)
+    void marksATruncateBeforeFinalization() {
+        truncateAtVersion2();
+
+        assertThat(getMarker()).isNotEqualTo(TruncateMarkers.NONE);
+    }
+
+    private void truncateAtVersion2() {
+        featureVersion = new FeatureVersion();
+        featureVersion.raiseTo(FeatureVersion.V2);
+        truncateFile(2 * BLOCK_SIZE);
+    }
+
+    private static SetXAttr createAttributeRequest(Namespace namespace, String name) {
+        return new SetXAttr("/f", new ExtendedAttribute(namespace, name, ByteString.EMPTY), true, false);
+    }
+
+    private long getMarker() {
+        return call(new GetBlockLocations("/f", 0, BLOCK_SIZE)).truncateMarker();
+    }
+
+    private void truncateFile(long newLength) {
+        CompletableFuture<Object> truncation = submit(new Truncate("/f", newLength, WRITER));
+        cluster.prefixCopies.remove().accept(new int[] {0, 1, 2});
+        assertThat(truncation).isCompletedWithValue(true);
+    }
+}
