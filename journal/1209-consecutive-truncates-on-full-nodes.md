@@ -11,4 +11,4 @@
 
 **Changed.** The error advised only to delete a file. It now also advises a repeat, which `WriteCallsTest.namesTheRemedyIfNoNodeCopiesThePrefixOfATruncate` checks.
 
-**Test.** `PrefixCopyReserveTest.copiesPrefixIntoTheSpaceOfAReplicaThatWasJustDeleted` is expected to fail. It shows the trash's part.
+**Tests.** [1325](1325-fast-writes-used-up-the-reserve.md) fixed the part of the trash, and names the test of the rest.

@@ -81,7 +81,7 @@ final class BackupWriter implements AutoCloseable {
         log.close();
     }
 
-    /** Returns the transaction id of the newest intact checkpoint, or 0 if the cluster has none. */
+    /** Returns the transaction id of the newest intact checkpoint, or 0 if the backup starts at transaction 1. */
     private long downloadCheckpoint(CheckpointDirectory store) throws IOException {
         List<Checkpoint> listed = awaitAnswer(checkpoints.list(LISTING_DURATION));
         if (listed.isEmpty()) {
@@ -94,6 +94,12 @@ final class BackupWriter implements AutoCloseable {
                 store.write(checkpoint, key -> awaitAnswer(checkpoints.fetchChunk(key)));
                 return checkpoint.transactionId();
             } catch (IOException e) {
+                if (!(e instanceof WaitTimeoutException)
+                        && index + 1 == listed.size()
+                        && store.getNewestTransactionId() == 0
+                        && hasWholeLog()) {
+                    return 0;
+                }
                 // The store keeps only its newest checkpoints, which an earlier attempt may have written.
                 if (e instanceof WaitTimeoutException
                         || index + 1 == listed.size()
@@ -102,6 +108,11 @@ final class BackupWriter implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** Returns whether a node still has transaction 1. None trims its log before it has two intact checkpoints. */
+    private boolean hasWholeLog() throws IOException {
+        return !awaitAnswer(log.read(1, awaitEnd(1))).isEmpty();
     }
 
     /** Returns the end of the log, once it includes every transaction that may have been acknowledged. */

@@ -190,6 +190,18 @@ final class PipelineFailureTest extends DataTransferTestBase {
         assertThat(listeners.get(1).listWrittenBlockIds(300_000)).isEmpty();
     }
 
+    /** Java sends a heartbeat packet after half of its socket timeout, here 400 s. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "An idle Java stream with a socket timeout above 330 s can lose its lease when a member is declared lost",
+            withExceptions = AssertionError.class)
+    void reportsWrittenBlockBetweenTheHeartbeatsOfAClientWithALongTimeout() throws IOException {
+        openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2).sendPacket(contents, 0, 700);
+
+        assertThat(listeners.get(1).listWrittenBlockIds(200_000)).containsExactly(BLOCK_ID);
+    }
+
     @Test
     void namesMemberWhoseVolumeFailsWhileStreamIsIdle() throws IOException {
         WireClient pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2);

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.FenceOrder;
@@ -21,6 +20,7 @@ import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.block.Verdict;
+import org.keelfs.metadata.membership.NodeHeartbeat;
 import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.placement.BlockPlacement;
@@ -154,7 +154,11 @@ final class RecoveryAttempt {
             undecidable = true;
             finish(new RecoveryOutcome.Failed(lossRisk));
         } else if (length > 0) {
-            finalizeReplicas(holders.stream().filter(member -> member.getLength() == length), length);
+            finalizeReplicas(
+                    holders.stream()
+                            .filter(member -> member.getLength() == length)
+                            .toList(),
+                    length);
         } else if (!tryFinalizeOlderReplicas()) {
             finish(request.minimumLength() == 0 ? new RecoveryOutcome.Empty() : new RecoveryOutcome.Lost());
         }
@@ -180,7 +184,11 @@ final class RecoveryAttempt {
         if (olderLength == 0 || request.minimumLength() > 0 || !request.mayAppendWithoutNewStamp()) {
             return false;
         }
-        finalizeReplicas(olderHolders.stream().filter(member -> member.getLength() == olderLength), olderLength);
+        finalizeReplicas(
+                olderHolders.stream()
+                        .filter(member -> member.getLength() == olderLength)
+                        .toList(),
+                olderLength);
         return true;
     }
 
@@ -326,10 +334,12 @@ final class RecoveryAttempt {
         return volumeIsLost || cluster.roster().isLost(member.nodeIndex);
     }
 
-    /** Returns whether enough members have responded, or enough other nodes are writable, for the minimum replica count. */
-    private boolean mayReachMinimumCount(long length) {
+    /** Returns whether enough members have the result or space for it, or enough other nodes are writable, for the minimum replica count. */
+    private boolean mayReachMinimumCount(List<Member> longest, long length) {
         int missingCount = request.minimumReplicaCount()
-                - (int) members.stream().filter(Member::hasResponded).count();
+                - (int) members.stream()
+                        .filter(member -> longest.contains(member) || (member.hasResponded() && !isFull(member)))
+                        .count();
         return missingCount <= 0
                 || cluster.roster().getNodes().stream()
                                 .filter(node -> !IntList.of(request.members()).contains(node.index())
@@ -339,8 +349,13 @@ final class RecoveryAttempt {
                         == missingCount;
     }
 
-    private void finalizeReplicas(Stream<Member> longest, long length) {
-        if (!mayReachMinimumCount(length)) {
+    private boolean isFull(Member member) {
+        NodeHeartbeat heartbeat = cluster.liveness().findHeartbeat(member.nodeIndex);
+        return heartbeat != null && heartbeat.largestAvailableBytes() == 0;
+    }
+
+    private void finalizeReplicas(List<Member> longest, long length) {
+        if (!mayReachMinimumCount(longest, length)) {
             // A fenced replica still gives readers its length. One that is finalized under an uncommitted stamp does
             // not.
             finish(new RecoveryOutcome.Failed("fewer than the required " + request.minimumReplicaCount()
@@ -350,7 +365,7 @@ final class RecoveryAttempt {
         ReplicaVersion version = OrderProtocol.createVersion(request.blockId(), request.recoveryStamp(), length);
         FinalizeOrder order = FinalizeOrder.newBuilder().setReplica(version).build();
         OrderGroup.sendToAll(
-                longest.mapToInt(member -> member.nodeIndex).toArray(),
+                longest.stream().mapToInt(member -> member.nodeIndex).toArray(),
                 (nodeIndex, onResult) ->
                         orderSender.sendOrder(nodeIndex, Order.newBuilder().setFinalize(order), onResult),
                 finalizedNodes -> {

@@ -68,7 +68,7 @@ public final class MetadataServer implements AutoCloseable {
                 runtime.getDisk(),
                 context.dataDirectory(),
                 context.configuration().get(ClusterSettings.CLUSTER_ID));
-        rollbackMarker = new RollbackMarker(runtime, context.dataDirectory());
+        rollbackMarker = new RollbackMarker(runtime, context.getApplyLoop(), context.dataDirectory());
         chunkCache = new ChunkCache(runtime.getDisk(), context.dataDirectory());
         checkpointSelector = new CheckpointSelector(context.getApplyLoop());
         checkpointClient = new CheckpointClient(runtime, context.configuration());

@@ -2,7 +2,9 @@ package org.keelfs.metadata.server;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.keelfs.core.disk.Disk;
+import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,11 +17,15 @@ final class RollbackMarker {
     static final String FILE_NAME = "rolled-back";
     private static final Logger LOG = LoggerFactory.getLogger(RollbackMarker.class);
 
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(10);
+
     private final NodeRuntime runtime;
+    private final EventLoop applyLoop;
     private final Path directory;
     private boolean present;
 
-    RollbackMarker(NodeRuntime runtime, Path directory) {
+    RollbackMarker(NodeRuntime runtime, EventLoop applyLoop, Path directory) {
+        this.applyLoop = applyLoop;
         this.runtime = runtime;
         this.directory = directory;
     }
@@ -27,8 +33,13 @@ final class RollbackMarker {
     void setPresent(boolean newPresent) {
         if (present != newPresent) {
             present = newPresent;
-            runtime.getWorkerPool("rollback-marker", 1).execute(() -> updateFile(newPresent));
+            startUpdate();
         }
+    }
+
+    private void startUpdate() {
+        boolean creates = present;
+        runtime.getWorkerPool("rollback-marker", 1).execute(() -> updateFile(creates));
     }
 
     private void updateFile(boolean creates) {
@@ -43,6 +54,7 @@ final class RollbackMarker {
             }
         } catch (IOException e) {
             LOG.warn("Cannot {} {}: {}", creates ? "create" : "delete", file, e.toString());
+            applyLoop.execute(() -> applyLoop.schedule(RETRY_INTERVAL, this::startUpdate));
         }
     }
 }

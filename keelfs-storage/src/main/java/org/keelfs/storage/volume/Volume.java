@@ -186,6 +186,11 @@ final class Volume {
         } catch (IOException e) {
             monitor.refreshSpace(byteCount + OVERHEAD_BYTES);
             return operation.run();
+        } finally {
+            // A fast disk could use up its reserve before the next periodic check.
+            if (monitor.recordAllocation(byteCount)) {
+                startPeriodicCheck();
+            }
         }
     }
 

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.disk.Disk;
@@ -31,6 +32,10 @@ final class VolumeMonitor {
     private final Trash trash;
     private final long maxReservedBytes;
     private final Duration diskTimeout;
+
+    /** The bytes that can be written before the volume reaches its reserve. It has no limit while the volume is full. */
+    private final AtomicLong remainingUsableBytes = new AtomicLong(Long.MAX_VALUE);
+
     private volatile @Nullable DiskFile probeFile;
     private volatile byte @Nullable [] identityBytes;
     private volatile boolean retired;
@@ -150,7 +155,13 @@ final class VolumeMonitor {
         long usableBytes = space.availableInodeCount() < getReservedInodeCount(space)
                 ? 0
                 : Math.max(0, space.availableBytes() - getReservedBytes(space));
+        remainingUsableBytes.set(usableBytes == 0 ? Long.MAX_VALUE : usableBytes);
         inventory.updateSpace(index, space.capacityBytes(), usableBytes + trash.getUsedBytes(), usableBytes == 0);
+    }
+
+    /** Records a write of {@code byteCount} bytes, and returns whether the volume may have become full since the last refresh. */
+    boolean recordAllocation(long byteCount) {
+        return remainingUsableBytes.addAndGet(-byteCount) <= 0;
     }
 
     /** Returns whether even the reserve is used up, so that any allocation can fail. */
@@ -158,8 +169,9 @@ final class VolumeMonitor {
         return readSpace().availableBytes() <= 2 * PROBE_BYTES;
     }
 
-    /** Returns whether half of the reserve, which open replicas need, stays free after {@code byteCount} more bytes. */
+    /** Returns whether half of the reserve, which open replicas need, stays free after {@code byteCount} more bytes. It purges the trash first. */
     boolean fitsInReserve(long byteCount) throws IOException {
+        refreshSpace(0);
         Disk.Space space = readSpace();
         return space.availableBytes() - byteCount >= getReservedBytes(space) / 2;
     }

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.storage.replica.ReplicaException.Reason;
 import org.keelfs.storage.replica.VolumeState;
 
@@ -43,14 +42,22 @@ final class PrefixCopyReserveTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Consecutive truncates fail on a full volume until the blocks that they replaced are purged",
-            withExceptions = AssertionError.class)
     void copiesPrefixIntoTheSpaceOfAReplicaThatWasJustDeleted() throws IOException {
         fixture.store.copyPrefix(1, 1, 200_000, 2, 1);
         fixture.store.deleteReplica(2, 1);
 
         assertThatCode(() -> fixture.store.copyPrefix(1, 1, 200_000, 3, 1)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void becomesFullBeforeThePeriodicCheckOnceWritesReachTheReserve() throws IOException {
+        fixture.disk.setCapacity(fixture.directories.getFirst(), 11_000_000);
+        fixture.simulation.runUntil(() -> fixture.getVolumeStates().contains(VolumeState.HEALTHY));
+
+        fixture.writeFinalized(2, 1, Arrays.copyOf(CONTENTS, 900_000));
+        fixture.simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(fixture.getVolumeStates()).containsExactly(VolumeState.FULL);
     }
 
     @Test

@@ -224,7 +224,18 @@ class BackupRestoreIT {
     void backsUpTheOlderCheckpointIfNoNodeHasTheNewestIntact() throws IOException {
         cluster.writeFiles(2);
         cluster.runSuccessfully("admin", "checkpoint");
-        Set<Path> olderNames = listChunkFiles().stream().map(Path::getFileName).collect(Collectors.toSet());
+
+        assertBackupSkipsADamagedCheckpoint(
+                listChunkFiles().stream().map(Path::getFileName).collect(Collectors.toSet()));
+    }
+
+    @Test
+    void backsUpTheWholeLogIfTheOnlyCheckpointIsDamaged() throws IOException {
+        assertBackupSkipsADamagedCheckpoint(Set.of());
+    }
+
+    /** Writes a checkpoint, and damages each of its chunks that is not in {@code olderNames}. */
+    private void assertBackupSkipsADamagedCheckpoint(Set<Path> olderNames) throws IOException {
         cluster.writeFiles(2);
         cluster.runSuccessfully("admin", "checkpoint");
         cluster.nodes.stop();

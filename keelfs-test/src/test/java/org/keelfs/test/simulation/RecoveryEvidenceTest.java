@@ -454,6 +454,28 @@ class RecoveryEvidenceTest {
     }
 
     @Test
+    void keepsTheLongestMemberReadableWhileTheOtherRunningMemberIsFull() throws IOException {
+        ReplicaWriter writer = cluster.writeReplica(cluster.getStorageNode(0), file.block(), 1400);
+        writer.sync();
+        writer.markAcknowledged(700);
+        SimulatedNode fullMember = cluster.getStorageNode(1);
+        cluster.writeReplica(fullMember, file.block(), 700).sync();
+        fullMember.getDisk().setCapacity(SimulatedCluster.DATA_DIRECTORY, 0);
+        List.of(2, 3, 4).forEach(index -> cluster.getStorageNode(index).crash());
+        cluster.runSeconds(10);
+
+        runRecovery();
+
+        assertThat(cluster.getStore(cluster.getStorageNode(0))
+                        .findReplica(blockId)
+                        .generationStamp())
+                .isEqualTo(stamp);
+        fullMember.getDisk().setCapacity(SimulatedCluster.DATA_DIRECTORY, 1L << 40);
+        cluster.runSeconds(15);
+        cluster.assertClosedWithLength("/file", 1400);
+    }
+
+    @Test
     void doesNotCloseAGoWritersBlockAtALengthThatNoReplicaHas() throws IOException {
         startAppend(GO_CLIENT);
 
