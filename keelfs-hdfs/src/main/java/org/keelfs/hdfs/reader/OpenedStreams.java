@@ -54,6 +54,21 @@ final class OpenedStreams {
     /** The offset of the first block of the last refused range, whatever its length. */
     private final ConcurrentMap<ReaderKey, Long> refusedBlockOffsets = ReaderKey.createTable();
 
+    /** The requests from offset 0 that can have been a stream's open, and were answered with a block. */
+    private final Set<RangeKey> openKeys = Collections.newSetFromMap(ReaderKey.createTable());
+
+    /** Records an answer, and returns whether {@code request} can be the comparison of a stream that has a block. */
+    boolean trackOpen(ReaderKey key, GetBlockLocations request, LocatedBlocks located) {
+        if (request.offset() != 0 || !request.mayHavePrefetchLength()) {
+            return false;
+        }
+        RangeKey rangeKey = new RangeKey(key, request.length());
+        if (!located.blocks().isEmpty()) {
+            openKeys.add(rangeKey);
+        }
+        return openKeys.contains(rangeKey);
+    }
+
     /** After a stream's refusal, an open of the same length gets every block, so that it needs no later range. Such an open is not recorded, so it grants nothing to the client's other streams. */
     GetBlockLocations expandOpen(ReaderKey key, GetBlockLocations request) {
         RangeKey rangeKey = new RangeKey(key, request.length());

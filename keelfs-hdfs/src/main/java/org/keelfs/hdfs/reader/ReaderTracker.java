@@ -149,7 +149,11 @@ public final class ReaderTracker implements ClientService {
                                                         request.path(),
                                                         0,
                                                         GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH))
-                                        : checkLocations(library, context, key, submitted, located)),
+                                        : checkLocations(library, context, key, submitted, located))
+                                .thenApply(located ->
+                                        library == ClientLibrary.JAVA && streams.trackOpen(key, classified, located)
+                                                ? listSentinelIfEmpty(located)
+                                                : located),
                         createFailureHandler(library, context, reply, fallback)));
     }
 

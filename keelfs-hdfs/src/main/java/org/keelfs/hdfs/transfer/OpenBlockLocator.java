@@ -180,7 +180,12 @@ public final class OpenBlockLocator implements ClientService {
                         .thenApply(located -> replaceLocations(status, null)
                                 .withLength(located.fileLength())
                                 .withLastBlockId(
-                                        located.fileLength() > recorded.fileLength() ? status.lastBlockId() : 0));
+                                        located.blocks().isEmpty()
+                                                ? 0
+                                                : located.blocks()
+                                                        .getLast()
+                                                        .block()
+                                                        .blockId()));
     }
 
     /** Presents the visible bytes of an open block as those of a closed one. */

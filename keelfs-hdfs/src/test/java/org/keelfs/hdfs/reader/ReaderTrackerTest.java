@@ -44,6 +44,7 @@ final class ReaderTrackerTest {
     private long fileLength = 10_000;
     private boolean openBlockLengthUnknown;
     private boolean lastBlockComplete = true;
+    private boolean hasBlock = true;
 
     @ParameterizedTest
     @ValueSource(longs = {0, 9000, 30_000})
@@ -84,21 +85,34 @@ final class ReaderTrackerTest {
         assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
     }
 
-    /** The status of a file whose last block is open and empty has block id 0. */
+    @Test
+    void listsASentinelForAnEmptyReplacementOnlyToTheRequestThatOpenedItsPredecessor() {
+        canRead(JAVA, 0, SHORT_PREFETCH_LENGTH);
+        fileId++;
+        fileLength = 0;
+        hasBlock = false;
+
+        assertThat(listBlockIds(SHORT_PREFETCH_LENGTH)).containsExactly(0L);
+        assertThat(listBlockIds(SHORT_PREFETCH_LENGTH))
+                .as("a second stream's comparison")
+                .containsExactly(0L);
+        assertThat(listBlockIds(2 * SHORT_PREFETCH_LENGTH)).isEmpty();
+        assertThat(listBlockIds(Long.MAX_VALUE)).isEmpty();
+    }
+
     @Test
     @ExpectedToFail(
             value =
-                    "Go and Rust read a prefix of a truncated and rewritten file if its last block was open and empty at their open",
+                    "After a failover, a stream with a short prefetch size takes a replacement without a block for the end of its file",
             withExceptions = AssertionError.class)
-    void refusesATruncatedFileWhoseLastBlockWasEmptyAtItsStatus() {
-        blockId = 0;
-        fetchStatus(GO);
-        fetchStatus(RUST);
-        blockId = 2;
-        fileLength++;
+    void listsASentinelForAnEmptyReplacementAfterFailover() {
+        canRead(JAVA, 0, SHORT_PREFETCH_LENGTH);
+        fileId++;
+        fileLength = 0;
+        hasBlock = false;
+        tracker = createTracker();
 
-        assertThat(List.of(canRead(GO, 0, 10_000), canRead(RUST, 0, Long.MAX_VALUE)))
-                .containsOnly(false);
+        assertThat(listBlockIds(SHORT_PREFETCH_LENGTH)).containsExactly(0L);
     }
 
     @Test
@@ -495,6 +509,11 @@ final class ReaderTrackerTest {
                 && located.blocks().getFirst().issueToken().equals(TOKEN);
     }
 
+    private List<Long> listBlockIds(long length) {
+        LocatedBlocks located = (LocatedBlocks) submitRequest(JAVA, new GetBlockLocations(PATH, 0, length));
+        return located.blocks().stream().map(block -> block.block().blockId()).toList();
+    }
+
     private GetBlockLocations getLastLocationRequest() {
         return (GetBlockLocations) submittedRequests.getLast();
     }
@@ -538,6 +557,7 @@ final class ReaderTrackerTest {
         long offset = request instanceof GetBlockLocations locations ? locations.offset() : 0;
         LocatedBlock block = new LocatedBlock(new BlockVersion(blockId, 1, fileLength), offset, List.of(), _ -> TOKEN);
         return switch (request) {
+            case GetBlockLocations _ when !hasBlock -> new LocatedBlocks(fileId, 0, false, List.of(), null, false);
             case GetBlockLocations _ ->
                 new LocatedBlocks(fileId, fileLength, false, List.of(block), block, lastBlockComplete);
             case GetFileInfo _ ->

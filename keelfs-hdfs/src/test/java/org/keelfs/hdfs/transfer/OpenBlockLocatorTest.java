@@ -462,6 +462,23 @@ final class OpenBlockLocatorTest extends DataTransferTestBase {
     }
 
     @Test
+    void namesThePrecedingBlockInTheStatusWhileTheOpenBlockIsEmpty() throws IOException {
+        var pipeline = openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2);
+        LocatedBlock closedBlock =
+                new LocatedBlock(new BlockVersion(BLOCK_ID + 1, 1, 1000), 0, getLocations(), BlockTokenSource.NONE);
+        LocatedBlock openBlock =
+                new LocatedBlock(new BlockVersion(BLOCK_ID, 1, 0), 1000, getLocations(), BlockTokenSource.NONE);
+        LocatedBlocks located = new LocatedBlocks(1, 1000, true, List.of(closedBlock, openBlock), openBlock, false);
+        FileStatus recorded = new FileStatus(
+                1, ByteString.EMPTY, false, 1000, 3, 1 << 20, 0, 0, 0, false, "", "", 0, located, BLOCK_ID);
+
+        assertThat(requestStatus(recorded).lastBlockId()).isEqualTo(BLOCK_ID + 1);
+
+        pipeline.sendPacket(contents, 0, 1);
+        assertThat(requestStatus(recorded).lastBlockId()).isEqualTo(BLOCK_ID);
+    }
+
+    @Test
     void addsAcknowledgedBytesToLengthsForGoAndRust() throws IOException {
         openPipeline(PIPELINE_SETUP_CREATE, 0, 0, 0, 1, 2).sendPacket(contents, 0, 5000);
         FileStatus status = createOpenFileStatus();

@@ -386,6 +386,22 @@ class BlockLocationsTest extends NamespaceFixture {
     }
 
     @Test
+    void listsTheBlockBeforeAnOpenBlockInAStatus() {
+        BlockVersion closedBlock = writeFile("/f", 2 * BLOCK_SIZE);
+        long streamId =
+                call(new ClientRequest.Append("/f", WRITER, true)).status().fileId();
+        BlockVersion openBlock = call(new ClientRequest.AddBlock("/f", streamId, WRITER, closedBlock, List.of()))
+                .block();
+
+        assertThat(call(new ClientRequest.GetFileInfo("/f", false, false, true))
+                        .orElseThrow()
+                        .locations()
+                        .blocks())
+                .extracting(LocatedBlock::block)
+                .containsExactly(closedBlock, openBlock);
+    }
+
+    @Test
     void addsOnlyAnOpenBlockToAStatusOnRequest() {
         BlockVersion block = startFile("/open");
         writeFile("/closed", 1);

@@ -353,9 +353,6 @@ class OverwriteUnderStreamIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A stream with a short prefetch size takes a replacement without a block for the end of its file",
-            withExceptions = AssertionError.class)
     void streamWithShortPrefetchDoesNotTakeAnEmptyReplacementForItsEnd() throws IOException {
         Path path = new Path("/short-prefetch-emptied");
         try (FileSystem fileSystem = createShortPrefetchFileSystem()) {

@@ -242,10 +242,12 @@ public final class QueryCalls {
             CallContext context, int inode, ByteString name, boolean needLocations, boolean needOpenBlock) {
         boolean located = !inodes.isDirectory(inode)
                 && (needLocations || (needOpenBlock && state.getFileBlocks().findOpenBlock(inode) != 0));
-        // A range beyond the end of the file yields only the last block.
-        LocatedBlocks locations = located
-                ? locator.locateForScheduling(inode, needLocations ? 0 : Long.MAX_VALUE, Long.MAX_VALUE, context)
-                : null;
+        LocatedBlocks locations = null;
+        if (located) {
+            // While the open block is empty, the block before it holds the last byte.
+            long offset = needLocations ? 0 : Math.max(0, state.getFileBlocks().getLastBlockOffset(inode) - 1);
+            locations = locator.locateForScheduling(inode, offset, Long.MAX_VALUE, context);
+        }
         FileStatus status = createStatus(state, inode, name, locations);
         return needOpenBlock && !status.directory()
                 ? status.withLastBlockId(state.getFileBlocks().getLastBlock(inode))
