@@ -26,6 +26,10 @@ public final class Limits {
 
     public static final int MAX_XATTR_COUNT = 32;
     public static final int MAX_XATTR_BYTES = 16_384;
+
+    /** The names and values of the attributes of all sources of a concat, which one record frees. */
+    public static final int MAX_CONCAT_XATTR_BYTES = 16 << 20;
+
     public static final int MIN_BLOCK_SIZE = 512;
     public static final long MAX_BLOCK_SIZE = 16L << 30;
     public static final int MAX_REPLICATION = 512;

@@ -21,7 +21,10 @@ record StateImage(BlockTable blocks, NamespaceState namespace) {
     }
 
     static StateImage replay(List<EditRecord> records, int maxBytesPerTable) {
-        TableMemory memory = new HeapTableMemory(maxBytesPerTable);
+        return replay(records, new HeapTableMemory(maxBytesPerTable));
+    }
+
+    static StateImage replay(List<EditRecord> records, TableMemory memory) {
         BlockTable blocks = new BlockTable(memory);
         StateImage image = new StateImage(blocks, new NamespaceState(memory, blocks));
         image.getComponents().forEach(component -> component.getTables().forEach(blocks.getUndoLog()::addTable));

@@ -5,15 +5,60 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.metadata.api.ClientRequest.Concat;
+import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.GetXAttrs;
 import org.keelfs.metadata.api.ClientRequest.RemoveXAttr;
 import org.keelfs.metadata.api.ClientRequest.SetXAttr;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.ExtendedAttribute;
+import org.keelfs.metadata.table.NativeTableMemory;
 
 class XAttrCallsTest extends NamespaceFixture {
+    @AutoClose
+    private final NativeTableMemory memory = new NativeTableMemory();
+
+    @Test
+    void refusesAConcatWhoseSourcesHaveTooManyAttributeBytes() {
+        maxBlockCount = 100;
+        List<String> paths = writeFilesWithLargeAttributes(33);
+        writeFile("/d/target", 1);
+
+        assertRefused(ErrorKind.IO, new Concat("/d/target", paths));
+        call(new Concat("/d/target", paths.subList(0, 32)));
+
+        assertThat(getStatus("/d/target").length()).isEqualTo(33);
+    }
+
+    /** Updating the allocator's header for each cell writes more words than the undo log holds. */
+    @Test
+    void freesEachCellOfAnAttributeWithOneWrite() {
+        List<String> _ = writeFilesWithLargeAttributes(64);
+        recordsUndo = true;
+
+        call(new Delete("/d", true));
+
+        assertThat(image.blocks().getUndoLog().tryUndoRecords(records.size() - 1, records.size()))
+                .isTrue();
+    }
+
+    private List<String> writeFilesWithLargeAttributes(int fileCount) {
+        failOver(StateImage.replay(records, memory));
+        List<String> paths =
+                IntStream.range(0, fileCount).mapToObj(index -> "/d/" + index).toList();
+        for (String path : paths) {
+            writeFile(path, 1);
+            for (int index = 0; index < Limits.MAX_XATTR_COUNT; index++) {
+                call(new SetXAttr(path, createAttribute("a" + index, 16_000), true, false));
+            }
+        }
+        return paths;
+    }
+
     @Test
     void journalsOnlyTheChangeAndKeepsTheAttributesOfVersion1() {
         featureVersion = new FeatureVersion();

@@ -54,11 +54,19 @@ public final class ConcatCalls {
         IntSet sources = new IntLinkedOpenHashSet();
         long blockCount = inodes.getBlockCount(file);
         long addedBytes = 0;
+        long attributeBytes = 0;
         for (String sourcePath : request.sourcePaths()) {
             int source = resolveSource(call.getUser(), sourcePath, file);
             sources.add(source);
             blockCount += inodes.getBlockCount(source);
             addedBytes += inodes.getLength(source) * (inodes.getReplication(file) - inodes.getReplication(source));
+            attributeBytes += countAttributeBytes(source);
+            Limits.checkRange(
+                    ErrorKind.IO,
+                    "The size of the attributes of the sources up to " + sourcePath,
+                    attributeBytes,
+                    0,
+                    Limits.MAX_CONCAT_XATTR_BYTES);
         }
         checkArgument(sources.size() == request.sourcePaths().size(), request.targetPath(), "is given a source twice");
         Limits.checkRange(ErrorKind.IO, "The number of blocks in a file", blockCount, 0, maxBlockCount);
@@ -68,6 +76,13 @@ public final class ConcatCalls {
                 NamespaceEdit.newBuilder()
                         .setConcat(ConcatEdit.newBuilder().setInode(file).addAllSources(sources)));
         return Done.INSTANCE;
+    }
+
+    private long countAttributeBytes(int inode) {
+        return inodes.getXAttrs(inode).stream()
+                .mapToLong(attribute ->
+                        attribute.getNameBytes().size() + attribute.getValue().size())
+                .sum();
     }
 
     private int resolveSource(User user, String text, int file) throws ClientException {

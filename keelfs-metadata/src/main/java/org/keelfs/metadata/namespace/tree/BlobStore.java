@@ -8,7 +8,7 @@ import org.keelfs.metadata.table.TableMemory;
  * its own byte count (1) and up to 27 bytes of data. A blob is named by its first cell, and 0 is the empty blob.
  */
 final class BlobStore {
-    private static final int NEXT = 0;
+    private static final int NEXT = RowAllocator.NEXT_FREE;
     private static final int BYTE_COUNT = 4;
     private static final int DATA = 5;
     private static final int CELL_BYTES = 32;
@@ -65,11 +65,6 @@ final class BlobStore {
     }
 
     void freeBlob(int blob) {
-        int cell = blob;
-        while (cell != 0) {
-            int nextCell = cells.getInt(cell, NEXT);
-            allocator.freeRow(cell);
-            cell = nextCell;
-        }
+        allocator.freeChain(blob);
     }
 }

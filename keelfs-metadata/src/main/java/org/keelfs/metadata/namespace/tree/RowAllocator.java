@@ -13,7 +13,7 @@ final class RowAllocator {
     private static final int HIGHEST_ROW = 0;
     private static final int FREE_HEAD = 4;
     private static final int USED_COUNT = 8;
-    private static final int NEXT_FREE = 0;
+    static final int NEXT_FREE = 0;
 
     /** One row in 2,048 has at least this hash, and ends a segment of {@link #chooseRows}. */
     private static final int MIN_SEGMENT_END_HASH = Integer.MAX_VALUE - (1 << 21);
@@ -103,6 +103,23 @@ final class RowAllocator {
         rows.putInt(row, NEXT_FREE, rows.getInt(0, FREE_HEAD));
         rows.putInt(0, FREE_HEAD, row);
         rows.putInt(0, USED_COUNT, getUsedCount() - 1);
+    }
+
+    /** Has the effect of {@link #freeRow} on each row of a chain that is linked like the free list, and may be empty. */
+    void freeChain(int firstRow) {
+        if (firstRow == 0) {
+            return;
+        }
+        int head = rows.getInt(0, FREE_HEAD);
+        int rowCount = 0;
+        for (int row = firstRow; row != 0; rowCount++) {
+            int nextRow = rows.getInt(row, NEXT_FREE);
+            rows.putInt(row, NEXT_FREE, head);
+            head = row;
+            row = nextRow;
+        }
+        rows.putInt(0, FREE_HEAD, head);
+        rows.putInt(0, USED_COUNT, getUsedCount() - rowCount);
     }
 
     int getHighestRow() {
