@@ -1,11 +1,14 @@
 package org.keelfs.cli.gateway;
 
 import java.io.EOFException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.io.IOUtils;
+import org.apache.hadoop.security.AccessControlException;
 import org.eclipse.jetty.http.ByteRange;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -65,7 +68,16 @@ final class Downloads {
     }
 
     private static DFSInputStream openFile(Exchange exchange) throws IOException {
-        return exchange.fileSystem().getClient().open(exchange.path().toString());
+        DFSClient client = exchange.fileSystem().getClient();
+        try {
+            return client.open(exchange.path().toString());
+        } catch (AccessControlException e) {
+            // An open below a file is denied even to a user whose status call finds nothing there.
+            if (client.getFileInfo(exchange.path().toString()) == null) {
+                throw new FileNotFoundException("File does not exist: " + exchange.path());
+            }
+            throw e;
+        }
     }
 
     private static void sendBytes(Exchange exchange, DFSInputStream input, long offset, long length)

@@ -12,6 +12,7 @@ import java.io.OutputStreamWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +43,9 @@ final class JsonResponses {
     private JsonResponses() {}
 
     /** Sends an object whose only member is {@code name}. */
-    static void sendValue(Response response, String name, Object value) throws IOException {
+    static void sendValue(Response response, String name, @Nullable Object value) throws IOException {
         try (JsonWriter output = openWriter(response)) {
-            GSON.getAdapter(Object.class).write(output, Map.of(name, value));
+            GSON.getAdapter(Object.class).write(output, Collections.singletonMap(name, value));
         }
     }
 
@@ -141,6 +142,7 @@ final class JsonResponses {
     static Object convertSummary(ContentSummary summary) {
         return Map.of(
                 "directoryCount", summary.getDirectoryCount(),
+                "ecPolicy", summary.getErasureCodingPolicy(),
                 "fileCount", summary.getFileCount(),
                 "length", summary.getLength(),
                 "quota", summary.getQuota(),

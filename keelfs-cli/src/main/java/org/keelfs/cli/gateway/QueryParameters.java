@@ -43,11 +43,22 @@ final class QueryParameters {
     }
 
     long getLong(String name, long defaultValue) {
-        return findMatch(name, "-?\\d{1,19}", "an integer").map(Long::parseLong).orElse(defaultValue);
+        return findNumber(name, "-?\\d{1,19}", "an integer")
+                .map(Long::parseLong)
+                .orElse(defaultValue);
+    }
+
+    /** Returns milliseconds since 1970, or -1, which leaves a time unchanged. The server would ignore any negative value. */
+    long getTimeMillis(String name) {
+        long timeMillis = getLong(name, -1);
+        if (timeMillis < -1) {
+            throw new IllegalArgumentException("the parameter " + name + " must be >= -1, got " + timeMillis);
+        }
+        return timeMillis;
     }
 
     short getReplication(short defaultValue) {
-        return findMatch("replication", "\\d{1,4}", "a replica count")
+        return findNumber("replication", "\\d{1,4}", "a replica count")
                 .map(Short::parseShort)
                 .orElse(defaultValue);
     }
@@ -66,6 +77,11 @@ final class QueryParameters {
         return Arrays.stream(findText(name).orElse(defaultFlags).split(","))
                 .map(flag -> Enum.valueOf(type, flag.strip().toUpperCase(Locale.ROOT)))
                 .collect(Collectors.toCollection(() -> EnumSet.noneOf(type)));
+    }
+
+    /** WebHDFS states the default of a number as {@code null}. */
+    private Optional<String> findNumber(String name, String pattern, String expected) {
+        return findMatch(name, "null|" + pattern, expected).filter(text -> !text.equals("null"));
     }
 
     private Optional<FsPermission> findMode(String name) {

@@ -131,6 +131,8 @@ final class Uploads {
                 throw new FileAlreadyExistsException(exchange.path() + " already exists");
             }
             exchange.fileSystem().access(exchange.path(), FsAction.WRITE);
+        } else if (!getCreateFlags(exchange.parameters()).contains(CreateFlag.CREATE)) {
+            throw new FileNotFoundException(exchange.path() + " does not exist, and createflag lacks CREATE");
         } else {
             checkNewPath(exchange.path());
         }
@@ -180,8 +182,11 @@ final class Uploads {
 
     /** Hadoop's {@code createNonRecursive} sends {@code createflag} instead of {@code overwrite}. */
     private static boolean allowsOverwrite(QueryParameters parameters) {
-        return parameters.getBoolean("overwrite")
-                || parameters.getFlags("createflag", "CREATE", CreateFlag.class).contains(CreateFlag.OVERWRITE);
+        return parameters.getBoolean("overwrite") || getCreateFlags(parameters).contains(CreateFlag.OVERWRITE);
+    }
+
+    private static EnumSet<CreateFlag> getCreateFlags(QueryParameters parameters) {
+        return parameters.getFlags("createflag", "CREATE", CreateFlag.class);
     }
 
     /** Closes {@code output} only on success: a failed Hadoop stream throws the same exception again when it is closed. */

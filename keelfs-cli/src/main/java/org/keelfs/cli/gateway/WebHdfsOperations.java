@@ -122,6 +122,7 @@ final class WebHdfsOperations {
                         response, "Path", fileSystem.getTrashRoot(path).toUri().getPath());
             case "GET GETSERVERDEFAULTS" ->
                 sendValue(response, "FsServerDefaults", JsonResponses.convertDefaults(fileSystem.getServerDefaults()));
+            case "GET GETDELEGATIONTOKEN" -> sendValue(response, "Token", null);
             case "GET GETACLSTATUS" ->
                 sendValue(response, "AclStatus", JsonResponses.convertAcl(fileSystem.getAclStatus(path)));
             case "GET LISTXATTRS" -> sendValue(response, "XAttrNames", new Gson().toJson(fileSystem.listXAttrs(path)));
@@ -182,7 +183,7 @@ final class WebHdfsOperations {
                 fileSystem.setPermission(path, parameters.getPermission(parameters.requireText("permission")));
             case "PUT SETTIMES" ->
                 fileSystem.setTimes(
-                        path, parameters.getLong("modificationtime", -1), parameters.getLong("accesstime", -1));
+                        path, parameters.getTimeMillis("modificationtime"), parameters.getTimeMillis("accesstime"));
             case "PUT SETXATTR" -> setAttribute(exchange);
             case "PUT REMOVEXATTR" -> fileSystem.removeXAttr(path, parameters.requireText("xattr.name"));
             case "PUT SETACL" ->

@@ -154,6 +154,8 @@ final class ReadCalls {
                         .setFileCount(summary.fileCount())
                         .setDirectoryCount(summary.directoryCount())
                         .setSpaceConsumed(summary.spaceConsumed())
+                        // Only the summary of a file has no directory.
+                        .setErasureCodingPolicy(summary.directoryCount() == 0 ? "Replicated" : "")
                         .setQuota(summary.quota().nameCount())
                         .setSpaceQuota(summary.quota().spaceBytes()))
                 .build();

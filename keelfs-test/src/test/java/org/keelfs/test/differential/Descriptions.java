@@ -72,7 +72,7 @@ final class Descriptions {
     }
 
     static String describeSummary(ContentSummary summary) {
-        return summary + " consumed=" + summary.getSpaceConsumed();
+        return summary + " consumed=" + summary.getSpaceConsumed() + " policy=" + summary.getErasureCodingPolicy();
     }
 
     static Map<String, String> describeAttributes(Map<String, byte[]> attributes) {

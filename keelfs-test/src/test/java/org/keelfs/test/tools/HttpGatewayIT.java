@@ -142,6 +142,7 @@ class HttpGatewayIT {
                 .isEqualTo("ana");
         assertThat(webHdfs.getFileChecksum(file)).isEqualTo(hdfs.getFileChecksum(file));
         assertThat(webHdfs.getContentSummary(file).getSpaceConsumed()).isEqualTo(2L * CONTENT.length);
+        assertThat(webHdfs.getContentSummary(file).getErasureCodingPolicy()).isEqualTo("Replicated");
         assertThat(webHdfs.getFileBlockLocations(file, 0, 1)[0].getLength()).isEqualTo(CONTENT.length);
         assertThat(webHdfs.getXAttr(file, "user.lane")).asString(UTF_8).isEqualTo("seven");
         assertThat(webHdfs.listXAttrs(file)).containsExactly("user.lane");
@@ -300,6 +301,44 @@ class HttpGatewayIT {
                 .isEqualTo(201);
     }
 
+    @Test
+    void overwriteFlagWithoutCreateFlagNeedsAnExistingFile() throws Exception {
+        Path file = new Path("/user/ana/overwrite-only/file");
+        String target = "/webhdfs/v1" + file + "?op=CREATE&data=true&createflag=OVERWRITE&user.name=ana";
+
+        assertThat(sendRequest("PUT", target).statusCode()).isEqualTo(404);
+        assertThat(hdfs.exists(file.getParent())).isFalse();
+
+        writeOldFile(file.toString());
+        assertThat(sendRequest("PUT", target).statusCode()).isEqualTo(201);
+        assertThat(hdfs.getFileStatus(file).getLen()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"modificationtime", "accesstime"})
+    void refusesATimeBefore1970(String parameter) throws Exception {
+        HttpResponse<String> response =
+                sendRequest("PUT", "/webhdfs/v1/user/ana?op=SETTIMES&user.name=ana&" + parameter + "=-2");
+
+        assertThat(response.statusCode()).isEqualTo(400);
+        assertThat(response.body()).contains(parameter);
+    }
+
+    @Test
+    void superuserFindsNoFileBelowAFile() throws Exception {
+        String superuser = hdfs.getFileStatus(new Path("/")).getOwner();
+
+        assertThat(sendRequest("GET", "/webhdfs/v1/public/child?op=OPEN&user.name=" + superuser)
+                        .statusCode())
+                .isEqualTo(404);
+    }
+
+    @Test
+    void issuesNoDelegationToken() throws Exception {
+        assertThat(sendRequest("GET", "/webhdfs/v1/?op=GETDELEGATIONTOKEN").body())
+                .isEqualTo("{\"Token\":null}");
+    }
+
     private static Path writeOldFile(String path) throws IOException {
         try (OutputStream output = webHdfs.create(new Path(path))) {
             output.write(1);
@@ -387,6 +426,8 @@ class HttpGatewayIT {
         "/files/user/ana/private, Authorization, Basic YW5hOvw=, 200",
         "/webhdfs/v1/public?op=DELETE, Accept, */*, 400",
         "/webhdfs/v1/public?op=OPEN&offset=x, Accept, */*, 400",
+        "/webhdfs/v1/public?op=OPEN&offset=null&length=null, Accept, */*, 200",
+        "/files/user/ana/private/child, Accept, */*, 403",
         "/webhdfs/v1/public?OP=open&length=0, Accept, */*, 200"
     })
     void answersWithStatus(String target, String header, String value, int expectedStatus) throws Exception {
