@@ -85,19 +85,30 @@ final class AppendedBlockRestore {
         ReplicaScanner scanner = new ReplicaScanner(cluster.runtime(), cluster.blocks(), cluster.locations());
         cluster.runtime().getWorkerPool("admin", 1).execute(() -> {
             List<ClassifiedReplica> replicas = scanner.findAppendedReplicas();
+            LongSortedSet candidateBlockIds = findBlocksWithUnknownReplicas(scanner);
             cluster.applyLoop().execute(() -> {
                 if (editLog.isOpen()) {
                     queueSources(selectSources(replicas, Set.copyOf(request.getBlockIdsList())));
-                    replicas.stream()
-                            .filter(classified -> classified.verdict() == Verdict.UNKNOWN)
-                            .map(classified -> classified.replica().blockId())
-                            .distinct()
+                    candidateBlockIds
+                            .longStream()
                             .filter(this::isUnderReplicated)
                             .forEach(underReplicatedBlockIds::add);
                     startCopies();
                 }
             });
         });
+    }
+
+    /** Includes a block that was recovered since the restore, whose stamp is above those of its unknown replicas. Thread-safe. */
+    private LongSortedSet findBlocksWithUnknownReplicas(ReplicaScanner scanner) {
+        LongSortedSet foundBlockIds = new LongAVLTreeSet();
+        scanner.visitReplicasNotCurrent(classified -> {
+            if (classified.verdict() == Verdict.UNKNOWN
+                    && cluster.blocks().exists(classified.replica().blockId())) {
+                foundBlockIds.add(classified.replica().blockId());
+            }
+        });
+        return foundBlockIds;
     }
 
     /** A skipped incarnation may have started from an earlier backup, and appended other bytes to a shorter replica. */

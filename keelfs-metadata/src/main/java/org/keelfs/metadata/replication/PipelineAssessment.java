@@ -39,6 +39,7 @@ record PipelineAssessment(
         // A block from before a restore can have been written and deleted since, with no length in the metadata.
         boolean isRestored = StampCounter.getIncarnation(cluster.blocks().getStamp(blockId))
                 < cluster.blocks().getStampCounter().getIncarnation();
+        boolean mayAwaitNewStamp = !hasLostReplica && !isRestored;
         int availableCount = 0;
         int absentCount = 0;
         for (int position = 0; position < members.size(); position++) {
@@ -50,7 +51,7 @@ record PipelineAssessment(
                                     .hasVolume(node, volume -> volume.presence() != RosterVolume.Presence.PRESENT));
             MemberState state = replicas.stream()
                     .filter(classified -> classified.nodeIndex() == node.index())
-                    .map(classified -> classifyReplica(cluster, presumedAbsentVolumes, classified, hasLostReplica))
+                    .map(classified -> classifyReplica(cluster, presumedAbsentVolumes, classified, mayAwaitNewStamp))
                     .min(Comparator.naturalOrder())
                     .orElseGet(() -> classifyUnreported(
                             cluster.roster(),
@@ -72,7 +73,7 @@ record PipelineAssessment(
                         blockId,
                         replicas.stream()
                                 .filter(classified -> members.contains(classified.nodeIndex())
-                                        && classifyReplica(cluster, presumedAbsentVolumes, classified, hasLostReplica)
+                                        && classifyReplica(cluster, presumedAbsentVolumes, classified, mayAwaitNewStamp)
                                                 == MemberState.AVAILABLE)
                                 .toList())) {
             // Such a block is not lost: a lease recovery makes it readable.
@@ -127,12 +128,12 @@ record PipelineAssessment(
                 || (heartbeat.message().hasStartStamp() && heartbeat.message().getStartStamp() < stamp);
     }
 
-    /** Without a loss, a stale replica is one whose report of the new generation stamp is on its way. An unknown one was written to after the backup that the metadata is restored from, and serves reads and recovery. */
+    /** With {@code mayAwaitNewStamp}, a stale replica is one whose report of the new generation stamp is on its way. An unknown one was written to after the backup that the metadata is restored from, and serves reads and recovery. */
     private static MemberState classifyReplica(
-            ClusterView cluster, BitSet presumedAbsentVolumes, ClassifiedReplica classified, boolean hasLostReplica) {
+            ClusterView cluster, BitSet presumedAbsentVolumes, ClassifiedReplica classified, boolean mayAwaitNewStamp) {
         RosterVolume volume = cluster.roster().getVolume(classified.replica().volumeIndex());
         boolean isUsable = classified.verdict() == Verdict.CURRENT
-                || (classified.verdict() == Verdict.STALE && !hasLostReplica)
+                || (classified.verdict() == Verdict.STALE && mayAwaitNewStamp)
                 || (classified.verdict() == Verdict.UNKNOWN
                         && classified.replica().status() != ReplicaStatus.REPLICA_STATUS_CORRUPT
                         && classified.replica().stamp()

@@ -17,9 +17,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.RepairOperations;
+import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.RestoreAppendedRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.ReplicaWriter;
@@ -158,6 +160,50 @@ class RestoreAppendedTest {
         cluster.runSeconds(1);
         cluster.assertReplicas(
                 getBlockIds("/file").getFirst(), 1, ScriptedCluster.createContents(blockId, BLOCK_LENGTH));
+    }
+
+    /** The recovery gives the block a stamp above those of the discarded history. */
+    @Test
+    void restoresReplicationOfABlockThatWasRecoveredAfterTheRestore() throws IOException {
+        var file = cluster.createFile("/open", 3, 0, 1, 2);
+        long blockId = file.block().blockId();
+        for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+            cluster.writeReplica(cluster.getStorageNode(nodeIndex), file.block(), BLOCK_LENGTH)
+                    .finalizeReplica();
+            getStore(nodeIndex)
+                    .resumeReplica(blockId, 0, LATER_STAMP, BLOCK_LENGTH, BLOCK_LENGTH)
+                    .finalizeReplica();
+        }
+        overrideRollback();
+        cluster.killAndDeclareLost(cluster.getStorageNode(2));
+        cluster.call(new ClientRequest.RecoverLease("/open", "other"));
+        cluster.runSeconds(15);
+        cluster.assertClosedWithLength("/open", BLOCK_LENGTH);
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(15);
+
+        assertThat(restoreAppended()).isEqualTo("Restored 1 appended blocks");
+
+        cluster.runSeconds(30);
+        assertCopied(blockId, getBlockIds("/open").getFirst());
+        assertThat(getStore(2).findReplica(blockId).generationStamp()).isEqualTo(LATER_STAMP);
+    }
+
+    @Test
+    void fsckListsARestoredOpenBlockWhoseOnlyReplicaIsStale() throws IOException {
+        long otherBlockId = cluster.writeFile("/other", 1, 0);
+        BlockVersion block = cluster.createFile("/open", 1, 0).block();
+        BlockVersion staleVersion = new BlockVersion(block.blockId(), block.generation() - 1, 0);
+        cluster.writeReplica(cluster.getStorageNode(0), staleVersion, BLOCK_LENGTH)
+                .finalizeReplica();
+        appendToReplicas(otherBlockId, LATER_STAMP, 0);
+        overrideRollback();
+        restoreAppended();
+        cluster.runSeconds(5);
+
+        FsckReport report = cluster.callAdmin(RepairOperations.FSCK, FsckRequest.getDefaultInstance());
+
+        assertThat(report.getLostBlocks()).isOne();
     }
 
     @Test
