@@ -3,6 +3,7 @@ package org.keelfs.journal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,11 +15,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.core.disk.RecordFile;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.journal.client.Readiness;
 import org.keelfs.journal.disk.MirroredFile;
 import org.keelfs.journal.node.JournalNode;
 import org.keelfs.journal.proto.StoredNodeState;
+import org.keelfs.journal.proto.Watermark;
 import org.keelfs.sim.SimulatedNetwork;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.sim.Simulation;
@@ -152,10 +155,6 @@ class DuplicateIdentityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "Before finalization, two paused journal nodes elect a server without the records that a copy of one has acknowledged at its IP address",
-            withExceptions = AssertionError.class)
     void originalAndPausedNodeElectNoServerBeforeFinalization() throws IOException {
         cluster.runPastTimeouts();
         nodes.get(0).pause();
@@ -181,6 +180,55 @@ class DuplicateIdentityTest {
         assertThat(cluster.getServer(1).isActive()).isFalse();
     }
 
+    /** metadata-1 is down while the original starts and is admitted, so its watermark cannot list that process. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void originalAndPausedNodeElectNoServerThatNeverReachedTheOriginal(boolean finalized) throws IOException {
+        cluster.getServer(0).getJournal().setNamespaceId(finalized ? 1 : 0);
+        cluster.runPastTimeouts();
+        restartNodesWithoutSecondServer(1);
+        nodes.get(0).pause();
+        nodes.get(1).pause();
+        cluster.startServer(1);
+        cluster.getServer(1).setReadiness(Readiness.NOT_ELIGIBLE);
+
+        commitOnCopyAndResumeOriginal();
+
+        assertThat(cluster.getServer(1).isActive()).isFalse();
+        cluster.startJournalNode(2);
+        cluster.awaitConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void serverThatMissedARollingRestartIsElectedByTwoNodes(boolean finalized) {
+        cluster.getServer(0).getJournal().setNamespaceId(finalized ? 1 : 0);
+        cluster.runPastTimeouts();
+        restartNodesWithoutSecondServer(0, 1, 2, 0, 1, 2);
+        nodes.get(2).crash();
+        servers.get(0).crash();
+
+        cluster.startServer(1);
+        cluster.runPastTimeouts();
+
+        assertThat(cluster.getServer(1).isActive()).isTrue();
+    }
+
+    /** An earlier release sends the stored fields back unchanged, and stale process ids would verify no restarted node. */
+    @Test
+    void storesNoProcessIdsThatNodesCompareBeforeFinalization() throws IOException {
+        cluster.runPastTimeouts();
+
+        Path file = servers.get(0).getDisk().findFiles(Path.of("/")).stream()
+                .filter(path -> path.endsWith("journal-witness"))
+                .findFirst()
+                .orElseThrow();
+        Watermark stored = RecordFile.VERSIONED.readRecord(servers.get(0).getDisk(), file, Watermark.parser());
+
+        assertThat(stored.getNodeProcessIdsList()).isEmpty();
+        assertThat(stored.getUnfinalizedProcessIdsList()).hasSize(3);
+    }
+
     @Test
     void restartsOfTheThirdNodeDoNotEvictTheReplacedOriginal() throws IOException {
         assignNamespaceIdAndPauseTwoNodes();
@@ -200,10 +248,6 @@ class DuplicateIdentityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "After 40 restarts of journal nodes within one outage, the servers do not record the process that a copy replaces",
-            withExceptions = AssertionError.class)
     void originalFormsNoMajorityAfterManyRestartsWithinOneOutage() throws IOException {
         assertOriginalFormsNoMajorityAfterRestarts(45);
     }
@@ -263,6 +307,15 @@ class DuplicateIdentityTest {
         CompletableFuture<Long> write = cluster.startWrite(writer);
         cluster.runPastTimeouts();
         assertThat(write).isNotDone();
+    }
+
+    private void restartNodesWithoutSecondServer(int... nodeIndexes) {
+        servers.get(1).crash();
+        for (int index : nodeIndexes) {
+            nodes.get(index).crash();
+            cluster.startJournalNode(index);
+            cluster.runPastTimeouts();
+        }
     }
 
     private void assignNamespaceIdAndPauseTwoNodes() {

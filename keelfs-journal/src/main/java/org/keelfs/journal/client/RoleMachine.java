@@ -555,9 +555,9 @@ final class RoleMachine {
             }
             if (links.isIdentityConfirmed()) {
                 watermark.setIdentity(links.getIdentity());
-                watermark.recordProcesses(listReachableProcessIds());
                 watermark.completeFrom(links);
             }
+            watermark.recordProcesses(listReachableProcessIds());
             // The other nodes must learn of a new process before they confirm the round that admits it.
             if (role instanceof WritingRole
                     && link.isReachable()

@@ -105,10 +105,6 @@ final class WatermarkStore {
      * original of a copy, and then lacks what the copy acknowledges.
      */
     void recordProcesses(List<Long> processIds) {
-        // Only a journal at feature version 3 has an identity.
-        if (!current.hasIdentity()) {
-            return;
-        }
         Watermark.Builder watermark = current.toBuilder().clearNodeProcessIds().clearReplacedProcessIds();
         List<Long> replacedIds = new ArrayList<>(current.getReplacedProcessIdsList());
         for (int index = 0; index < processIds.size(); index++) {
@@ -247,12 +243,30 @@ final class WatermarkStore {
         lastSaveFailed = true;
     }
 
+    /** Only a journal at feature version 3 has an identity. Before that, an earlier release may load the file. */
+    private static Watermark toStoredForm(Watermark watermark) {
+        return watermark.hasIdentity()
+                ? watermark
+                : watermark.toBuilder()
+                        .clearNodeProcessIds()
+                        .addAllUnfinalizedProcessIds(watermark.getNodeProcessIdsList())
+                        .build();
+    }
+
+    private static Watermark fromStoredForm(Watermark stored) {
+        Watermark.Builder watermark = stored.toBuilder().clearUnfinalizedProcessIds();
+        if (stored.getNodeProcessIdsCount() == 0) {
+            watermark.addAllNodeProcessIds(stored.getUnfinalizedProcessIdsList());
+        }
+        return watermark.build();
+    }
+
     private Watermark read() {
         try {
             if (disk.exists(file)) {
                 Watermark stored = RecordFile.VERSIONED.decode(file, disk.readAllBytes(file), Watermark.parser());
                 intactFileLoaded = true;
-                return stored;
+                return fromStoredForm(stored);
             }
         } catch (IOException e) {
             LOG.warn("Cannot load {}; it is rebuilt from the journal nodes: {}", file, e.toString());
@@ -261,7 +275,7 @@ final class WatermarkStore {
     }
 
     private void write(Watermark snapshot) throws IOException {
-        byte[] contents = RecordFile.VERSIONED.encode(snapshot);
+        byte[] contents = RecordFile.VERSIONED.encode(toStoredForm(snapshot));
         // Overwriting needs no free space.
         if (initialized || (intactFileLoaded && disk.exists(file))) {
             boolean syncsDirectory = !initialized;

@@ -37,12 +37,14 @@ final class LogService {
     private final List<Session> sessions = new ArrayList<>();
     private final WriterMonitor writerMonitor = new WriterMonitor(sessions);
     private final ProcessRegistry processes = new ProcessRegistry();
+    private final SuccessorDetector successorDetector;
     private WatermarkCollector watermarks;
 
     LogService(LogReplica replica, ReadService reads, int serverCount) {
         this.replica = replica;
         this.reads = reads;
         this.serverCount = serverCount;
+        this.successorDetector = new SuccessorDetector(replica);
         this.watermarks = new WatermarkCollector(replica, serverCount);
     }
 
@@ -127,7 +129,8 @@ final class LogService {
         session.setHeartbeat(heartbeat);
         featureVersion.raiseTo(heartbeat.getFeatureVersion());
         replica.verifyDisk(heartbeat);
-        if (heartbeat.getWatermark().getReplacedProcessIdsList().contains(replica.getProcessId())) {
+        if (successorDetector.checkWatermark(
+                heartbeat.getWatermark(), replica.isAdmitted() || watermarks.isComplete())) {
             renewProcess();
         }
         if (session.isClosed()) {

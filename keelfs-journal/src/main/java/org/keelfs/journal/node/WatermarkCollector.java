@@ -59,6 +59,10 @@ final class WatermarkCollector {
         }
     }
 
+    boolean isComplete() {
+        return awaitedServers.isEmpty();
+    }
+
     void completeReport(NodeReport.Builder report) {
         report.setTailRemoved(replica.hasRemovedTail() && !waived)
                 .setHighestWatermark(highestWatermark)
