@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.keelfs.core.runtime.Clock;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.proto.Heartbeat;
 import org.keelfs.journal.proto.NodeReport;
 import org.keelfs.journal.proto.ServerHealth;
@@ -48,6 +49,7 @@ final class HealthExchange {
         return localHealth.toBuilder()
                 .setServerIndex(serverIndex)
                 .setRank(rank)
+                .setSupportedVersion(FeatureVersion.NEWEST)
                 .setJournalRoundTripMillis((int) TimeUnit.NANOSECONDS.toMillis(majorityNanos))
                 .build();
     }

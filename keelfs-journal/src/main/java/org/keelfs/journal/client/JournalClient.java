@@ -155,6 +155,16 @@ public final class JournalClient implements Journal {
     }
 
     @Override
+    public long getLastTransactionBound(long epoch) {
+        return roles.getLastTransactionBound(epoch);
+    }
+
+    @Override
+    public int getPeerVersion(int peerIndex) {
+        return roles.getPeerVersion(peerIndex);
+    }
+
+    @Override
     public boolean hasStandby() {
         return roles.hasStandby();
     }
@@ -171,6 +181,7 @@ public final class JournalClient implements Journal {
         return new JournalStatus(
                 appender == null ? reported.epoch() : appender.getEpoch(),
                 getActiveServerIndex(),
+                reported.epochEstablished(),
                 appender == null ? Math.max(reported.committedTransactionId(), appliedId) : getCommittedTransactionId(),
                 getAppliedTransactionId(),
                 reported.nodes(),

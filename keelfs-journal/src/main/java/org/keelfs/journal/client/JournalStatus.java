@@ -8,12 +8,14 @@ import java.util.OptionalInt;
  * What one metadata server knows about the journal.
  *
  * @param epoch the active's own epoch, otherwise the highest that a journal node has reported
+ * @param epochEstablished false while {@code activeServerIndex}, if it is another server, is only a candidate
  * @param committedTransactionId the highest transaction known to be committed
  * @param identityConflict why the server ignores a majority of the nodes, although they answer
  */
 public record JournalStatus(
         long epoch,
         OptionalInt activeServerIndex,
+        boolean epochEstablished,
         long committedTransactionId,
         long appliedTransactionId,
         List<NodeStatus> nodes,

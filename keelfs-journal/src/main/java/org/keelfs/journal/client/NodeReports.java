@@ -21,6 +21,12 @@ final class NodeReports {
                 .findFirst();
     }
 
+    /** Returns whether a record of the highest promised epoch is known to be committed, so that its writer is no candidate. */
+    static boolean isEpochEstablished(NodeLinks links) {
+        long epoch = links.getHighestPromisedEpoch();
+        return links.count(link -> link.getCommitted().getEpoch() == epoch) > 0;
+    }
+
     /** Describes why a server ignores a majority of the nodes: its directory names a namespace, and theirs do not. */
     static Optional<String> findIdentityConflict(NodeLinks links) {
         return links.findMajorityIdentity()

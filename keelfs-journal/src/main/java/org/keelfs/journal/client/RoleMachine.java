@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves a metadata server through its roles, each of which is one inner class. Confined to the journal's event loop, except for
- * {@link #getStatus}, {@link #getRestoreEpoch}, {@link #hasStandby} and {@link #findImpairment}.
+ * {@link #getStatus}, {@link #getRestoreEpoch}, {@link #getLastTransactionBound},
+ * {@link #getPeerVersion}, {@link #hasStandby} and {@link #findImpairment}.
  */
 final class RoleMachine {
     private static final Logger LOG = LoggerFactory.getLogger(RoleMachine.class);
@@ -62,6 +63,7 @@ final class RoleMachine {
     private long tickCount;
     private volatile JournalStatus status;
     private volatile boolean standbyPresent;
+    private volatile List<ServerHealth> peers = List.of();
     private volatile long restoreEpoch = Long.MAX_VALUE;
     private volatile Optional<String> impairment = Optional.empty();
 
@@ -155,6 +157,18 @@ final class RoleMachine {
         return restoreEpoch;
     }
 
+    long getLastTransactionBound(long epoch) {
+        return tailer.getLastTransactionBound(epoch);
+    }
+
+    int getPeerVersion(int peerIndex) {
+        return peers.stream()
+                .filter(peer -> peer.getServerIndex() == peerIndex)
+                .mapToInt(ServerHealth::getSupportedVersion)
+                .findFirst()
+                .orElse(0);
+    }
+
     boolean hasStandby() {
         return standbyPresent;
     }
@@ -171,7 +185,8 @@ final class RoleMachine {
 
     private void checkHealth() {
         ServerHealth own = health.getOwnHealth(getRank());
-        Optional<HandoverPolicy.Successor> successor = HandoverPolicy.findSuccessor(own, health.getPeers());
+        peers = health.getPeers();
+        Optional<HandoverPolicy.Successor> successor = HandoverPolicy.findSuccessor(own, peers);
         impairment = successor
                 .map(HandoverPolicy.Successor::reason)
                 .or(() -> Impairments.findImpairment(own))
@@ -229,6 +244,7 @@ final class RoleMachine {
         return new JournalStatus(
                 links.getHighestPromisedEpoch(),
                 NodeReports.findOtherWriter(links, serverIndex),
+                NodeReports.isEpochEstablished(links),
                 nodes.stream()
                         .mapToLong(NodeStatus::committedTransactionId)
                         .max()

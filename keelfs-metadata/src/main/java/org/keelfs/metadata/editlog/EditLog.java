@@ -45,6 +45,11 @@ public interface EditLog {
 
     long getCommittedTransactionId();
 
+    /** Returns an upper bound on the last transaction of {@code epoch} and all earlier epochs, or {@link Long#MAX_VALUE}. */
+    default long getLastTransactionBound(long epoch) {
+        return Long.MAX_VALUE;
+    }
+
     /** Returns the size of the records that await a majority. */
     default long getUncommittedBytes() {
         return 0;

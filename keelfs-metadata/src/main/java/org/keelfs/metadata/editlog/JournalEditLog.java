@@ -105,6 +105,11 @@ public final class JournalEditLog implements EditLog, AutoCloseable {
     }
 
     @Override
+    public long getLastTransactionBound(long earlierEpoch) {
+        return journal.getLastTransactionBound(earlierEpoch);
+    }
+
+    @Override
     public long getUncommittedBytes() {
         return journal.getUncommittedBytes();
     }

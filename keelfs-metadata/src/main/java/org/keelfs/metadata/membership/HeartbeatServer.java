@@ -2,8 +2,11 @@ package org.keelfs.metadata.membership;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,15 +34,34 @@ public final class HeartbeatServer implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatServer.class);
     private static final int TICKS_PER_SILENCE_TIMEOUT = 40;
     private static final int MAX_NAME_LENGTH = 255;
+    private static final int MAX_EPOCH_COUNT = 64;
 
     /**
      * The highest log positions that the nodes of one namespace have seen.
      *
      * @param fromOtherEpochs leaves out the positions that this server can have sent in its current epoch
+     * @param transactionIdsByEpoch the highest transaction seen with each of the latest epochs of {@code overall}'s
+     *     incarnation; immutable, and replaced only when it changes
      */
-    public record SeenPositions(LogPosition overall, LogPosition fromOtherEpochs) {
+    public record SeenPositions(
+            LogPosition overall, LogPosition fromOtherEpochs, Map<Long, Long> transactionIdsByEpoch) {
         private static final SeenPositions NONE =
-                new SeenPositions(LogPosition.getDefaultInstance(), LogPosition.getDefaultInstance());
+                new SeenPositions(LogPosition.getDefaultInstance(), LogPosition.getDefaultInstance(), Map.of());
+
+        private Map<Long, Long> mergeTransactionIds(LogPosition position) {
+            Map<Long, Long> known =
+                    position.getIncarnation() > overall.getIncarnation() ? Map.of() : transactionIdsByEpoch;
+            if (position.getIncarnation() < overall.getIncarnation()
+                    || position.getCommittedTransactionId() <= known.getOrDefault(position.getEpoch(), 0L)) {
+                return known;
+            }
+            NavigableMap<Long, Long> merged = new TreeMap<>(known);
+            merged.put(position.getEpoch(), position.getCommittedTransactionId());
+            if (merged.size() > MAX_EPOCH_COUNT) {
+                merged.pollFirstEntry();
+            }
+            return Collections.unmodifiableMap(merged);
+        }
     }
 
     private record StartStamp(long sessionId, long stamp) {}
@@ -174,7 +196,8 @@ public final class HeartbeatServer implements AutoCloseable {
                         ReportProtocols.mergePositions(seen.overall(), position),
                         fromThisEpoch
                                 ? seen.fromOtherEpochs()
-                                : ReportProtocols.mergePositions(seen.fromOtherEpochs(), position)));
+                                : ReportProtocols.mergePositions(seen.fromOtherEpochs(), position),
+                        seen.mergeTransactionIds(position)));
     }
 
     private static void validateHeartbeat(Heartbeat heartbeat) {
@@ -222,6 +245,7 @@ public final class HeartbeatServer implements AutoCloseable {
                 return;
             }
             refusalsByClaim.remove(claim);
+            roster.pinConfirmedAddress(heartbeat);
             if (heartbeat.getNamespaceId() != 0) {
                 recordPosition(heartbeat);
             }

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -37,6 +38,9 @@ public final class Roster implements DurableState {
     private final Map<String, Integer> nodeIndexesByName = new ConcurrentHashMap<>();
     private final Map<String, Integer> rackIndexesByName = new HashMap<>();
     private final List<RosterListener> listeners = new CopyOnWriteArrayList<>();
+
+    /** Pins that only this copy of the roster has, because a feature version below 3 cannot store one. */
+    private final Set<String> locallyPinnedNames = ConcurrentHashMap.newKeySet();
 
     private volatile RosterNode[] nodes = {};
     private volatile RosterVolume[] volumes = {};
@@ -153,7 +157,23 @@ public final class Roster implements DurableState {
     @Nullable
     RosterNode findDisplacedNode(Heartbeat heartbeat) {
         RosterNode node = findNode(heartbeat.getNodeName());
-        return node != null && node.addressPinned() && !hasAddress(node, heartbeat) ? node : null;
+        boolean pinned = node != null && (node.addressPinned() || locallyPinnedNames.contains(node.name()));
+        return node != null && pinned && !hasAddress(node, heartbeat) ? node : null;
+    }
+
+    /** Pins the sender's node without a record, if {@code heartbeat} has its address. Thread-safe. */
+    void pinConfirmedAddress(Heartbeat heartbeat) {
+        RosterNode node = findNode(heartbeat.getNodeName());
+        if (node != null && hasAddress(node, heartbeat)) {
+            locallyPinnedNames.add(node.name());
+        }
+    }
+
+    /** Pins each absent or lost node without a record, because it cannot confirm its address to this server. */
+    public void pinAbsentNodes() {
+        getNodes().stream()
+                .filter(node -> isAbsent(node.index()) || isLost(node.index()))
+                .forEach(node -> locallyPinnedNames.add(node.name()));
     }
 
     private static boolean hasAddress(RosterNode node, Heartbeat heartbeat) {

@@ -211,6 +211,13 @@ public final class RosterMonitor implements AutoCloseable {
     }
 
     private void checkNodes() {
+        // Below version 3 no limit is journaled, so these records could hide a rollback from a successor.
+        if (!editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)
+                && liveness.getHeartbeats().isEmpty()) {
+            timers.advanceClock(true);
+            publishPosition();
+            return;
+        }
         // The clock stands still during a mass absence. Otherwise its end would make the last nodes lost at once.
         timers.advanceClock(massAbsence);
         startPinningAddresses();

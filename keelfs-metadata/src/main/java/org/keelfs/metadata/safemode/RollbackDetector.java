@@ -2,6 +2,7 @@ package org.keelfs.metadata.safemode;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.report.proto.LogPosition;
 import org.keelfs.core.runtime.Cancellable;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The log can grow past a rollback before the nodes connect. So until they have, they are told of no transaction after the
  * adopted log, and that limit is journaled: a successor then compares their positions with the same transaction.
+ * A position is also compared with the end of its own epoch in the log, which needs no record.
  */
 public final class RollbackDetector implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackDetector.class);
@@ -39,6 +41,11 @@ public final class RollbackDetector implements AutoCloseable {
     private final HeartbeatServer heartbeatServer;
     private final long promotionTransactionId;
     private final Cancellable checkTimer;
+
+    /** The input of {@code epochEvidence}, which is cached because every change asks for it. */
+    private Map<Long, Long> comparedTransactionIds = Map.of();
+
+    private @Nullable String epochEvidence;
 
     /**
      * Starts checking. Called at promotion, before this epoch's first change.
@@ -136,7 +143,28 @@ public final class RollbackDetector implements AutoCloseable {
         }
         HeartbeatServer.SeenPositions seen = heartbeatServer.getSeenPositions();
         String evidence = comparePosition(seen.fromOtherEpochs(), promotionTransactionId);
-        return evidence != null ? evidence : comparePosition(seen.overall(), editLog.getLastAppliedTransactionId());
+        if (evidence == null) {
+            evidence = comparePosition(seen.overall(), editLog.getLastAppliedTransactionId());
+        }
+        return evidence != null || seen.overall().getIncarnation() != stamps.getIncarnation()
+                ? evidence
+                : compareEpochEnds(seen.transactionIdsByEpoch());
+    }
+
+    /** A server announces only committed transactions, so every later epoch of the same log starts after them. */
+    @SuppressWarnings("ReferenceEquality") // An unchanged map is the same instance.
+    private @Nullable String compareEpochEnds(Map<Long, Long> transactionIdsByEpoch) {
+        if (transactionIdsByEpoch != comparedTransactionIds) {
+            comparedTransactionIds = transactionIdsByEpoch;
+            epochEvidence = transactionIdsByEpoch.entrySet().stream()
+                    .filter(seen -> seen.getValue() > editLog.getLastTransactionBound(seen.getKey()))
+                    .findFirst()
+                    .map(seen -> "a storage node has seen transaction " + seen.getValue() + " in epoch " + seen.getKey()
+                            + ", but that epoch of the log ended by transaction "
+                            + editLog.getLastTransactionBound(seen.getKey()))
+                    .orElse(null);
+        }
+        return epochEvidence;
     }
 
     private @Nullable String comparePosition(LogPosition seen, long lastTransactionId) {

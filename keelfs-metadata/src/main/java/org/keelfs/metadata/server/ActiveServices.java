@@ -1,6 +1,7 @@
 package org.keelfs.metadata.server;
 
 import java.time.Duration;
+import java.util.function.IntUnaryOperator;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
@@ -51,7 +52,12 @@ public final class ActiveServices implements AutoCloseable {
     private StatusSnapshot pendingSnapshot;
     private long pendingTransactionId;
 
-    ActiveServices(ServerContext context, MetadataState state, StandingServices standing, EditLog editLog) {
+    ActiveServices(
+            ServerContext context,
+            MetadataState state,
+            StandingServices standing,
+            EditLog editLog,
+            IntUnaryOperator peerVersions) {
         this.state = state;
         committedSnapshot = StatusSnapshot.captureState(state);
         pendingSnapshot = committedSnapshot;
@@ -89,7 +95,8 @@ public final class ActiveServices implements AutoCloseable {
                         editLog,
                         state.roster(),
                         liveness,
-                        state.safeMode())
+                        state.safeMode(),
+                        peerVersions)
                 .addHandlers(adminHandlers);
         adminHandlers.add(
                 AdminOperation.SAFE_MODE,

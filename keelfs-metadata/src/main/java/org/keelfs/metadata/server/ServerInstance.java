@@ -205,7 +205,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
         if (state.roster().getNamespaceId() == 0 && initialVersion > FeatureVersion.V1) {
             editLog.append(FeatureState.createUpgradeRecord(initialVersion));
         }
-        activeServices = new ActiveServices(context, state, standingServices, editLog);
+        activeServices = new ActiveServices(context, state, standingServices, editLog, journal::getPeerVersion);
         commitGate = new CommitGate(
                 editLog,
                 activeServices.getClientService(),

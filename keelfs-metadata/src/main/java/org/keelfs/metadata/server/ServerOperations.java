@@ -109,7 +109,7 @@ final class ServerOperations {
                 .setCommittedTransactionId(journal.committedTransactionId());
         if (status.getRole() == ServerStatus.Role.ACTIVE) {
             status.setActive(status.getServer());
-        } else if (status.getRole() != ServerStatus.Role.NO_MAJORITY) {
+        } else if (status.getRole() != ServerStatus.Role.NO_MAJORITY && journal.epochEstablished()) {
             journal.activeServerIndex().ifPresent(index -> status.setActive(getServerName(index)));
         }
         for (JournalStatus.NodeStatus node : journal.nodes()) {

@@ -112,6 +112,7 @@ public final class StandingServices implements AutoCloseable {
     }
 
     void onCaughtUp() {
+        state.roster().pinAbsentNodes();
         health.start();
         state.safeMode().onCaughtUp();
     }

@@ -4,6 +4,8 @@ import com.google.protobuf.Empty;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.keelfs.core.config.ClusterSettings;
@@ -16,6 +18,7 @@ import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.version.FeatureVersion;
+import org.keelfs.journal.JournalSettings;
 import org.keelfs.journal.protocol.LogProtocol;
 import org.keelfs.metadata.admin.AdminHandlers;
 import org.keelfs.metadata.admin.AdminOperation;
@@ -32,7 +35,11 @@ import org.keelfs.metadata.safemode.SafeMode;
 import org.keelfs.metadata.upgrade.proto.NodeVersion;
 import org.keelfs.metadata.upgrade.proto.UpgradeStatus;
 
-/** The operator calls of a rolling upgrade, for one epoch of the active server. Used on the apply thread. */
+/**
+ * The operator calls of a rolling upgrade, for one epoch of the active server. Used on the apply thread.
+ *
+ * @param peerVersions by server index, the version that the journal nodes relay, or {@link VersionProbe#UNKNOWN}
+ */
 public record UpgradeOperations(
         NodeRuntime runtime,
         EventLoop applyLoop,
@@ -40,7 +47,8 @@ public record UpgradeOperations(
         EditLog editLog,
         Roster roster,
         Liveness liveness,
-        SafeMode safeMode) {
+        SafeMode safeMode,
+        IntUnaryOperator peerVersions) {
     public static final AdminOperation<Empty, UpgradeStatus> STATUS =
             new AdminOperation<>("upgrade-status", Empty.parser(), UpgradeStatus.parser());
 
@@ -60,8 +68,16 @@ public record UpgradeOperations(
     /** Calls {@code consumer} unless the epoch ends first, in which case the dispatcher fails the call. */
     private void collectStatus(Consumer<UpgradeStatus> consumer) {
         List<CompletableFuture<NodeVersion>> probes = Stream.concat(
-                        probeNodes("journal-", ClusterSettings.JOURNAL_NODES, LogProtocol.PROTOCOL),
-                        probeNodes("metadata-", ClusterSettings.METADATA_SERVERS, ReportProtocols.HEARTBEAT))
+                        probeNodes(
+                                "journal-",
+                                ClusterSettings.JOURNAL_NODES,
+                                LogProtocol.PROTOCOL,
+                                _ -> CompletableFuture.completedFuture(VersionProbe.UNKNOWN)),
+                        probeNodes(
+                                "metadata-",
+                                ClusterSettings.METADATA_SERVERS,
+                                ReportProtocols.HEARTBEAT,
+                                this::getRelayedVersion))
                 .toList();
         CompletableFuture.allOf(probes.toArray(CompletableFuture[]::new))
                 .thenRun(() -> applyLoop.execute(() -> {
@@ -74,12 +90,27 @@ public record UpgradeOperations(
     }
 
     private Stream<CompletableFuture<NodeVersion>> probeNodes(
-            String namePrefix, ConfigKey<List<NodeAddress>> key, Protocol<?, ?> protocol) {
+            String namePrefix,
+            ConfigKey<List<NodeAddress>> key,
+            Protocol<?, ?> protocol,
+            IntFunction<CompletableFuture<Integer>> fallback) {
         List<NodeAddress> addresses = configuration.get(key);
         return IntStream.range(0, addresses.size())
                 .mapToObj(index -> VersionProbe.probeVersion(
                                 runtime.getNetwork(), addresses.get(index), protocol, runtime.getEventLoop("admin"))
+                        .thenCompose(version -> version == VersionProbe.UNKNOWN
+                                ? fallback.apply(index)
+                                : CompletableFuture.completedFuture(version))
                         .thenApply(version -> createNodeVersion(namePrefix + index, version)));
+    }
+
+    /** Finds a server whose address has changed since this one started. The delay outlasts the entry of a stopped server. */
+    private CompletableFuture<Integer> getRelayedVersion(int serverIndex) {
+        CompletableFuture<Integer> version = new CompletableFuture<>();
+        applyLoop.schedule(
+                configuration.get(JournalSettings.ELECTION_TIMEOUT).multipliedBy(2),
+                () -> version.complete(peerVersions.applyAsInt(serverIndex)));
+        return version;
     }
 
     /** A node that is down counts with the version of its last heartbeat to this process. */
@@ -121,7 +152,7 @@ public record UpgradeOperations(
                                         + status.getPendingNodesList().stream()
                                                 .limit(MAX_NAMED_NODE_COUNT)
                                                 .toList()
-                                        + ". Upgrade and start them, or declare absent storage nodes lost. If a server or a journal node has a new address, restart the active server first."));
+                                        + ". Upgrade and start them, or declare absent storage nodes lost. If a journal node has a new address, restart the active server first."));
                 return;
             }
             editLog.append(FeatureState.createUpgradeRecord(version)

@@ -174,6 +174,26 @@ class BlockedStartTest {
         assertThat(getFirstStatus().getBlockersList()).isEmpty();
     }
 
+    /** The standby obtains two promises, and cannot save the watermark that it needs without the third. */
+    @Test
+    void statusNamesNoCandidateAsTheActiveServer() {
+        SimulatedNode first = cluster.nodes.serverMachines.getFirst();
+        SimulatedNode candidate = cluster.nodes.serverMachines.getLast();
+        cluster.nodes.journalMachines.getLast().crash();
+        cluster.runSeconds(3);
+        long epoch = getFirstStatus().getEpoch();
+        candidate.stallWorkerPool("journal-watermark", Duration.ofHours(1));
+        first.crash();
+        cluster.runSeconds(1);
+
+        cluster.nodes.startNode(first);
+        cluster.simulation.runFor(Duration.ofMillis(500));
+
+        assertThat(cluster.nodes.findServer(candidate).getInstance().isActive()).isFalse();
+        assertThat(getFirstStatus().getEpoch()).isGreaterThan(epoch);
+        assertThat(getFirstStatus().getActive()).isEmpty();
+    }
+
     @Test
     void majorityOfEmptyJournalNodesNamesARestore() {
         cluster.nodes.machines.forEach(SimulatedNode::crash);

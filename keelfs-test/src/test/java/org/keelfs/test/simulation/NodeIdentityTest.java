@@ -81,13 +81,58 @@ class NodeIdentityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Before finalization, a copy that starts while its storage node is silent displaces it",
-            withExceptions = AssertionError.class)
     void servesReplicasOfSilentOriginalBeforeFinalization() throws IOException {
         startUnfinalizedCluster();
 
         verifyReplicaOfSilentOriginal();
+    }
+
+    @Test
+    void refusesCopyOfANodeThatWasAbsentWhenTheServersStartedBeforeFinalization() throws IOException {
+        startUnfinalizedCluster();
+        verifyOriginalAfterServerRestart(15);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Before finalization, servers that start before a node's absence is journaled admit its copy",
+            withExceptions = AssertionError.class)
+    void refusesCopyOfANodeThatStoppedWithTheServersBeforeFinalization() throws IOException {
+        startUnfinalizedCluster();
+        verifyOriginalAfterServerRestart(0);
+    }
+
+    private void verifyOriginalAfterServerRestart(int silentSeconds) throws IOException {
+        copyDisk();
+        long blockId = cluster.writeFile("/file", 1, 0);
+        original.pause();
+        cluster.runSeconds(silentSeconds);
+        startOther(original.getName());
+        cluster.restartServers();
+        cluster.runSeconds(20);
+        original.resume();
+        cluster.runSeconds(20);
+
+        assertHolder(blockId, original.getAddress());
+    }
+
+    @Test
+    void acceptsAMoveWithoutAPinInItsRecordBeforeFinalization() throws IOException {
+        startUnfinalizedCluster();
+        long blockId = cluster.writeFile("/file", 1, 0);
+        original.losePower();
+        copyDisk();
+        startOther(original.getName());
+        cluster.runSeconds(13);
+
+        acceptMove();
+        cluster.runSeconds(3);
+        cluster.failOver();
+        cluster.runSeconds(3);
+
+        assertHolder(blockId, other.getAddress());
+        assertThat(getState().roster().findNode(original.getName()).addressPinned())
+                .isFalse();
     }
 
     @Test
@@ -120,6 +165,8 @@ class NodeIdentityTest {
         original.pause();
         startOther(original.getName());
         cluster.runSeconds(20);
+        acceptMove();
+        cluster.runSeconds(3);
         original.resume();
         cluster.runSeconds(20);
         assertThat(getState().roster().getNodeCount()).isEqualTo(3);
@@ -128,6 +175,8 @@ class NodeIdentityTest {
         original.crash();
         cluster.nodes.startNode(original);
         cluster.runSeconds(20);
+        acceptMove();
+        cluster.runSeconds(3);
         cluster.call(new ClientRequest.RecoverLease("/open", "other"));
         cluster.runSeconds(20);
 
@@ -247,7 +296,7 @@ class NodeIdentityTest {
 
         assertThat(getState().roster().findNode(original.getName()))
                 .returns(finalizes, RosterNode::addressPinned)
-                .returns((finalizes ? original : other).getAddress(), RosterNode::address);
+                .returns(original.getAddress(), RosterNode::address);
     }
 
     @Test

@@ -2,13 +2,17 @@ package org.keelfs.test.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Empty;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.server.MetadataServer;
 import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
@@ -29,30 +33,83 @@ class RollbackDetectionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Before finalization, a failover before any storage node connects hides a short rollback",
-            withExceptions = AssertionError.class)
     void holdsSafeModeAfterAFailoverWithoutStorageNodesBeforeFinalization() {
         assertThat(staysInSafeModeAfterFailover("2")).isTrue();
     }
 
-    private static boolean staysInSafeModeAfterFailover(String featureVersion) {
-        ScriptedCluster cluster = loseTransactions(featureVersion, 1);
+    /** The old journal issues the lost epoch again, and the servers outlast the nodes' silence timeout. */
+    @ParameterizedTest
+    @CsvSource({"2, 0", "2, 1", "3, 0", "3, 1"})
+    void holdsSafeModeAfterAFailoverIfAReissuedEpochLostATransaction(String featureVersion, int lostCount) {
+        ScriptedCluster cluster = loseTransactions(featureVersion, lostCount > 0, lostCount);
+        startWithoutStorageNodes(cluster);
+        cluster.runSeconds(30);
+        cluster.restartServers();
+        cluster.simulation.getNetwork().heal();
+
+        assertThat(staysInSafeMode(cluster)).isEqualTo(lostCount > 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsSafeModeIfAServerFailsAfterItsFirstCommit(boolean losesElection) {
+        ScriptedCluster cluster = loseTransactions("3", losesElection, 1);
+        startWithoutStorageNodes(cluster);
+        SimulatedNode first = cluster.nodes.serverMachines.getFirst();
+        cluster.simulation.runUntil(() -> {
+            MetadataServer server = cluster.nodes.findServer(first);
+            return server != null && server.getInstance().isActive();
+        });
+        cluster.restartServers();
+        cluster.simulation.getNetwork().heal();
+
+        assertThat(staysInSafeMode(cluster)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Before finalization, an operator's record in a reissued epoch hides a rollback of equal length",
+            withExceptions = AssertionError.class)
+    void holdsSafeModeAfterAnOperatorRecordInAReissuedEpochBeforeFinalization() {
+        ScriptedCluster cluster = loseTransactions("2", true, 1);
+        startWithoutStorageNodes(cluster);
+        cluster.runSeconds(3);
+        cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
+        cluster.restartServers();
+        cluster.simulation.getNetwork().heal();
+
+        assertThat(staysInSafeMode(cluster)).isTrue();
+    }
+
+    private static void startWithoutStorageNodes(ScriptedCluster cluster) {
         cluster.simulation.getNetwork().partition(cluster.nodes.serverMachines, cluster.nodes.storageMachines);
         cluster.nodes.startStoppedNodes();
+    }
+
+    private static boolean staysInSafeModeAfterFailover(String featureVersion) {
+        ScriptedCluster cluster = loseTransactions(featureVersion, 1);
+        startWithoutStorageNodes(cluster);
         cluster.runSeconds(3);
         cluster.restartServers();
         cluster.simulation.getNetwork().heal();
         return staysInSafeMode(cluster);
     }
 
-    /** Returns a cluster in which only the storage nodes run. */
     private static ScriptedCluster loseTransactions(String featureVersion, int lostCount) {
+        return loseTransactions(featureVersion, false, lostCount);
+    }
+
+    /** Returns a cluster in which only the storage nodes run. With {@code losesElection}, a lost epoch has the changes. */
+    private static ScriptedCluster loseTransactions(String featureVersion, boolean losesElection, int lostCount) {
         ScriptedCluster cluster =
                 new ScriptedCluster(1, 3, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), featureVersion));
         List<SimulatedDisk.Snapshot> journalDisks = cluster.nodes.journalMachines.stream()
                 .map(machine -> machine.getDisk().createSnapshot())
                 .toList();
+        if (losesElection) {
+            cluster.restartServers();
+            cluster.runSeconds(5);
+        }
         for (int index = 0; index < lostCount; index++) {
             cluster.call(new ClientRequest.Mkdirs("/directory-" + index, 0755, false));
         }

@@ -1,16 +1,25 @@
 package org.keelfs.test.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Empty;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.core.config.ClusterSecret;
+import org.keelfs.core.config.ClusterSettings;
+import org.keelfs.core.config.Configuration;
+import org.keelfs.core.runtime.NodeRuntime;
+import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.AdminOperation;
+import org.keelfs.metadata.server.MetadataServer;
+import org.keelfs.metadata.server.ServerContext;
 import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
@@ -67,6 +76,32 @@ class UpgradeTest {
 
         restartWithVersion(node, FeatureVersion.NEWEST);
         finalizeUpgrade();
+        assertThat(getFeatureVersion(cluster)).isEqualTo(FeatureVersion.NEWEST);
+    }
+
+    @Test
+    void finalizesWithAStandbyAtAnAddressThatTheActiveServerDoesNotList() {
+        SimulatedNode active = cluster.awaitActiveServer();
+        assertThat(active).isEqualTo(cluster.nodes.serverMachines.getFirst());
+        cluster.nodes.serverMachines.getLast().crash();
+        SimulatedNode moved = cluster.simulation.getNode("moved");
+        Configuration configuration = cluster.nodes.configuration.with(
+                ClusterSettings.METADATA_SERVERS, active.getAddress() + "," + moved.getAddress());
+        NodeRuntime runtime = moved.start();
+        BlockTokens tokens =
+                new BlockTokens(new ClusterSecret("simulated cluster secret"), runtime.getClock(), configuration);
+        ServerContext context = new ServerContext(runtime, configuration, 1, SimulatedCluster.DATA_DIRECTORY, tokens);
+        runtime.getEventLoop("apply")
+                .execute(() -> assertThatNoException()
+                        .isThrownBy(() -> MetadataServer.start(
+                                context,
+                                SmallTableMemory::new,
+                                cluster.nodes.remoteCalls.listen(moved),
+                                Duration.ZERO)));
+        cluster.runSeconds(5);
+
+        assertThatNoException().isThrownBy(this::finalizeUpgrade);
+
         assertThat(getFeatureVersion(cluster)).isEqualTo(FeatureVersion.NEWEST);
     }
 
