@@ -21,13 +21,31 @@ final class BlockLists {
     /** The reply for an open file can wait for a silent storage node, which must not delay other files. */
     private static final Striped<Semaphore> OPEN_FILE_PERMITS = Striped.lazyWeakSemaphore(1 << 16, 8);
 
+    /** Bound while a thread requests a whole block list. */
+    private static final ScopedValue<Semaphore> CURRENT_PERMITS = ScopedValue.newInstance();
+
     private BlockLists() {}
 
-    static LocatedBlocks fetchBlocks(ClientProtocol server, String path, long offset, long length) throws IOException {
+    /**
+     * Makes two calls of {@code retryingServer}, whose attempts must run {@link #sendAttempt}. They cannot share an
+     * attempt, because a router gives a slow call's reply only to a retry with the same call id.
+     */
+    static LocatedBlocks fetchBlocks(ClientProtocol retryingServer, String path, long offset, long length)
+            throws IOException {
         // A router holds the request for an unreported block. This one waits without a permit.
-        boolean open =
-                server.getBlockLocations(path, offset, Math.min(length, 1)).isUnderConstruction();
-        Semaphore permits = open ? OPEN_FILE_PERMITS.get(path) : DECODE_PERMITS;
+        boolean open = retryingServer
+                .getBlockLocations(path, offset, Math.min(length, 1))
+                .isUnderConstruction();
+        return ScopedValue.where(CURRENT_PERMITS, open ? OPEN_FILE_PERMITS.get(path) : DECODE_PERMITS)
+                .call(() -> retryingServer.getBlockLocations(path, offset, length));
+    }
+
+    /** Sends one attempt to {@code server}. No permit is held between attempts. */
+    static LocatedBlocks sendAttempt(ClientProtocol server, String path, long offset, long length) throws IOException {
+        if (!CURRENT_PERMITS.isBound()) {
+            return server.getBlockLocations(path, offset, length);
+        }
+        Semaphore permits = CURRENT_PERMITS.get();
         permits.acquireUninterruptibly();
         try {
             LocatedBlocks blocks = server.getBlockLocations(path, offset, length);

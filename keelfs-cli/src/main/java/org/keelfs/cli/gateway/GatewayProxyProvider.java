@@ -13,6 +13,7 @@ import org.apache.hadoop.hdfs.client.impl.DfsClientConf;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.io.retry.FailoverProxyProvider;
 import org.apache.hadoop.io.retry.RetryPolicies;
+import org.apache.hadoop.io.retry.RetryPolicy;
 import org.apache.hadoop.io.retry.RetryProxy;
 import org.apache.hadoop.ipc.Client;
 import org.apache.hadoop.ipc.RPC;
@@ -25,10 +26,9 @@ record GatewayProxyProvider(FailoverProxyProvider<ClientProtocol> delegate)
     /** Makes {@code fileSystem}, which has sent no call yet, use this class. Must run as the file system's user. */
     static void installProvider(DistributedFileSystem fileSystem) throws IOException, IllegalAccessException {
         DfsClientConf settings = fileSystem.getClient().getConf();
-        Object proxy = RetryProxy.create(
-                ClientProtocol.class,
-                new GatewayProxyProvider(NameNodeProxiesClient.createFailoverProxyProvider(
-                        fileSystem.getConf(), fileSystem.getUri(), ClientProtocol.class, true, new AtomicBoolean())),
+        Object proxy = createProxy(
+                NameNodeProxiesClient.createFailoverProxyProvider(
+                        fileSystem.getConf(), fileSystem.getUri(), ClientProtocol.class, true, new AtomicBoolean()),
                 RetryPolicies.failoverOnNetworkException(
                         RetryPolicies.TRY_ONCE_THEN_FAIL,
                         settings.getMaxFailoverAttempts(),
@@ -37,6 +37,13 @@ record GatewayProxyProvider(FailoverProxyProvider<ClientProtocol> delegate)
                         settings.getFailoverSleepMaxMillis()));
         // Hadoop's setting for a provider would need a constructor with a type of its server packages.
         FieldUtils.writeField(fileSystem.getClient(), "namenode", proxy, true);
+    }
+
+    /** Returns a proxy that retries its calls on the servers of {@code provider}. */
+    static ClientProtocol createProxy(FailoverProxyProvider<ClientProtocol> provider, RetryPolicy retryPolicy) {
+        Object retryingServer =
+                RetryProxy.create(ClientProtocol.class, new GatewayProxyProvider(provider), retryPolicy);
+        return Reflection.newProxy(ClientProtocol.class, new CallHandler((ClientProtocol) retryingServer));
     }
 
     @Override
@@ -62,7 +69,41 @@ record GatewayProxyProvider(FailoverProxyProvider<ClientProtocol> delegate)
     }
 
     /** Hadoop gives a retry the call id of the first attempt only if the handler is an {@link RpcInvocationHandler}. */
-    private record AttemptHandler(ClientProtocol server) implements RpcInvocationHandler {
+    private interface ForwardingHandler extends RpcInvocationHandler {
+        ClientProtocol server();
+
+        default @Nullable Object forwardCall(Method method, Object[] arguments) throws Throwable {
+            try {
+                return method.invoke(server(), arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getTargetException();
+            }
+        }
+
+        @Override
+        default Client.ConnectionId getConnectionId() {
+            return RPC.getConnectionIdForProxy(server());
+        }
+
+        @Override
+        default void close() {
+            RPC.stopProxy(server());
+        }
+    }
+
+    /** Runs above the retries. */
+    private record CallHandler(ClientProtocol server) implements ForwardingHandler {
+        @Override
+        public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
+            if (method.getName().equals("getBlockLocations")) {
+                return BlockLists.fetchBlocks(server, (String) arguments[0], (long) arguments[1], (long) arguments[2]);
+            }
+            return forwardCall(method, arguments);
+        }
+    }
+
+    /** Runs below the retries. */
+    private record AttemptHandler(ClientProtocol server) implements ForwardingHandler {
         @Override
         public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
             try {
@@ -82,23 +123,9 @@ record GatewayProxyProvider(FailoverProxyProvider<ClientProtocol> delegate)
 
         private @Nullable Object sendAttempt(Method method, Object[] arguments) throws Throwable {
             if (method.getName().equals("getBlockLocations")) {
-                return BlockLists.fetchBlocks(server, (String) arguments[0], (long) arguments[1], (long) arguments[2]);
+                return BlockLists.sendAttempt(server, (String) arguments[0], (long) arguments[1], (long) arguments[2]);
             }
-            try {
-                return method.invoke(server, arguments);
-            } catch (InvocationTargetException e) {
-                throw e.getTargetException();
-            }
-        }
-
-        @Override
-        public Client.ConnectionId getConnectionId() {
-            return RPC.getConnectionIdForProxy(server);
-        }
-
-        @Override
-        public void close() {
-            RPC.stopProxy(server);
+            return forwardCall(method, arguments);
         }
     }
 }

@@ -5,17 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.apache.hadoop.io.retry.DefaultFailoverProxyProvider;
+import org.apache.hadoop.io.retry.RetryPolicies;
+import org.apache.hadoop.ipc.Client;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.ipc.RetriableException;
 import org.junit.jupiter.api.Test;
 
 class BlockListsTest {
@@ -31,7 +38,7 @@ class BlockListsTest {
                 null);
         ClientProtocol server = Reflection.newProxy(ClientProtocol.class, (_, _, _) -> reply);
 
-        LocatedBlocks blocks = BlockLists.fetchBlocks(server, "/file", 0, Long.MAX_VALUE);
+        LocatedBlocks blocks = createProxy(server).getBlockLocations("/file", 0, Long.MAX_VALUE);
 
         DatanodeInfo[] first = blocks.get(0).getLocations();
         DatanodeInfo[] second = blocks.get(1).getLocations();
@@ -55,16 +62,46 @@ class BlockListsTest {
         try (ExecutorService executor = Executors.newCachedThreadPool()) {
             try {
                 for (int index = 0; index < 20; index++) {
-                    executor.submit(() -> BlockLists.fetchBlocks(server, "/open", 0, Long.MAX_VALUE));
+                    executor.submit(() -> createProxy(server).getBlockLocations("/open", 0, Long.MAX_VALUE));
                 }
                 slowCalls.await();
 
-                assertThat(executor.submit(() -> BlockLists.fetchBlocks(server, "/closed", 0, Long.MAX_VALUE)))
+                assertThat(executor.submit(() -> createProxy(server).getBlockLocations("/closed", 0, Long.MAX_VALUE)))
                         .succeedsWithin(Duration.ofSeconds(20));
             } finally {
                 membersAnswered.complete(null);
             }
         }
+    }
+
+    @Test
+    void retriesOnlyTheRequestThatIsInProgress() throws IOException {
+        LocatedBlocks reply = new LocatedBlocks(0, true, List.of(createBlock("a")), null, false, null, null);
+        List<Long> requestedLengths = new ArrayList<>();
+        // Like a router with a slow server, it has the reply only when a request is repeated.
+        ClientProtocol server = Reflection.newProxy(ClientProtocol.class, (_, _, arguments) -> {
+            boolean repeated =
+                    !requestedLengths.isEmpty() && requestedLengths.getLast().equals(arguments[2]);
+            requestedLengths.add((Long) arguments[2]);
+            if (!repeated) {
+                throw new RemoteException(RetriableException.class.getName(), "It is in progress");
+            }
+            return reply;
+        });
+
+        assertThat(createProxy(server).getBlockLocations("/open", 0, 100)).isSameAs(reply);
+        assertThat(requestedLengths).containsExactly(1L, 1L, 100L, 100L);
+    }
+
+    private static ClientProtocol createProxy(ClientProtocol server) {
+        ClientProtocol transport = Reflection.newProxy(ClientProtocol.class, (_, _, arguments) -> {
+            // Hadoop's transport consumes the call id that the retry handler has set for this thread.
+            Client.setCallIdAndRetryCountUnprotected(null, 0, null);
+            return server.getBlockLocations((String) arguments[0], (long) arguments[1], (long) arguments[2]);
+        });
+        return GatewayProxyProvider.createProxy(
+                new DefaultFailoverProxyProvider<>(ClientProtocol.class, transport),
+                RetryPolicies.retryUpToMaximumCountWithFixedSleep(20, 0, TimeUnit.MILLISECONDS));
     }
 
     private static LocatedBlock createBlock(String... nodeNames) {
