@@ -30,6 +30,21 @@ public final class PrefixCopier {
                 nodeIndexes,
                 (nodeIndex, onResult) ->
                         orderSender.sendOrder(nodeIndex, Order.newBuilder().setCopyPrefix(order), onResult),
-                callback);
+                holders -> confirmAfterFailure(target, nodeIndexes.length, holders, callback));
+    }
+
+    /**
+     * A failed order can end long after the others, whose nodes may have lost {@code target} since. The adoption deletes the source on the
+     * failed node too, so the {@code holders} confirm until a round of {@code orderCount} orders has no failure (I9).
+     */
+    private void confirmAfterFailure(ReplicaVersion target, int orderCount, int[] holders, Consumer<int[]> callback) {
+        if (holders.length == orderCount || holders.length == 0) {
+            callback.accept(holders);
+            return;
+        }
+        OrderGroup.sendToAll(
+                holders,
+                (nodeIndex, onResult) -> orderSender.sendConfirmOrder(nodeIndex, target, false, onResult),
+                confirmedNodes -> confirmAfterFailure(target, holders.length, confirmedNodes, callback));
     }
 }

@@ -1,0 +1,60 @@
+package org.keelfs.test.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.sim.SimulatedNode;
+
+/** A truncate waits for a paused holder after the other holder has copied the prefix (P1, I9). */
+class LostPrefixCopyTest {
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 4, Map.of());
+    private final SimulatedNode pausedNode = cluster.getStorageNode(0);
+    private final SimulatedNode copyingNode = cluster.getStorageNode(1);
+
+    @Test
+    void keepsTheOriginalBlockIfTheOnlyCopyIsLostBeforeItsAdoption() throws IOException {
+        long blockId = cluster.writeFile("/file", 2, 0, 1);
+        CompletableFuture<Boolean> result = startTruncate();
+        ReplicaVersion copy = cluster.getOrders(Order.KindCase.COPY_PREFIX)
+                .getLast()
+                .getCopyPrefix()
+                .getTarget();
+
+        cluster.getStore(copyingNode).deleteReplica(copy.getBlockId(), copy.getGenerationStamp());
+        cluster.runSeconds(15);
+        pausedNode.crash();
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(15);
+
+        assertThat(result).isCompletedExceptionally();
+        cluster.assertClosedWithLength("/file", BLOCK_LENGTH);
+        cluster.assertReplicas(blockId, 2, BLOCK_LENGTH);
+    }
+
+    @Test
+    void adoptsACopyThatItsHolderStillHas() throws IOException {
+        cluster.writeFile("/file", 2, 0, 1);
+        CompletableFuture<Boolean> result = startTruncate();
+
+        cluster.runSeconds(15);
+
+        assertThat(result).isCompletedWithValue(true);
+        cluster.assertClosedWithLength("/file", BLOCK_LENGTH - 1);
+    }
+
+    private CompletableFuture<Boolean> startTruncate() {
+        cluster.runSeconds(1);
+        pausedNode.pause();
+        CompletableFuture<Boolean> result =
+                cluster.submitCall(new ClientRequest.Truncate("/file", BLOCK_LENGTH - 1, "client"));
+        cluster.runSeconds(1);
+        return result;
+    }
+}
