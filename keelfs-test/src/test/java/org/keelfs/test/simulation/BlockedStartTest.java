@@ -137,6 +137,22 @@ class BlockedStartTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value =
+                    "No checkpoint is written while every metadata server's disk is full, so the journal is not trimmed",
+            withExceptions = AssertionError.class)
+    void writesACheckpointWhileEveryServerDiskIsFull() {
+        createDirectory("/directory");
+        cluster.nodes.serverMachines.forEach(
+                machine -> machine.getDisk().setCapacity(SimulatedCluster.DATA_DIRECTORY, 0));
+
+        var request = cluster.submitAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
+        cluster.runSeconds(40);
+
+        assertThat(request).isCompletedWithValueMatching(result -> result.getTransactionId() > 0);
+    }
+
+    @Test
     void checkpointOfTheActiveServerUnblocksAStandby() throws IOException {
         writeCheckpointsAndTrimLog();
         SimulatedNode standby = cluster.nodes.serverMachines.getFirst();
