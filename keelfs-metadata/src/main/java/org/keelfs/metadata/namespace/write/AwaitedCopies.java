@@ -10,7 +10,6 @@ import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.namespace.FileBlocks;
-import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.location.BlockLocator;
 import org.keelfs.metadata.namespace.location.StorageCluster;
@@ -22,7 +21,7 @@ public final class AwaitedCopies {
 
     /** A copy of a prefix, shared by every call that needs it. */
     private static final class SharedCopy {
-        final List<Call> heldCalls = new ArrayList<>();
+        final List<Runnable> resumeActions = new ArrayList<>();
         PrefixCopies.@Nullable Copy result;
     }
 
@@ -40,17 +39,18 @@ public final class AwaitedCopies {
     }
 
     /**
-     * Returns a copy with the minimum replica count of {@code file}, which the caller must adopt at once. Returns null if {@code call} is
-     * held until the copy ends. {@code operation} names the call in errors.
+     * Returns a copy with the minimum replica count of {@code file}, which the caller must adopt at once. Returns null if the call is
+     * held until the copy ends, when {@code resumeAction} runs. {@code operation} names the call in errors.
      */
-    PrefixCopies.@Nullable Copy awaitCopy(Call call, int file, Prefix prefix, String operation) throws ClientException {
+    PrefixCopies.@Nullable Copy awaitCopy(int file, Prefix prefix, String operation, Runnable resumeAction)
+            throws ClientException {
         SharedCopy shared = copiesByPrefix.get(prefix);
         if (shared == null) {
             shared = startCopy(file, prefix);
         }
         PrefixCopies.Copy copy = shared.result;
         if (copy == null) {
-            shared.heldCalls.add(call);
+            shared.resumeActions.add(resumeAction);
         } else if (copy.holders().length < blocks.getMinReplicaCount(file)) {
             checkHoldersResponsive(file, cluster.getCurrentNodes(prefix.blockId()));
             throw new ClientException(
@@ -81,7 +81,7 @@ public final class AwaitedCopies {
         long stamp = blocks.getVersion(prefix.blockId()).generation();
         copies.startCopy(file, new BlockVersion(prefix.blockId(), stamp, prefix.length()), holders, copy -> {
             shared.result = copy;
-            shared.heldCalls.forEach(Call::resume);
+            shared.resumeActions.forEach(Runnable::run);
             copiesByPrefix.remove(prefix);
         });
         copiesByPrefix.put(prefix, shared);

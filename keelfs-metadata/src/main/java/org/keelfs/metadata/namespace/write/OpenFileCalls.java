@@ -203,7 +203,10 @@ public final class OpenFileCalls {
     private int @Nullable [] renumberLastBlock(Call call, int file, String path) throws ClientException {
         long blockId = blocks.getLastBlock(file);
         PrefixCopies.Copy copy = copies.awaitCopy(
-                call, file, new AwaitedCopies.Prefix(blockId, blocks.getLength(blockId)), "append to " + path);
+                file,
+                new AwaitedCopies.Prefix(blockId, blocks.getLength(blockId)),
+                "append to " + path,
+                call::resumeUnlessAbandoned);
         if (copy == null) {
             return null;
         }

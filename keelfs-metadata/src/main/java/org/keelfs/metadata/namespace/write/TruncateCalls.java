@@ -3,6 +3,8 @@ package org.keelfs.metadata.namespace.write;
 import static org.keelfs.metadata.namespace.access.Permissions.WRITE;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
@@ -26,6 +28,9 @@ import org.keelfs.metadata.namespace.write.AwaitedCopies.Prefix;
  * unlocked: the call is validated again when the copy ends.
  */
 public final class TruncateCalls {
+    /** Identifies the contents of a closed file, because saved bytes never change. */
+    private record FileVersion(long fileId, long lastBlockId, long length) {}
+
     private final InodeTable inodes;
     private final FileBlocks blocks;
     private final PathResolver resolver;
@@ -33,6 +38,9 @@ public final class TruncateCalls {
     private final EditWriter edits;
     private final AwaitedCopies copies;
     private final TruncateMarkers markers;
+
+    /** For the call that is being resumed, the file for which it was held. */
+    private final Map<Call, FileVersion> heldVersionsByCall = new HashMap<>();
 
     public TruncateCalls(CallSupport support, LeaseManager leaseManager, AwaitedCopies copies) {
         this.inodes = support.state().getInodes();
@@ -55,6 +63,13 @@ public final class TruncateCalls {
         if (newLength == inodes.getLength(file)) {
             return true;
         }
+        FileVersion version =
+                new FileVersion(inodes.getFileId(file), blocks.getLastBlock(file), inodes.getLength(file));
+        if (!heldVersionsByCall.getOrDefault(call, version).equals(version)) {
+            // A caller can give up without closing its connection, so only a retry may cut the newer bytes.
+            throw new ClientException(
+                    ErrorKind.RETRIABLE, "File " + request.path() + " has changed while its truncate was waiting");
+        }
         TruncateEdit.Builder edit = TruncateEdit.newBuilder().setInode(file).setNewLength(newLength);
         Prefix prefix = findPrefix(file, newLength);
         if (prefix.length() > 0) {
@@ -63,7 +78,8 @@ public final class TruncateCalls {
             if (needsMarker) {
                 XAttrCalls.checkCapacity(inodes, file);
             }
-            PrefixCopies.Copy copy = copies.awaitCopy(call, file, prefix, "truncate " + request.path());
+            PrefixCopies.Copy copy =
+                    copies.awaitCopy(file, prefix, "truncate " + request.path(), () -> resumeCall(call, version));
             if (copy == null) {
                 return null;
             }
@@ -79,6 +95,12 @@ public final class TruncateCalls {
         }
         edits.appendCallEdit(call, NamespaceEdit.newBuilder().setTruncate(edit));
         return true;
+    }
+
+    private void resumeCall(Call call, FileVersion heldVersion) {
+        heldVersionsByCall.put(call, heldVersion);
+        call.resumeUnlessAbandoned();
+        heldVersionsByCall.remove(call);
     }
 
     /**

@@ -1,0 +1,91 @@
+package org.keelfs.metadata.namespace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientRequest.Concat;
+import org.keelfs.metadata.api.ClientRequest.Truncate;
+import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.Reply;
+
+/** Calls that wait for a prefix copy while their client leaves or their file changes. */
+class HeldCopyCallsTest extends NamespaceFixture {
+    private static final Truncate TRUNCATE = new Truncate("/f", 500, WRITER);
+
+    @BeforeEach
+    void writeOneBlock() {
+        writeFile("/f", 1000);
+    }
+
+    @Test
+    void dropsATruncateWhoseClientHasDisconnected() {
+        CompletableFuture<Object> answer = new CompletableFuture<>();
+        service.handle(createContext(), TRUNCATE, new Reply<>() {
+            @Override
+            public void succeed(Boolean result) {
+                answer.complete(result);
+            }
+
+            @Override
+            public void fail(ClientException error) {
+                answer.complete(error);
+            }
+
+            @Override
+            public boolean isAbandoned() {
+                return true;
+            }
+        });
+        finishCopy();
+
+        assertThat(getBlocks("/f")).extracting(BlockVersion::length).containsExactly(1000L);
+        assertFails(ErrorKind.STANDBY, answer);
+    }
+
+    /** The HTTP gateway keeps its connection after its own client has left, but does not retry. */
+    @Test
+    void cutsAReplacementOnlyIfTheClientRetries() {
+        CallContext context = createContext();
+        CompletableFuture<Object> answer = submit(context, TRUNCATE);
+        BlockVersion replacement = writeFile("/f", 900);
+        finishCopy();
+
+        assertThat(cluster.prefixCopies).as("copies of the replacement").isEmpty();
+        assertFails(ErrorKind.RETRIABLE, answer);
+        assertThat(getBlocks("/f")).containsExactly(replacement);
+
+        CompletableFuture<Object> retry = submit(createRetry(context), TRUNCATE);
+        finishCopy();
+        assertThat(retry).isCompletedWithValue(true);
+        assertThat(getBlocks("/f")).extracting(BlockVersion::length).containsExactly(500L);
+    }
+
+    @Test
+    void keepsBytesThatWereAddedWhileATruncateWaited() {
+        CompletableFuture<Object> answer = submit(TRUNCATE);
+        writeFile("/tail", 1);
+        call(new Concat("/f", List.of("/tail")));
+        finishCopy();
+
+        assertThat(getBlocks("/f")).extracting(BlockVersion::length).containsExactly(1000L, 1L);
+        assertFails(ErrorKind.RETRIABLE, answer);
+    }
+
+    @Test
+    void answersEveryTruncateThatSharesACopy() {
+        List<CompletableFuture<Object>> answers = List.of(submit(TRUNCATE), submit(TRUNCATE));
+        finishCopy();
+
+        assertThat(answers).allSatisfy(answer -> assertThat(answer).isCompletedWithValue(true));
+    }
+
+    private void finishCopy() {
+        cluster.prefixCopies.remove().accept(new int[] {0, 1, 2});
+    }
+}
