@@ -241,6 +241,12 @@ public final class RepairEvidence implements BlockListener, BlockReportListener,
         return pendingDeletions.getNodes(blockId);
     }
 
+    /** Returns whether a node has probably stored a replica of the closed block that it has not reported yet. */
+    public boolean hasAwaitedNode(long blockId) {
+        cluster.applyLoop().assertInEventLoop();
+        return getAwaitedNodes(blockId).length > 0;
+    }
+
     PendingDeletions getPendingDeletions() {
         return pendingDeletions;
     }

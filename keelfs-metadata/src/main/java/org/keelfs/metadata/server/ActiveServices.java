@@ -141,6 +141,7 @@ public final class ActiveServices implements AutoCloseable {
                 standing.getNodeHealth(),
                 recovery,
                 standing.getRepairEvidence()::getDeletingNodes,
+                standing.getRepairEvidence()::hasAwaitedNode,
                 repair.getAppendHolds()::tryHoldAppend,
                 new PrefixCopier(orders),
                 new ReplicaVerifier(orders));

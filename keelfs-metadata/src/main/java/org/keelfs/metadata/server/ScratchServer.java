@@ -133,6 +133,7 @@ public final class ScratchServer implements AutoCloseable {
                 health,
                 recovery,
                 _ -> IntList.of(),
+                _ -> false,
                 (_, _) -> false,
                 new PrefixCopier(orders),
                 new ReplicaVerifier(orders));

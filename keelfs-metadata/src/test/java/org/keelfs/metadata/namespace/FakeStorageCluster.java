@@ -56,6 +56,11 @@ final class FakeStorageCluster implements StorageCluster {
     }
 
     @Override
+    public boolean hasAwaitedNode(long blockId) {
+        return false;
+    }
+
+    @Override
     public boolean hasConnectedWriter(int nodeIndex, long blockId) {
         return false;
     }

@@ -30,6 +30,8 @@ import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaReader;
 import org.keelfs.storage.replica.ReplicaState;
+import org.keelfs.test.simulation.ReadRefusalChecker.OpenStart;
+import org.keelfs.test.simulation.ReadRefusalChecker.PartialOpen;
 import org.keelfs.test.simulation.ReferenceState.FileView;
 import org.keelfs.test.simulation.SimulatedCluster.StorageProcess;
 
@@ -124,7 +126,13 @@ final class FileReader {
     }
 
     private CompletableFuture<Done> openAndRead(String path) {
+        return openAndRead(path, null);
+    }
+
+    /** {@code previousOpen} is the same stream's last open, if it got no location for a block that it needs. */
+    private CompletableFuture<Done> openAndRead(String path, @Nullable PartialOpen previousOpen) {
         long startSequence = reference.getRecordCount();
+        OpenStart start = refusals.getOpenStart();
         Map<Long, Long> durableLengths = new HashMap<>();
         Map<Long, Integer> contentIndexes = new HashMap<>();
         Map<BlockVersion, List<SimulatedNode>> holdersByBlock = new HashMap<>();
@@ -136,7 +144,7 @@ final class FileReader {
             contentIndexes.put(block.blockId(), facts.contentVersions.size() - 1);
         }
 
-        boolean opensStream = startSequence % 2 == 0;
+        boolean opensStream = previousOpen != null || startSequence % 2 == 0;
         return client.call(new GetFileInfo(path, true, opensStream)).thenCompose(status -> {
             checkStatus(path, status.orElse(null), startSequence, opensStream);
             LocatedBlocks locations = status.map(FileStatus::locations).orElse(null);
@@ -144,16 +152,23 @@ final class FileReader {
                 return DONE;
             }
             CompletableFuture<Done> reads = DONE;
+            boolean opensAgain = false;
             for (LocatedBlock block : locations.blocks()) {
                 if (!isPlaceholder(block)
                         && (locations.lastBlockComplete() || block.offset() < locations.fileLength())) {
                     block.nodes().forEach(node -> disks.checkWasFinalized(node.name(), block.block(), "listed"));
                     if (opensStream && block.nodes().isEmpty()) {
-                        refusals.checkUnlocatedBlock(
-                                block.block(), holdersByBlock.getOrDefault(block.block(), List.of()));
+                        opensAgain |= refusals.checkUnlocatedBlock(
+                                block.block(),
+                                holdersByBlock.getOrDefault(block.block(), List.of()),
+                                locations,
+                                previousOpen);
                     }
                     reads = reads.thenCompose(_ -> readBlock(block.block(), block.nodes(), contentIndexes));
                 }
+            }
+            if (opensAgain) {
+                return openAndRead(path, new PartialOpen(locations.fileId(), start));
             }
             LocatedBlock last = locations.lastBlock();
             return locations.lastBlockComplete()

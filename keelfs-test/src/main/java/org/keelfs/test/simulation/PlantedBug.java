@@ -125,7 +125,7 @@ record PlantedBug(String description, String className, String correctCode, Stri
             new PlantedBug(
                     "A stream does not wait for an unreported block",
                     "metadata.namespace.location.ReportProgress",
-                    "unaccountedVolume || isRecentShortage(block)",
+                    "unaccountedVolume || isRecentShortage(block) || cluster.hasAwaitedNode(block.blockId())",
                     "false"),
             new PlantedBug(
                     "A reader trusts no single member of an append",

@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNull;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.HeartbeatReply;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.location.BlockLocator;
 import org.keelfs.sim.SimulatedNode;
@@ -26,6 +29,15 @@ import org.keelfs.test.simulation.SimulatedCluster.StorageProcess;
 final class ReadRefusalChecker {
     /** One storage process, with the committed epoch at its first heartbeat and the lowest start stamp that it has received. */
     private record Session(long sessionId, long startEpoch, long startStamp) {}
+
+    /** The time and the committed epoch at which a client sent an open. */
+    record OpenStart(long timeNanos, long epoch) {}
+
+    /** An open whose answer had no location for the first block. */
+    record PartialOpen(long fileId, OpenStart start) {}
+
+    /** An open that follows a partial one within this time must wait (docs/guarantees.md). */
+    private static final Duration REPEAT_INTERVAL = Duration.ofSeconds(15);
 
     private final SimulatedCluster cluster;
     private final ReferenceState reference;
@@ -107,12 +119,36 @@ final class ReadRefusalChecker {
                 .toList();
     }
 
-    /** A stream must wait for a block that is only unreported. {@code earlierHolders} had it before the open. */
-    void checkUnlocatedBlock(BlockVersion block, List<SimulatedNode> earlierHolders) {
+    OpenStart getOpenStart() {
+        return new OpenStart(cluster.simulation.nowNanos(), committedEpoch.getAsLong());
+    }
+
+    /**
+     * A stream must wait for a block that is only unreported. {@code earlierHolders} had it before the open. If {@code locations}
+     * lacks the first block and has another, the stream waits in its next open, so two such answers must not follow in quick succession.
+     *
+     * @return whether the block exists, so that the stream has to open its file again
+     */
+    boolean checkUnlocatedBlock(
+            BlockVersion block,
+            List<SimulatedNode> earlierHolders,
+            LocatedBlocks locations,
+            @Nullable PartialOpen previousOpen) {
         List<SimulatedNode> holders = findIntactHolders(block).stream()
                 .filter(earlierHolders::contains)
                 .toList();
-        check(holders.isEmpty(), "I8: a stream got no location for %s, which is on %s", block, holders);
+        boolean partial = locations.blocks().getFirst().nodes().isEmpty()
+                && locations.blocks().stream().anyMatch(other -> !other.nodes().isEmpty());
+        boolean repeated = previousOpen != null
+                && previousOpen.fileId() == locations.fileId()
+                && previousOpen.start().epoch() == committedEpoch.getAsLong()
+                && cluster.simulation.nowNanos() - previousOpen.start().timeNanos() <= REPEAT_INTERVAL.toNanos();
+        check(
+                holders.isEmpty() || (partial && !repeated),
+                "I8: a stream got no location for %s, which is on %s",
+                block,
+                holders);
+        return !holders.isEmpty();
     }
 
     private boolean hasIntactReplica(SimulatedNode node, BlockVersion block) {

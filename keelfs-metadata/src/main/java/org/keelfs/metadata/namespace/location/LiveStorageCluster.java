@@ -8,6 +8,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.NodeAddress;
@@ -49,6 +50,7 @@ public final class LiveStorageCluster implements StorageCluster {
     private final NodeHealth health;
     private final BlockRecovery recovery;
     private final LongFunction<IntList> deletingNodesByBlockId;
+    private final LongPredicate awaitedBlocks;
     private final BiPredicate<Long, Runnable> appendHolder;
     private final PrefixCopier prefixCopier;
     private final ReplicaVerifier verifier;
@@ -65,6 +67,7 @@ public final class LiveStorageCluster implements StorageCluster {
             NodeHealth health,
             BlockRecovery recovery,
             LongFunction<IntList> deletingNodesByBlockId,
+            LongPredicate awaitedBlocks,
             BiPredicate<Long, Runnable> appendHolder,
             PrefixCopier prefixCopier,
             ReplicaVerifier verifier) {
@@ -77,6 +80,7 @@ public final class LiveStorageCluster implements StorageCluster {
         this.health = health;
         this.recovery = recovery;
         this.deletingNodesByBlockId = deletingNodesByBlockId;
+        this.awaitedBlocks = awaitedBlocks;
         this.appendHolder = appendHolder;
         this.prefixCopier = prefixCopier;
         this.verifier = verifier;
@@ -191,6 +195,11 @@ public final class LiveStorageCluster implements StorageCluster {
     @Override
     public IntList getDeletingNodes(long blockId) {
         return deletingNodesByBlockId.apply(blockId);
+    }
+
+    @Override
+    public boolean hasAwaitedNode(long blockId) {
+        return awaitedBlocks.test(blockId);
     }
 
     @Override

@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import org.keelfs.core.runtime.Clock;
 import org.keelfs.metadata.api.BlockVersion;
 
-/** Decides whether a block without a reported replica is only unreported (I8). Thread-safe, apart from {@link #refresh}. */
+/** Decides whether a block without a reported replica is only unreported (I8). Thread-safe, apart from {@link #refresh} and {@link #mayBeUnreported}. */
 public final class ReportProgress {
     /** An incremental report can arrive after the record that closed its block, so a shortage gets this long to end. */
     private static final long INCREMENTAL_REPORT_TIMEOUT_NANOS =
@@ -41,9 +41,12 @@ public final class ReportProgress {
         }
     }
 
-    /** Returns whether {@code block}, which is short of replicas, may have more than are reported. */
+    /**
+     * Returns whether {@code block}, which is short of replicas, may have more than are reported. Only the apply thread can
+     * answer false. On another thread this throws instead, which moves the query to the apply thread.
+     */
     boolean mayBeUnreported(BlockVersion block) {
-        return unaccountedVolume || isRecentShortage(block);
+        return unaccountedVolume || isRecentShortage(block) || cluster.hasAwaitedNode(block.blockId());
     }
 
     /** Like {@link #mayBeUnreported}, but true only for a bounded time: while a report is likely to arrive soon. */

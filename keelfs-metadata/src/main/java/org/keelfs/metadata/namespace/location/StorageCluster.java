@@ -70,6 +70,9 @@ public interface StorageCluster {
     /** Returns the nodes whose replica of the block a delete order may still remove. */
     IntList getDeletingNodes(long blockId);
 
+    /** Returns whether a node's report of the closed block is due. Throws {@link IllegalStateException} outside the apply thread. */
+    boolean hasAwaitedNode(long blockId);
+
     /** Returns whether an append must wait for the repair of the closed block. If so, {@code callback} runs when that wait ends. */
     boolean tryHoldAppend(long blockId, Runnable callback);
 
