@@ -1,0 +1,18 @@
+# A truncate whose client had left cut a later file
+
+**Found by.** An independent tester (a model), `abandoned-truncate-cuts-later-file`.
+
+**How it showed.** A truncate waited for a paused holder, and its client exited. Another client overwrote and closed the file, which then lost all but 500 bytes.
+
+**Cause.** A call that waited for a prefix copy ran again by path, whether or not its client was still connected. The gateway's connection also stays open after its own client has left.
+
+**Fix.** Such a truncate or Go append is dropped if its connection has closed. A resumed truncate also gets a retryable error if the file's id, last block or length has changed, so only a caller that
+still waits can cut the newer bytes.
+
+**Elsewhere.** Calls that wait in safe mode, for a group lookup, for a subtree check or for a repair already test the connection. A held `complete` or `fsync` needs its stream's lease and block, and only records that stream's bytes.
+
+**Tests.** Three cases of `HeldCopyCallsTest` failed without the fix. Both variants of the reproduction pass.
+
+**Cost.** A truncate that overlaps another change of its file fails for a client that does not retry, such as Go.
+
+**Still open.** The gateway shares a connection among a user's requests, and Hadoop RPC cannot cancel one call. So an HTTP truncate that is already waiting still cuts its unchanged file after a disconnect.
