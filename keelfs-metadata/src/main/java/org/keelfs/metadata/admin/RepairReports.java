@@ -108,7 +108,7 @@ public final class RepairReports {
                     : "copies, as of " + getPath(blockId) + "; see 'keelfs admin fsck --block " + blockId + "'";
         }
         return scan.getExpectedUnreadableBlockCount() > 0
-                ? "unreadable blocks that it may hold, which 'keelfs admin fsck' lists; bring them back, or run 'keelfs admin declare-lost --blocks'"
+                ? "unreadable blocks that it may hold, which 'keelfs admin fsck' lists; bring them back, or run 'keelfs admin declare-lost --blocks', for an open file after 'hdfs debug recoverLease -path FILE'"
                 : "its reports, and the next count of the replicas";
     }
 

@@ -39,8 +39,7 @@ public final class BlockCounter {
     RepairPriority addAndClassifyBlock(long blockId) {
         if (!assessment.assessBlock(blockId)) {
             scan.addOpenBlock(
-                    PipelineAssessment.assessBlock(cluster, evidence, presumedAbsentVolumes, blockId),
-                    cluster.roster());
+                    PipelineAssessment.assessBlock(cluster, evidence, presumedAbsentVolumes, blockId), cluster);
             return null;
         }
         RepairPriority priority = assessment.findPriority(counts);

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.block.BlockTable;
+import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.membership.Roster;
 import org.keelfs.metadata.proto.ServiceState;
 
@@ -169,7 +170,7 @@ public final class ReplicationScan {
         return returnedBlockIds;
     }
 
-    /** Returns the first closed blocks that are unreadable, are not declared lost, and have fewer replicas than their target. */
+    /** Returns the first closed blocks that are unreadable, are not declared lost, and have fewer replicas than their target, and open ones whose members are all lost. */
     List<Long> getUnreportedBlockIds() {
         return unreportedBlockIds;
     }
@@ -189,7 +190,8 @@ public final class ReplicationScan {
                 > 0;
     }
 
-    void addOpenBlock(PipelineAssessment pipeline, Roster roster) {
+    void addOpenBlock(PipelineAssessment pipeline, ClusterView cluster) {
+        Roster roster = cluster.roster();
         openBlockCount++;
         pipeline.members().forEach(indispensableNodes::set);
         pipeline.members().forEach(nodeIndex -> openBlockIdsByNode.put(nodeIndex, pipeline.blockId()));
@@ -198,6 +200,7 @@ public final class ReplicationScan {
         }
         degradedOpenBlockCount++;
         addSample(degradedOpenBlockIds, pipeline.blockId());
+        addOtherHolders(pipeline, cluster);
         if (pipeline.availableCount() == 0) {
             addUnreadableBlock(pipeline.blockId(), pipeline.target(), true, pipeline.absentCount() == 0);
             boolean hasMemberInMaintenance = pipeline.members()
@@ -205,6 +208,22 @@ public final class ReplicationScan {
                     .anyMatch(nodeIndex -> roster.getNode(nodeIndex).serviceState() == ServiceState.MAINTENANCE
                             && !roster.isLost(nodeIndex));
             addExpectedUnreadableBlock(pipeline.target(), pipeline.absentCount() == 0 && hasMemberInMaintenance);
+            if (pipeline.members().intStream().allMatch(roster::isLost)) {
+                addUnreportedBlock(pipeline.blockId());
+            }
+        }
+    }
+
+    /** Recovery also uses holders outside the pipeline: those that an append left out, or that got the block after a backup. */
+    private void addOtherHolders(PipelineAssessment pipeline, ClusterView cluster) {
+        long committedStamp = cluster.blocks().getStamp(pipeline.blockId());
+        for (ClassifiedReplica classified : cluster.locations().getReplicas(pipeline.blockId())) {
+            if (classified.replica().stamp() >= committedStamp) {
+                openBlockIdsByNode.put(classified.nodeIndex(), pipeline.blockId());
+                if (pipeline.availableCount() == 0) {
+                    indispensableNodes.set(classified.nodeIndex());
+                }
+            }
         }
     }
 

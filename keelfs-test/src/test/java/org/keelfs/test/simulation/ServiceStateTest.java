@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FsckReport;
@@ -59,6 +61,72 @@ class ServiceStateTest {
 
         assertThat(cluster.getStatus().getRepair().getUnreadableBlocks()).isEqualTo(1);
         assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DRAINING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsDrainingAHolderOutsideAShortPipelineUntilItsBlockIsRepaired(boolean losesMember) throws IOException {
+        long blockId = startGoAppendWithoutFirstNode();
+        if (losesMember) {
+            cluster.killAndDeclareLost(cluster.getStorageNode(1));
+        }
+
+        cluster.applyNodeAction(START_DECOMMISSION, firstNode);
+        cluster.runSeconds(10);
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DRAINING);
+
+        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
+        cluster.runSeconds(10);
+        if (losesMember) {
+            // The lost member may have had appended bytes.
+            cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        }
+        cluster.runSeconds(60);
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DECOMMISSIONED);
+        firstNode.crash();
+        cluster.assertClosedWithLength("/file", BLOCK_LENGTH);
+        cluster.assertReplicas(blockId, 2, BLOCK_LENGTH);
+    }
+
+    @Test
+    void keepsDrainingAHolderWhoseFileIsMissingWhileEveryMemberOfItsOpenBlockIsLost() throws IOException {
+        removeReplicaFile(startGoAppendWithoutFirstNode());
+        cluster.killAndDeclareLost(cluster.getStorageNode(1));
+
+        cluster.applyNodeAction(START_DECOMMISSION, firstNode);
+        cluster.runSeconds(30);
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DRAINING);
+
+        cluster.call(new ClientRequest.Delete("/file", false));
+        cluster.runSeconds(30);
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DECOMMISSIONED);
+    }
+
+    @Test
+    void decommissionedHolderDrainsAgainOnlyWhenItsOpenBlockHasNoServingMember() throws IOException {
+        SimulatedNode newHolder = decommissionOnlyHolder();
+        cluster.call(new ClientRequest.Append("/file", "go-hdfs-1", false));
+        cluster.runSeconds(10);
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DECOMMISSIONED);
+
+        cluster.killAndDeclareLost(newHolder);
+        cluster.runSeconds(10);
+
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DRAINING);
+    }
+
+    /** Returns a block of replication 2 whose pipeline is node 1 alone, and whose closed bytes the first node has too. */
+    private long startGoAppendWithoutFirstNode() throws IOException {
+        long blockId = cluster.writeFile("/file", 2, 0, 1);
+        firstNode.crash();
+        cluster.runSeconds(2);
+        assertThat(cluster.call(new ClientRequest.Append("/file", "go-hdfs-1", false))
+                        .lastBlock()
+                        .nodes())
+                .hasSize(1);
+        cluster.nodes.startNode(firstNode);
+        cluster.runSeconds(5);
+        return blockId;
     }
 
     @Test
