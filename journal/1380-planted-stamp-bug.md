@@ -9,4 +9,5 @@ with the stamp, and recovery copies from that one. A loss needs a second fault o
 **Change.** `DiskChecker` asserts the rule itself. When a pipeline update commits for a block with a recorded length, the disks of the minimum
 count of members must have had that stamp. No fault, workload or other check changed.
 
-**Result.** Seed 6 catches the edit, as do 3 of the first 55. Seeds 0 to 519 pass without it.
+**Result.** Seed 6 catches the edit, as do 3 of the first 55. Seeds 0 to 519 pass without it. A full run of `plant-bugs` on 50d845e0 caught all 46 edits,
+the rarest at seed 430.

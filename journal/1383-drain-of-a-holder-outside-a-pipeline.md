@@ -12,6 +12,6 @@ closed one does ([1160](1160-drain-beside-an-unreported-replica.md)), because a 
 
 **Test.** In `ServiceStateTest`, `keepsDrainingAHolderOutsideAShortPipelineUntilItsBlockIsRepaired`,
 `keepsDrainingAHolderWhoseFileIsMissingWhileEveryMemberOfItsOpenBlockIsLost` and `decommissionedHolderDrainsAgainOnlyWhenItsOpenBlockHasNoServingMember`
-failed without the fix.
+failed without the fix. The reproduction passes.
 
 **Cost.** Such a drain waits until the file is closed, recovered or deleted. `admin nodes` names the remedy.
