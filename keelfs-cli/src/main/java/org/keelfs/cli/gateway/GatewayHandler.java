@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.io.function.Uncheck;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.ipc.RemoteException;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpHeader;
@@ -77,20 +78,24 @@ final class GatewayHandler extends Handler.Abstract {
             throw new FileNotFoundException("a URL's path must start with /webhdfs/v1/ or /files/");
         }
         QueryParameters parameters = new QueryParameters(request);
-        Exchange exchange = new Exchange(
-                request,
-                response,
-                connection,
-                parameters,
-                fileSystems.getClient(findUser(request, parameters)),
-                WebHdfsOperations.parsePath(Objects.requireNonNullElse(target.group(2), "/")));
-        if (!target.group(1).equals("files")) {
-            WebHdfsOperations.runOperation(exchange);
-        } else if (HttpMethod.GET.is(request.getMethod()) || HttpMethod.HEAD.is(request.getMethod())) {
-            Downloads.sendFile(exchange);
-        } else {
-            response.setStatus(HttpStatus.METHOD_NOT_ALLOWED_405);
-            response.getHeaders().put(HttpHeader.ALLOW, "GET, HEAD");
+        String user = findUser(request, parameters);
+        Path path = WebHdfsOperations.parsePath(Objects.requireNonNullElse(target.group(2), "/"));
+        boolean isRead = HttpMethod.GET.is(request.getMethod()) || HttpMethod.HEAD.is(request.getMethod());
+        UserFileSystems.UserClient client = isRead ? fileSystems.getClient(user) : fileSystems.acquireClient(user);
+        try {
+            Exchange exchange = new Exchange(request, response, connection, parameters, client, path);
+            if (!target.group(1).equals("files")) {
+                WebHdfsOperations.runOperation(exchange);
+            } else if (isRead) {
+                Downloads.sendFile(exchange);
+            } else {
+                response.setStatus(HttpStatus.METHOD_NOT_ALLOWED_405);
+                response.getHeaders().put(HttpHeader.ALLOW, "GET, HEAD");
+            }
+        } finally {
+            if (!isRead) {
+                fileSystems.releaseClient(client);
+            }
         }
     }
 

@@ -2,6 +2,9 @@ package org.keelfs.cli.gateway;
 
 import java.io.IOException;
 import java.security.PrivilegedExceptionAction;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.permission.FsPermission;
@@ -11,8 +14,9 @@ import org.apache.hadoop.security.UserGroupInformation;
 /** The Hadoop clients of the most recent users. Thread-safe. */
 final class UserFileSystems {
     private static final int MAX_USER_COUNT = 1000;
+    private static final int MAX_IDLE_CLIENT_COUNT = 250;
 
-    /** A user, and the Hadoop client that its requests share. */
+    /** A user, and a Hadoop client with an RPC connection of its own. */
     record UserClient(UserGroupInformation user, DistributedFileSystem sharedFileSystem) {
         /** Returns a client with a name of its own, whose leases no other request renews. The caller closes it. */
         DistributedFileSystem openPrivateFileSystem() throws IOException {
@@ -23,6 +27,9 @@ final class UserFileSystems {
     private final Configuration configuration;
     private final LinkedHashMap<String, UserClient> fileSystemsByUser = new LinkedHashMap<>();
 
+    /** The released clients of changes, most recent first. */
+    private final Deque<UserClient> idleClients = new ArrayDeque<>();
+
     UserFileSystems(Configuration configuration) {
         this.configuration = configuration;
         // This loads the name rules, which createRemoteUser needs for a name with a domain.
@@ -31,11 +38,11 @@ final class UserFileSystems {
         FsPermission.setUMask(configuration, new FsPermission(0));
     }
 
+    /** Returns the client that the reads of {@code user} share. */
     synchronized UserClient getClient(String user) throws IOException {
         UserClient client = fileSystemsByUser.get(user);
         if (client == null) {
-            UserGroupInformation identity = UserGroupInformation.createRemoteUser(user);
-            client = new UserClient(identity, openFileSystem(identity, configuration));
+            client = createClient(user);
         }
         fileSystemsByUser.putLast(user, client);
         if (fileSystemsByUser.size() > MAX_USER_COUNT) {
@@ -43,6 +50,35 @@ final class UserFileSystems {
             fileSystemsByUser.pollFirstEntry();
         }
         return client;
+    }
+
+    /**
+     * Returns a client that no other request uses until {@link #releaseClient}. A change notices its HTTP client's
+     * disconnect when a router answers a ping, which it does only for the newest call of an idle connection.
+     */
+    synchronized UserClient acquireClient(String user) throws IOException {
+        for (Iterator<UserClient> iterator = idleClients.iterator(); iterator.hasNext(); ) {
+            UserClient client = iterator.next();
+            if (client.user().getUserName().equals(user)) {
+                iterator.remove();
+                return client;
+            }
+        }
+        return createClient(user);
+    }
+
+    synchronized void releaseClient(UserClient client) {
+        idleClients.addFirst(client);
+        if (idleClients.size() > MAX_IDLE_CLIENT_COUNT) {
+            // The deletion of a temporary file may still use it, so it is not closed.
+            idleClients.removeLast();
+        }
+    }
+
+    /** Hadoop shares a connection only between clients with the same {@link UserGroupInformation} instance. */
+    private UserClient createClient(String user) throws IOException {
+        UserGroupInformation identity = UserGroupInformation.createRemoteUser(user);
+        return new UserClient(identity, openFileSystem(identity, configuration));
     }
 
     private static DistributedFileSystem openFileSystem(UserGroupInformation user, Configuration configuration)

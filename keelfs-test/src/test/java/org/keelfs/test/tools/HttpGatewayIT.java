@@ -504,6 +504,30 @@ class HttpGatewayIT {
     }
 
     @Test
+    void waitingChangeIsCancelledWhileALaterRequestOfItsUserWaits() throws IOException {
+        Path file = new Path("/user/ana/cancelled/before-status");
+        webHdfs.create(file).close();
+        try (Socket deleteSocket = new Socket(InetAddress.getLoopbackAddress(), gateway.getPort());
+                Socket statusSocket = new Socket(InetAddress.getLoopbackAddress(), gateway.getPort())) {
+            cluster.kill("metadata-0", "metadata-1");
+            try {
+                deleteSocket.getOutputStream().write(formatUpload("DELETE", file, "DELETE", 0, ""));
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+                statusSocket.getOutputStream().write(formatUpload("GET", file, "GETFILESTATUS", 0, ""));
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+                deleteSocket.shutdownOutput();
+                // A router ends every hold after 30 s, so the cancellation must come sooner.
+                deleteSocket.setSoTimeout(20_000);
+                deleteSocket.getInputStream().readAllBytes();
+            } finally {
+                cluster.restart("metadata-0", "metadata-1");
+            }
+        }
+        hdfs.mkdirs(new Path("/user/ana/cancelled/after-restart"));
+        assertThat(hdfs.exists(file)).isTrue();
+    }
+
+    @Test
     void removesTemporaryFileFromRenamedDirectory() throws IOException {
         Path source = new Path("/user/ana/incoming");
         Path target = new Path("/user/ana/renamed");
