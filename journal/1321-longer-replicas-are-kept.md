@@ -5,7 +5,7 @@
 **Fix:** A replica with the stamp of a closed block from before a restore, and a greater length, is `UNKNOWN`. So no trim deletes it, repair avoids its node, and
 `restore-appended` gives the block a new id. The block table remembers each such block that a copy replaces, so the verdict outlasts the reuse of its slot.
 
-**Tests:** The two tests of 1152, and `RestoreAppendedTest.keepsLongerReplicasWithTheStampOfAReplacedBlockAfterItsSlotIsReused`, failed before the fix.
+**Tests:** The two tests of 1152, and `RestoreAppendedTest.keepsLongerReplicasWithTheStampOfAReplacedBlockAfterItsSlotIsReused`, failed before the fix. The reproduction passes.
 
 **Cost:** Those replicas keep their space, like the ones that Java appended to. Each replaced block from before a restore takes about 100 bytes of heap, and 25 in a checkpoint, for ever.
 

@@ -1,15 +1,9 @@
 package org.keelfs.metadata.admin;
 
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.atomic.AtomicLong;
 import org.keelfs.core.order.OrderProtocol;
-import org.keelfs.core.order.proto.Order;
-import org.keelfs.core.order.proto.Outcome;
-import org.keelfs.core.order.proto.RestoreOrder;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
 import org.keelfs.metadata.api.ClientException;
@@ -17,10 +11,7 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.block.ReplicaScanner;
 import org.keelfs.metadata.editlog.EditLog;
-import org.keelfs.metadata.lease.ClientLibrary;
-import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.membership.RosterNode;
-import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
 import org.keelfs.metadata.proto.BlocksDeclaredLost;
 import org.keelfs.metadata.proto.SafeModeEdit;
@@ -84,61 +75,10 @@ record ReplicaActions(ClusterView cluster, EditLog editLog, OrderSender orders, 
             throw new ClientException(ErrorKind.IO, "no storage node is reachable");
         }
         editLog.append(RepairOperations.createRecord(cluster, operator, "trash restore on " + nodes.size() + " nodes"));
-        RestoreOrder.Builder order = RestoreOrder.newBuilder().addAllBlockIds(request.getBlockIdsList());
-        if (request.getBlockIdsCount() == 0) {
-            // A replica with any other stamp would be neither counted nor ever deleted again.
-            order.addAllStampRanges(cluster.blocks().getStampCounter().getIssuedRanges());
-        } else if (editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
-            request.getBlockIdsList().stream()
-                    .filter(blockId -> cluster.blocks().exists(blockId)
-                            && (!cluster.blocks().isOpen(blockId)
-                                    || cluster.blocks().isFromBeforeRestore(blockId)))
-                    .forEach(blockId -> order.putCommittedStamps(
-                                    blockId, cluster.blocks().getStamp(blockId))
-                            .putCommittedLengths(blockId, computeMinCurrentLength(blockId)));
-        }
         List<RosterNode> skippedNodes = unavailableNodes.stream()
                 .filter(node -> selectedNodes.isEmpty() || selectedNodes.contains(node))
                 .toList();
-        sendRestoreOrders(nodes, order.build(), skippedNodes, reply);
-    }
-
-    /** An open append without a new stamp may record no length, so only a longer replica is known to have its bytes. */
-    private long computeMinCurrentLength(long blockId) {
-        long length = cluster.blocks().getLength(blockId);
-        Lease lease = cluster.leases().findLease(cluster.blocks().getOwner(blockId));
-        return cluster.blocks().isOpen(blockId)
-                        && lease != null
-                        && ClientLibrary.of(lease.getClientName()).mayAppendWithoutNewStamp()
-                ? Math.max(length, lease.getSavedBlockLength() + 1)
-                : length;
-    }
-
-    private void sendRestoreOrders(
-            List<RosterNode> nodes, RestoreOrder order, List<RosterNode> skippedNodes, Reply<ActionResult> reply) {
-        AtomicLong restoredCount = new AtomicLong();
-        List<String> failures = new ArrayList<>();
-        OrderGroup.sendToAll(
-                nodes.stream().mapToInt(RosterNode::index).toArray(),
-                (nodeIndex, onResult) ->
-                        orders.sendOrder(nodeIndex, Order.newBuilder().setRestore(order), result -> {
-                            restoredCount.addAndGet(result.getReplicaCount());
-                            if (result.getOutcome() != Outcome.OUTCOME_DONE) {
-                                failures.add(
-                                        cluster.roster().getNode(nodeIndex).name() + " (" + result.getDetail() + ")");
-                            }
-                            onResult.accept(result);
-                        }),
-                succeededNodes -> {
-                    String summary = "Restored " + restoredCount + " replicas on " + succeededNodes.length + " nodes";
-                    if (failures.isEmpty() && skippedNodes.isEmpty()) {
-                        reply.succeed(RepairOperations.createResult(summary));
-                    } else {
-                        summary += failures.isEmpty() ? "." : ", but failed on " + String.join(", ", failures) + ".";
-                        reply.fail(new ClientException(
-                                ErrorKind.IO, summary + RepairOperations.describeSkippedNodes(skippedNodes)));
-                    }
-                });
+        new TrashRestore(cluster, editLog, orders, nodes, skippedNodes, reply).start(request.getBlockIdsList());
     }
 
     private void requireAllVolumesAccounted() throws ClientException {

@@ -89,6 +89,21 @@ public final class ReplicaScanner {
         return blockIds;
     }
 
+    /** Returns the first {@code maxBlockCount} blocks from {@code fromSlot} on that are from before a restore, and open or uncovered. */
+    public LongList findOpenOrUncoveredRestoredBlocks(int fromSlot, int maxBlockCount) {
+        LongList blockIds = new LongArrayList();
+        BlockRows rows = blocks.getRows();
+        int slotCount = blocks.getSlotCount();
+        for (int slot = fromSlot; slot < slotCount && blockIds.size() < maxBlockCount; slot++) {
+            if ((rows.getState(slot) == BlockRows.OPEN
+                            || (rows.isExpected(slot) && !map.isCovered(slot, map.getWord(slot))))
+                    && blocks.isFromBeforeRestore(rows.getBlockId(slot))) {
+                blockIds.add(rows.getBlockId(slot));
+            }
+        }
+        return blockIds;
+    }
+
     /** Returns the replicas that may start with a closed block's bytes, because a discarded history appended to it. */
     public List<ClassifiedReplica> findAppendedReplicas() {
         List<ClassifiedReplica> replicas = new ArrayList<>();

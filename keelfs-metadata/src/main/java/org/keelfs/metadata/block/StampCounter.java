@@ -68,6 +68,18 @@ public final class StampCounter {
                 .toList();
     }
 
+    /** Returns the stamps for which {@link #isOfEndedIncarnation} holds. */
+    public List<StampRange> getEndedIncarnationRanges() {
+        return LongStream.range(0, finalStamps.length)
+                .map(incarnation -> incarnation << INCARNATION_SHIFT)
+                .filter(this::isOfEndedIncarnation)
+                .mapToObj(first -> StampRange.newBuilder()
+                        .setFirst(first)
+                        .setLast(first + (1L << INCARNATION_SHIFT) - 1)
+                        .build())
+                .toList();
+    }
+
     /** Ends the current incarnation at its last stamp. Called while an edit record is applied. */
     public void startIncarnation(int incarnation) {
         if (incarnation <= getIncarnation() || incarnation > MAX_INCARNATION) {

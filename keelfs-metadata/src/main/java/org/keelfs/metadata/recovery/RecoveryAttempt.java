@@ -15,9 +15,11 @@ import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.ClassifiedReplica;
+import org.keelfs.metadata.block.Replica;
 import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.membership.NodeHeartbeat;
@@ -139,7 +141,9 @@ final class RecoveryAttempt {
             return;
         }
         long length = holders.stream().mapToLong(Member::getLength).max().orElse(0);
-        if (!hasCompleteReplica && (holders.isEmpty() || length < request.flushedLength()) && addOtherHolders()) {
+        if (!hasCompleteReplica
+                && (holders.isEmpty() || length < request.flushedLength() || mayLackRestoredBytes())
+                && addOtherHolders()) {
             sendFenceOrders();
             return;
         }
@@ -260,12 +264,16 @@ final class RecoveryAttempt {
         if (length == 0 && isRestored() && cluster.accounting().hasUnaccountedVolume()) {
             return "the metadata was restored, and an unreported volume may hold the block";
         }
-        // The trash can have returned a replica from before an append, which then looks like an unused one.
-        if (isRestored() && members.stream().filter(this::hasUsableReplica).allMatch(this::mayPredateAppend)) {
+        if (mayLackRestoredBytes()) {
             return "the metadata was restored, and the block may be in a trash; run 'keelfs admin restore-trash --block "
                     + request.blockId() + "'";
         }
         return null;
+    }
+
+    /** The trash can have returned a replica from before an append, which then looks like an unused one. */
+    private boolean mayLackRestoredBytes() {
+        return isRestored() && members.stream().filter(this::hasUsableReplica).allMatch(this::mayPredateAppend);
     }
 
     /** Returns whether a power loss explains that the members have less than the writer recorded, which {@code hflush} does too. */
@@ -297,7 +305,7 @@ final class RecoveryAttempt {
     }
 
     /**
-     * Adds the nodes outside the pipeline that have a finalized replica, and returns whether there were any. An append
+     * Adds the nodes outside the pipeline that have a usable replica, and returns whether there were any. An append
      * can choose members that have lost their replicas unnoticed, for example to a trim. A block that is open in restored
      * metadata can have been closed and moved since.
      */
@@ -306,16 +314,26 @@ final class RecoveryAttempt {
         long maxLength = request.minimumLength() > 0 && request.flushedLength() == request.minimumLength()
                 ? request.minimumLength()
                 : Long.MAX_VALUE;
+        // An append without a new stamp that follows a restore gets a new block, so this one preceded it.
+        boolean isWriteFromBeforeRestore =
+                isRestored() && (maxLength == Long.MAX_VALUE || request.mayAppendWithoutNewStamp());
         return members.addAll(cluster.locations().getReplicas(request.blockId()).stream()
-                .filter(reported -> reported.replica().isFinalized()
-                        && reported.replica().stamp() >= request.committedStamp()
+                .filter(reported -> reported.replica().stamp() >= request.committedStamp()
                         && reported.replica().length() >= request.flushedLength()
-                        && reported.replica().length() <= maxLength)
+                        && ((reported.replica().isFinalized()
+                                        && reported.replica().length() <= maxLength)
+                                || (isWriteFromBeforeRestore && isOfEndedIncarnation(reported.replica()))))
                 .mapToInt(ClassifiedReplica::nodeIndex)
                 .distinct()
                 .filter(nodeIndex -> members.stream().noneMatch(member -> member.nodeIndex == nodeIndex))
                 .mapToObj(Member::new)
                 .toList());
+    }
+
+    /** Returns whether {@code replica} is intact, and not from a history that may have started from another backup. */
+    private boolean isOfEndedIncarnation(Replica replica) {
+        return replica.status() != ReplicaStatus.REPLICA_STATUS_CORRUPT
+                && cluster.blocks().getStampCounter().isOfEndedIncarnation(replica.stamp());
     }
 
     private boolean hasUsableReplica(Member member) {

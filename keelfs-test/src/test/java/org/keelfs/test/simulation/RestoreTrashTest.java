@@ -7,11 +7,14 @@ import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.admin.RepairOperations;
@@ -64,6 +67,114 @@ class RestoreTrashTest {
                         .addBlockIds(laterBlock.blockId())
                         .build());
         assertThat(store.findReplica(laterBlock.blockId())).isNotNull();
+    }
+
+    /** Otherwise they are the only entries left, and the next write purges them. */
+    @Test
+    void restoresTheAppendedReplicasOfBlocksThatHaveNoOther() throws IOException {
+        List<Long> blockIds = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            blockIds.add(cluster.writeFile("/file-" + index, 1, 0));
+        }
+        for (long appendedBlockId : blockIds) {
+            restampReplica(appendedBlockId, 5000);
+        }
+        cluster.runSeconds(2);
+        for (long appendedBlockId : blockIds) {
+            store.deleteReplica(appendedBlockId, 5000);
+        }
+        cluster.runSeconds(2);
+        cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
+
+        assertThat(restoreTrash()).isEqualTo("Restored 4 replicas on 3 nodes");
+
+        assertThat(store.listTrash()).isEmpty();
+    }
+
+    @Test
+    void restoresTheAppendedReplicaOfAnOpenBlockInsteadOfAnOlderOne() throws IOException {
+        long stamp = store.listTrash().getFirst().replica().generationStamp();
+        writeFinalizedReplica(node, new BlockVersion(blockId, stamp, 0));
+        cluster.runSeconds(1);
+        appendWithoutNewStamp("/file");
+        trashUnderLaterStamp();
+
+        restoreTrash();
+
+        assertThat(store.findReplica(blockId).length()).isEqualTo(2 * BLOCK_LENGTH);
+    }
+
+    /** That history may have started from an earlier backup, and appended other bytes. */
+    @Test
+    void leavesAnAppendedReplicaOfASkippedIncarnationInTheTrash() throws IOException {
+        long skippedStamp = (1L << 48) + 1;
+        restoreOldestTrashEntry();
+        restampReplica(blockId, skippedStamp);
+        cluster.runSeconds(2);
+        store.deleteReplica(blockId, skippedStamp);
+        cluster.runSeconds(2);
+        cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
+
+        assertThat(restoreTrash()).isEqualTo("Restored 0 replicas on 3 nodes");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "In safe mode, replicas that restore-trash returns for no file keep their space",
+            withExceptions = AssertionError.class)
+    void leavesTheReplicasOfDeletedFilesInTheTrash() throws IOException {
+        long deletedBlockId = cluster.writeFile("/deleted", 1, 0);
+        cluster.call(new ClientRequest.Delete("/deleted", false));
+        cluster.simulation.runUntil(() -> store.findReplica(deletedBlockId) == null);
+        cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+
+        restoreTrash();
+        cluster.runSeconds(30);
+
+        assertThat(store.findReplica(deletedBlockId)).isNull();
+    }
+
+    /** The discarded history closed the file and moved its replica. It can then have started another append. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false"})
+    void recoveryOfARestoredGoAppendUsesAReplicaThatHasMoved(boolean finalized, boolean memberHasOlderReplica)
+            throws IOException {
+        restoreOldestTrashEntry();
+        cluster.runSeconds(1);
+        BlockVersion block = cluster.call(new ClientRequest.Append("/file", "go-hdfs-1", false))
+                .lastBlock()
+                .block();
+        try (ReplicaWriter writer = cluster.writeReplica(cluster.getStorageNode(1), block, 2 * BLOCK_LENGTH)) {
+            if (finalized) {
+                writer.finalizeReplica();
+            } else {
+                writer.sync();
+            }
+        }
+        if (!memberHasOlderReplica) {
+            store.deleteReplica(blockId, block.generation());
+        }
+        overrideRollback();
+
+        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
+        cluster.runSeconds(15);
+
+        cluster.assertClosedWithLength("/file", 2 * BLOCK_LENGTH);
+    }
+
+    @Test
+    void recoveryOfARestoredGoAppendIgnoresAMovedReplicaOfASkippedIncarnation() throws IOException {
+        restoreOldestTrashEntry();
+        cluster.runSeconds(1);
+        cluster.call(new ClientRequest.Append("/file", "go-hdfs-1", false));
+        cluster.writeReplica(cluster.getStorageNode(1), new BlockVersion(blockId, (1L << 48) + 1, 0), 2 * BLOCK_LENGTH)
+                .finalizeReplica();
+        overrideRollback();
+
+        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
+        cluster.runSeconds(15);
+
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/file"))).isFalse();
     }
 
     @Test
@@ -122,7 +233,7 @@ class RestoreTrashTest {
         cluster.restartServers();
         cluster.runSeconds(20);
         trashUnderLaterStamp();
-        restoreTrash();
+        restoreOldestTrashEntry();
         cluster.call(new ClientRequest.RecoverLease("/file", "other"));
         cluster.runSeconds(15);
 
@@ -162,7 +273,7 @@ class RestoreTrashTest {
         cluster.runSeconds(5);
         appendWithoutNewStamp("/file");
         trashUnderLaterStamp();
-        store.restoreReplica(store.listTrash().getFirst());
+        restoreOldestTrashEntry();
         assertThat(store.findReplica(blockId).generationStamp()).isEqualTo(stamp);
 
         restoreNamedBlock();
@@ -208,7 +319,7 @@ class RestoreTrashTest {
         cluster.call(new ClientRequest.Complete(
                 "/file", 0, "go-hdfs-1", new BlockVersion(blockId, stamp, 2 * BLOCK_LENGTH)));
         trashUnderLaterStamp();
-        assertThat(restoreTrash()).contains("Restored 1 replicas");
+        restoreOldestTrashEntry();
 
         restoreNamedBlock();
 
@@ -237,11 +348,17 @@ class RestoreTrashTest {
         cluster.runSeconds(2);
         store.deleteReplica(blockId, 1000);
         cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
-        assertThat(restoreTrash()).contains("Restored 1 replicas");
+        restoreOldestTrashEntry();
 
         restoreNamedBlock();
 
         assertThat(store.findReplica(blockId).generationStamp()).isEqualTo(stale ? 1000 : stamp);
+    }
+
+    private void restampReplica(long replicaBlockId, long stamp) throws IOException {
+        try (ReplicaWriter writer = store.resumeReplica(replicaBlockId, 0, stamp, BLOCK_LENGTH, BLOCK_LENGTH)) {
+            writer.finalizeReplica();
+        }
     }
 
     private void writeFinalizedReplica(SimulatedNode holder, BlockVersion block) throws IOException {
@@ -291,6 +408,11 @@ class RestoreTrashTest {
         }
         cluster.runSeconds(2);
         cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
+    }
+
+    /** Does what the first order of {@code restore-trash} does if the newer entry has a stamp of the discarded history. */
+    private void restoreOldestTrashEntry() throws IOException {
+        store.restoreReplica(store.listTrash().getFirst());
     }
 
     private void restoreNamedBlock() {
