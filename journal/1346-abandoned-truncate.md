@@ -11,8 +11,9 @@ still waits can cut the newer bytes.
 
 **Elsewhere.** Calls that wait in safe mode, for a group lookup, for a subtree check or for a repair already test the connection. A held `complete` or `fsync` needs its stream's lease and block, and only records that stream's bytes.
 
-**Tests.** Three cases of `HeldCopyCallsTest` failed without the fix. Both variants of the reproduction pass.
+**Tests.** Three cases of `HeldCopyCallsTest` failed without the fix. Both variants of the reproduction pass, and three of `cancelled-truncate-cuts-later-write`, in which another independent tester (a model) found the same bug.
 
 **Cost.** A truncate that overlaps another change of its file fails for a client that does not retry, such as Go.
 
-**Still open.** The gateway shares a connection among a user's requests, and Hadoop RPC cannot cancel one call. So an HTTP truncate that is already waiting still cuts its unchanged file after a disconnect.
+**Still open.** The gateway sees a disconnect only between attempts, and Hadoop RPC cannot cancel a call. So an HTTP truncate that is already waiting still cuts its unchanged file.
+`HttpGatewayIT.truncateThatWaitsForAStorageNodeIsCancelledByADisconnect` is expected to fail.
