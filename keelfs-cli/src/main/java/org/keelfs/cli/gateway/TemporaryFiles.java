@@ -22,22 +22,30 @@ final class TemporaryFiles {
             4, Thread.ofPlatform().name("upload-cleanup-", 0).daemon().factory());
     private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES, EXECUTOR);
 
+    /** An hour of retries. Each denial is a line in the audit log, and the permission may never return. */
+    private static final int MAX_DENIAL_COUNT = 60;
+
     private TemporaryFiles() {}
 
     /** Returns when {@code path} is deleted, or after {@link #WAIT_TIMEOUT}. */
     static void deleteFile(FileSystem fileSystem, Path path) {
-        CompletableFuture.runAsync(() -> deleteOrRetry(fileSystem, path), EXECUTOR)
+        CompletableFuture.runAsync(() -> deleteOrRetry(fileSystem, path, RETRY_EXECUTOR, 0), EXECUTOR)
                 .completeOnTimeout(null, WAIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
     }
 
-    private static void deleteOrRetry(FileSystem fileSystem, Path path) {
+    /** {@code denialCount} is the number of earlier attempts that lacked permission, as after a chmod during the upload. */
+    static void deleteOrRetry(FileSystem fileSystem, Path path, Executor retryExecutor, int denialCount) {
         try {
             fileSystem.delete(path, false);
         } catch (FileNotFoundException | AccessControlException e) {
-            LOG.info("Cannot delete {}", StringEscapeUtils.escapeJava(path + ": " + e.getMessage()));
+            if (e instanceof AccessControlException && denialCount < MAX_DENIAL_COUNT) {
+                retryExecutor.execute(() -> deleteOrRetry(fileSystem, path, retryExecutor, denialCount + 1));
+            } else {
+                LOG.info("Cannot delete {}", StringEscapeUtils.escapeJava(path + ": " + e.getMessage()));
+            }
         } catch (IOException e) {
-            RETRY_EXECUTOR.execute(() -> deleteOrRetry(fileSystem, path));
+            retryExecutor.execute(() -> deleteOrRetry(fileSystem, path, retryExecutor, denialCount));
         }
     }
 }
