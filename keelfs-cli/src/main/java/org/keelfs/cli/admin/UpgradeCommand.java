@@ -12,6 +12,7 @@ import org.keelfs.cli.client.AdminException;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.Text;
 import org.keelfs.core.net.VersionProbe;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.upgrade.UpgradeOperations;
@@ -46,11 +47,15 @@ final class UpgradeCommand {
 
         @Override
         int run(AdminClient client) throws IOException {
+            int targetVersion =
+                    callActiveServer(client, UpgradeOperations.STATUS, "").getTargetVersion();
+            if (targetVersion < FeatureVersion.NEWEST) {
+                throw new IOException(describeEarlierServer(targetVersion));
+            }
             String reason = confirmation.confirm("""
                     The cluster will write the formats of feature version %d.
                     - An older release can then neither join it nor read its data or later backups.
-                    - This cannot be undone.""".formatted(callActiveServer(client, UpgradeOperations.STATUS, "")
-                    .getTargetVersion()));
+                    - This cannot be undone.""".formatted(targetVersion));
             return printResult(callActiveServer(client, UpgradeOperations.FINALIZE, reason));
         }
     }
@@ -63,12 +68,15 @@ final class UpgradeCommand {
             return client.call(operation, Empty.getDefaultInstance(), reason);
         } catch (AdminException e) {
             if (e.getKind() == ErrorKind.UNSUPPORTED) {
-                throw new IOException(
-                        "the active metadata server supports only feature version 1; upgrade the metadata servers first",
-                        e);
+                throw new IOException(describeEarlierServer(1), e);
             }
             throw e;
         }
+    }
+
+    private static String describeEarlierServer(int supportedVersion) {
+        return "the active metadata server supports only feature version " + supportedVersion
+                + "; upgrade the metadata servers first";
     }
 
     private static String formatStatus(UpgradeStatus status) {
@@ -86,6 +94,9 @@ final class UpgradeCommand {
     }
 
     private static String describeNextStep(UpgradeStatus status) {
+        if (status.getTargetVersion() < FeatureVersion.NEWEST) {
+            return describeEarlierServer(status.getTargetVersion());
+        }
         if (status.getFeatureVersion() == status.getTargetVersion()) {
             return "finalized";
         }

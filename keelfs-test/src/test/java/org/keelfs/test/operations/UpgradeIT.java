@@ -115,6 +115,10 @@ class UpgradeIT {
             assertThat(CommandResult.run(cluster, "admin", "upgrade", "status").errors())
                     .contains("upgrade the metadata servers first");
         }
+        CommandResult earlyFinalization =
+                CommandResult.run(cluster, "admin", "upgrade", "finalize", "--yes", "--reason", "test");
+        assertThat(earlyFinalization.exitCode()).isEqualTo(ExitCode.FAILURE);
+        assertThat(earlyFinalization.errors()).contains("supports only feature version " + previousVersion);
         useContents("/previous", StoredContents::write);
         for (String name : JOURNAL_NODES) {
             restartNode(name, Release.CURRENT);
