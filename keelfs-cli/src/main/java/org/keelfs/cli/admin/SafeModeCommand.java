@@ -1,20 +1,29 @@
 package org.keelfs.cli.admin;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.keelfs.cli.client.AdminClient;
 import org.keelfs.cli.client.AdminException;
+import org.keelfs.cli.config.NodeSettings;
+import org.keelfs.cli.config.RackFile;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.Polling;
 import org.keelfs.cli.support.StatusText;
 import org.keelfs.cli.support.Text;
+import org.keelfs.core.config.Configuration;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.admin.proto.ServerStatus;
+import org.keelfs.metadata.admin.proto.StatusRequest;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -102,6 +111,7 @@ final class SafeModeCommand {
             if (client.getActiveStatus().getRollbackEvidence().isEmpty()) {
                 throw new IOException("no rollback has been detected, so there is nothing to override");
             }
+            checkNodesRegistered(client, cluster.loadConfiguration());
             Polling.waitUntil(
                     Duration.ofMinutes(1),
                     Duration.ofMillis(50),
@@ -120,6 +130,31 @@ final class SafeModeCommand {
                 AdminOperation.SAFE_MODE,
                 SafeModeRequest.newBuilder().setAction(action).build(),
                 reason);
+    }
+
+    /** The roster lacks the nodes that were added since a backup, so repair would not wait for their reports (P3). */
+    private static void checkNodesRegistered(AdminClient client, Configuration configuration) throws IOException {
+        if (configuration.find(NodeSettings.RACK_FILE).isEmpty() || !Files.exists(RackFile.getFile(configuration))) {
+            return;
+        }
+        Path rackFile = RackFile.getFile(configuration);
+        Set<String> registeredNames = client
+                .call(
+                        AdminOperation.STATUS,
+                        StatusRequest.newBuilder().setIncludeNodes(true).build(),
+                        "")
+                .getNodesList()
+                .stream()
+                .map(StorageNodeStatus::getName)
+                .collect(Collectors.toSet());
+        List<String> missingNames = RackFile.read(rackFile).stream()
+                .map(RackFile.Entry::name)
+                .filter(name -> !registeredNames.contains(name))
+                .toList();
+        if (!missingNames.isEmpty()) {
+            throw new IOException("the metadata does not know " + Text.abbreviateNames(missingNames)
+                    + ", which may hold replicas; start them, or remove them from " + rackFile + " if they are gone");
+        }
     }
 
     private static String formatState(ServerStatus status) {

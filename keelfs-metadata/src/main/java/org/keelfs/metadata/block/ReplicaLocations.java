@@ -1,5 +1,6 @@
 package org.keelfs.metadata.block;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
@@ -34,6 +35,24 @@ public final class ReplicaLocations {
         this.nodeIndexByVolume = nodeIndexByVolume;
         rows = blocks.getRows();
         map = blocks.getReplicaMap();
+    }
+
+    /**
+     * Returns whether a node may serve {@code classified}: it is current, or a member of an open block has continued it after the
+     * backup that the metadata is restored from. A skipped incarnation may have appended other bytes to a shorter replica.
+     */
+    public boolean isReadable(ClassifiedReplica classified) {
+        if (classified.verdict() != Verdict.UNKNOWN) {
+            return classified.verdict() == Verdict.CURRENT;
+        }
+        Replica replica = classified.replica();
+        StampCounter stamps = blocks.getStampCounter();
+        return replica.status() != ReplicaStatus.REPLICA_STATUS_CORRUPT
+                && blocks.exists(replica.blockId())
+                && Ints.contains(blocks.getMembers(replica.blockId()), classified.nodeIndex())
+                && replica.stamp() > blocks.getStamp(replica.blockId())
+                && (stamps.isOfEndedIncarnation(replica.stamp())
+                        || StampCounter.getIncarnation(replica.stamp()) == stamps.getIncarnation());
     }
 
     public void addBlockReportListener(BlockReportListener listener) {

@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
-import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.block.Verdict;
@@ -128,17 +127,12 @@ record PipelineAssessment(
                 || (heartbeat.message().hasStartStamp() && heartbeat.message().getStartStamp() < stamp);
     }
 
-    /** With {@code mayAwaitNewStamp}, a stale replica is one whose report of the new generation stamp is on its way. An unknown one was written to after the backup that the metadata is restored from, and serves reads and recovery. */
+    /** With {@code mayAwaitNewStamp}, a stale replica is one whose report of the new generation stamp is on its way. */
     private static MemberState classifyReplica(
             ClusterView cluster, BitSet presumedAbsentVolumes, ClassifiedReplica classified, boolean mayAwaitNewStamp) {
         RosterVolume volume = cluster.roster().getVolume(classified.replica().volumeIndex());
-        boolean isUsable = classified.verdict() == Verdict.CURRENT
-                || (classified.verdict() == Verdict.STALE && mayAwaitNewStamp)
-                || (classified.verdict() == Verdict.UNKNOWN
-                        && classified.replica().status() != ReplicaStatus.REPLICA_STATUS_CORRUPT
-                        && classified.replica().stamp()
-                                >= cluster.blocks()
-                                        .getStamp(classified.replica().blockId()));
+        boolean isUsable = cluster.locations().isReadable(classified)
+                || (classified.verdict() == Verdict.STALE && mayAwaitNewStamp);
         if (!isUsable || volume.isLost()) {
             return MemberState.LOST;
         }

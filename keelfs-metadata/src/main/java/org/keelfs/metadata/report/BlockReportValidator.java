@@ -15,7 +15,6 @@ import org.keelfs.core.report.proto.ServerReportMessage;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.ReplicaLocations;
 import org.keelfs.metadata.block.ReplicaScanner;
-import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.editlog.EditLog;
 
 /**
@@ -60,7 +59,7 @@ final class BlockReportValidator {
         startPass();
     }
 
-    /** Tells the node which of the requested replicas are current, if this server is active and any is. */
+    /** Tells the node which of the requested replicas it may serve, if this server is active and any is. */
     void recheckReplicas(int nodeIndex, RecheckRequest request, Connection<ServerReportMessage> connection) {
         EditLog log = editLog;
         if (log == null) {
@@ -69,7 +68,7 @@ final class BlockReportValidator {
         RecheckResult.Builder result = RecheckResult.newBuilder();
         for (long blockId : request.getBlockIdsList()) {
             for (ClassifiedReplica classified : locations.getReplicas(blockId)) {
-                if (classified.nodeIndex() == nodeIndex && classified.verdict() == Verdict.CURRENT) {
+                if (classified.nodeIndex() == nodeIndex && locations.isReadable(classified)) {
                     result.addCurrentBlockIds(blockId)
                             .addCurrentStamps(classified.replica().stamp());
                 }
@@ -108,7 +107,7 @@ final class BlockReportValidator {
         AtomicInteger replicaCount = new AtomicInteger();
         scanner.visitReplicasNotCurrent(classified -> {
             Rejections rejections = rejectionsByVolume.get(classified.replica().volumeIndex());
-            if (rejections != null) {
+            if (rejections != null && !locations.isReadable(classified)) {
                 rejections.blockIds().add(classified.replica().blockId());
                 rejections.stamps().add(classified.replica().stamp());
                 replicaCount.incrementAndGet();
