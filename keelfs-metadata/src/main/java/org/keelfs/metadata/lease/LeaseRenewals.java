@@ -59,6 +59,12 @@ public final class LeaseRenewals {
         return getAgeNanos(lease) > hardLimitNanos;
     }
 
+    /** Returns for how long the server has been able to take calls without an interruption. */
+    public long getAvailableNanos() {
+        restartAgesDuringOutage();
+        return clock.nowNanos() - startNanos;
+    }
+
     private void restartAgesDuringOutage() {
         if (!quorumReached || clock.nowNanos() - lastTickNanos > MAX_TICK_INTERVAL_NANOS) {
             startNanos = clock.nowNanos();

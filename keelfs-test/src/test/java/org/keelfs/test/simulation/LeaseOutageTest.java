@@ -1,48 +1,68 @@
 package org.keelfs.test.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedNode;
 
-/** Leases do not age while the active server cannot take renewals. */
+/** A Java stream has lost a member, and cannot replace it while the metadata server accepts no change. */
 class LeaseOutageTest {
-    private final ScriptedCluster cluster =
-            new ScriptedCluster(1, 3, Map.of("lease.soft-limit", "35s", "lease.hard-limit", "60s"));
-    private final SimulatedNode activeServer = cluster.awaitActiveServer();
+    private static final String CLIENT_NAME = "DFSClient_1";
+    private static final int OUTAGE_SECONDS = 135;
 
-    /** An election would restart the ages too. */
-    @BeforeEach
-    void stopStandby() {
+    enum Outage {
+        NO_JOURNAL_MAJORITY,
+        PAUSED_SERVER,
+        SAFE_MODE
+    }
+
+    private final ScriptedCluster cluster = new ScriptedCluster(1, 4, Map.of());
+
+    @ParameterizedTest
+    @EnumSource
+    void restartsTheTimeoutOfAFailedPipelineAfterAnOutage(Outage outage) throws IOException {
+        SimulatedNode active = cluster.awaitActiveServer();
+        // A successor would start with new timeouts.
         cluster.nodes.serverMachines.stream()
-                .filter(machine -> machine != activeServer)
+                .filter(server -> !server.equals(active))
                 .forEach(SimulatedNode::crash);
-    }
+        long fileId = cluster.call(new ClientRequest.Create("/file", 0644, CLIENT_NAME, true, false, true, 3, 1 << 20))
+                .fileId();
+        var located = cluster.call(new ClientRequest.AddBlock("/file", fileId, CLIENT_NAME, null, List.of()));
+        List<SimulatedNode> members = located.nodes().stream()
+                .map(node -> cluster.simulation.getNode(node.name()))
+                .toList();
+        for (SimulatedNode member : members) {
+            cluster.writeReplica(member, located.block(), 700).sync();
+        }
+        cluster.killAndDeclareLost(members.getFirst());
+        cluster.runSeconds(5);
 
-    @Test
-    void keepsLeasesWhileTheJournalHasNoMajority() {
-        assertLeaseOutlastsPause(cluster.nodes.journalMachines.subList(0, 2));
-    }
-
-    @Test
-    void keepsLeasesWhileTheServerIsPaused() {
-        assertLeaseOutlastsPause(List.of(activeServer));
-    }
-
-    private void assertLeaseOutlastsPause(List<SimulatedNode> machines) {
-        cluster.createFile("/file", 3);
-        machines.forEach(SimulatedNode::pause);
-        cluster.runSeconds(70);
-        machines.forEach(SimulatedNode::resume);
-        cluster.runSeconds(10);
-
-        assertThatThrownBy(() -> cluster.call(new ClientRequest.Append("/file", "other", false)))
-                .hasMessageContaining("is being written by");
+        runOutage(outage, active);
         cluster.runSeconds(60);
-        cluster.assertClosedWithLength("/file", 0);
+        assertThat(cluster.getStatus().getOpenFileCount()).isOne();
+
+        cluster.runSeconds(80);
+        cluster.assertClosedWithLength("/file", 700);
+    }
+
+    private void runOutage(Outage outage, SimulatedNode active) {
+        if (outage == Outage.SAFE_MODE) {
+            cluster.changeSafeMode(SafeModeRequest.Action.ENTER);
+            cluster.runSeconds(OUTAGE_SECONDS);
+            cluster.changeSafeMode(SafeModeRequest.Action.LEAVE);
+            return;
+        }
+        List<SimulatedNode> paused =
+                outage == Outage.PAUSED_SERVER ? List.of(active) : cluster.nodes.journalMachines.subList(0, 2);
+        paused.forEach(SimulatedNode::pause);
+        cluster.runSeconds(OUTAGE_SECONDS);
+        paused.forEach(SimulatedNode::resume);
     }
 }

@@ -406,6 +406,8 @@ public final class NamespaceService implements AutoCloseable {
             prefixCopies.releaseUnusedBlocks();
             trashEmptier.runSlice();
             scheduleReclaim();
+        } else {
+            leaseManager.restartPipelineTimeouts();
         }
     }
 

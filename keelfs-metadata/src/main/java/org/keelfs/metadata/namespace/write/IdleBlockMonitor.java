@@ -10,6 +10,7 @@ import org.keelfs.core.runtime.Clock;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.lease.ClientLibrary;
+import org.keelfs.metadata.lease.LeaseRenewals;
 import org.keelfs.metadata.lease.proto.Lease;
 import org.keelfs.metadata.namespace.FileBlocks;
 import org.keelfs.metadata.namespace.location.BlockLocator;
@@ -32,12 +33,14 @@ final class IdleBlockMonitor {
 
     private final FileBlocks blocks;
     private final StorageCluster cluster;
+    private final LeaseRenewals renewals;
     private final Clock clock;
     private final Long2LongMap firstSeenNanosByBlockId = new Long2LongOpenHashMap();
 
-    IdleBlockMonitor(FileBlocks blocks, StorageCluster cluster, Clock clock) {
+    IdleBlockMonitor(FileBlocks blocks, StorageCluster cluster, LeaseRenewals renewals, Clock clock) {
         this.blocks = blocks;
         this.cluster = cluster;
+        this.renewals = renewals;
         this.clock = clock;
     }
 
@@ -51,7 +54,13 @@ final class IdleBlockMonitor {
         }
         long nowNanos = clock.nowNanos();
         firstSeenNanosByBlockId.putIfAbsent(blockId, nowNanos);
-        return nowNanos - firstSeenNanosByBlockId.get(blockId) >= timeoutNanos.getAsLong();
+        // A writer can replace a member only while the server takes its calls.
+        long elapsedNanos = Math.min(nowNanos - firstSeenNanosByBlockId.get(blockId), renewals.getAvailableNanos());
+        return elapsedNanos >= timeoutNanos.getAsLong();
+    }
+
+    void restartTimeouts() {
+        firstSeenNanosByBlockId.clear();
     }
 
     void removeClosedBlocks() {

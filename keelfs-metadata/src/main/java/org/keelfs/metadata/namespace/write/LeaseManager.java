@@ -83,7 +83,7 @@ public final class LeaseManager {
                 support.configuration().get(NamespaceSettings.LEASE_SOFT_LIMIT),
                 support.configuration().get(NamespaceSettings.LEASE_HARD_LIMIT));
         this.cluster = support.cluster();
-        this.idleBlocks = new IdleBlockMonitor(blocks, cluster, clock);
+        this.idleBlocks = new IdleBlockMonitor(blocks, cluster, renewals, clock);
         this.resolver = support.resolver();
         this.permissions = support.permissions();
         this.edits = support.edits();
@@ -186,6 +186,11 @@ public final class LeaseManager {
         for (int offset = 0; offset < Math.min(dueLeases.size(), MAX_RECOVERIES_PER_CHECK); offset++) {
             recoverFile(dueLeases.get((firstDueIndex + offset) % dueLeases.size()), edits::appendServerEdit);
         }
+    }
+
+    /** Replaces {@link #checkLeases} in safe mode, in which no writer can replace a member of its pipeline. */
+    public void restartPipelineTimeouts() {
+        idleBlocks.restartTimeouts();
     }
 
     /** Continues the scan for leases that are past the hard limit, or that keep a block from its repair. */
