@@ -1,8 +1,11 @@
 package org.keelfs.metadata.recovery;
 
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.keelfs.core.order.proto.CopyPrefixOrder;
 import org.keelfs.core.order.proto.Order;
+import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.metadata.order.OrderGroup;
 import org.keelfs.metadata.order.OrderSender;
@@ -12,6 +15,14 @@ import org.keelfs.metadata.order.OrderSender;
  * original never change (I6). Active server only; every method and callback runs on the apply thread.
  */
 public final class PrefixCopier {
+    /**
+     * The end of a copy.
+     *
+     * @param holders the nodes that hold the synced, finalized target
+     * @param interrupted whether an order was lost or did not reach its node, so that another attempt can get more holders
+     */
+    public record Result(int[] holders, boolean interrupted) {}
+
     private final OrderSender orderSender;
 
     public PrefixCopier(OrderSender orderSender) {
@@ -21,30 +32,49 @@ public final class PrefixCopier {
     /**
      * Copies the first {@code target.getLength()} bytes of {@code source} on each of {@code nodeIndexes}, which must not
      * be empty. The record that reserves the target must have been appended. {@code callback} runs once, never within
-     * this call, with the nodes that hold the synced, finalized target; the caller decides whether they are enough.
+     * this call, and the caller decides whether the holders are enough.
      */
-    public void copyPrefix(ReplicaVersion source, ReplicaVersion target, int[] nodeIndexes, Consumer<int[]> callback) {
+    public void copyPrefix(ReplicaVersion source, ReplicaVersion target, int[] nodeIndexes, Consumer<Result> callback) {
         CopyPrefixOrder order =
                 CopyPrefixOrder.newBuilder().setSource(source).setTarget(target).build();
-        OrderGroup.sendToAll(
+        sendRound(
                 nodeIndexes,
                 (nodeIndex, onResult) ->
                         orderSender.sendOrder(nodeIndex, Order.newBuilder().setCopyPrefix(order), onResult),
-                holders -> confirmAfterFailure(target, nodeIndexes.length, holders, callback));
+                /* interruptedBefore= */ false,
+                result -> confirmAfterFailure(target, nodeIndexes.length, result, callback));
     }
 
     /**
      * A failed order can end long after the others, whose nodes may have lost {@code target} since. The adoption deletes the source on the
-     * failed node too, so the {@code holders} confirm until a round of {@code orderCount} orders has no failure (I9).
+     * failed node too, so the holders in {@code result} confirm until a round of {@code orderCount} orders has no failure (I9).
      */
-    private void confirmAfterFailure(ReplicaVersion target, int orderCount, int[] holders, Consumer<int[]> callback) {
+    private void confirmAfterFailure(ReplicaVersion target, int orderCount, Result result, Consumer<Result> callback) {
+        int[] holders = result.holders();
         if (holders.length == orderCount || holders.length == 0) {
-            callback.accept(holders);
+            callback.accept(result);
             return;
         }
-        OrderGroup.sendToAll(
+        sendRound(
                 holders,
                 (nodeIndex, onResult) -> orderSender.sendConfirmOrder(nodeIndex, target, false, onResult),
-                confirmedNodes -> confirmAfterFailure(target, holders.length, confirmedNodes, callback));
+                result.interrupted(),
+                confirmed -> confirmAfterFailure(target, holders.length, confirmed, callback));
+    }
+
+    private static void sendRound(
+            int[] nodeIndexes, OrderGroup.Member member, boolean interruptedBefore, Consumer<Result> callback) {
+        Set<Outcome> outcomes = EnumSet.noneOf(Outcome.class);
+        OrderGroup.sendToAll(
+                nodeIndexes,
+                (nodeIndex, onResult) -> member.sendOrder(nodeIndex, result -> {
+                    outcomes.add(result.getOutcome());
+                    onResult.accept(result);
+                }),
+                holders -> callback.accept(new Result(
+                        holders,
+                        interruptedBefore
+                                || outcomes.contains(Outcome.OUTCOME_UNKNOWN)
+                                || outcomes.contains(Outcome.OUTCOME_REFUSED))));
     }
 }

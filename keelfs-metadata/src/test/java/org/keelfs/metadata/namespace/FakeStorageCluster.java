@@ -17,6 +17,7 @@ import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.namespace.location.StorageCluster;
 import org.keelfs.metadata.proto.ServiceState;
+import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.RecoveryOutcome;
 import org.keelfs.metadata.recovery.RecoveryRequest;
 
@@ -200,8 +201,9 @@ final class FakeStorageCluster implements StorageCluster {
     }
 
     @Override
-    public void copyPrefix(BlockVersion source, BlockVersion target, int[] nodeIndexes, Consumer<int[]> callback) {
-        prefixCopies.add(callback);
+    public void copyPrefix(
+            BlockVersion source, BlockVersion target, int[] nodeIndexes, Consumer<PrefixCopier.Result> callback) {
+        prefixCopies.add(holders -> callback.accept(new PrefixCopier.Result(holders, false)));
     }
 
     @Override

@@ -9,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
+import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.sim.SimulatedNode;
 
 /** A truncate waits for a paused holder after the other holder has copied the prefix (P1, I9). */
@@ -47,6 +49,19 @@ class LostPrefixCopyTest {
 
         assertThat(result).isCompletedWithValue(true);
         cluster.assertClosedWithLength("/file", BLOCK_LENGTH - 1);
+    }
+
+    @Test
+    void makesTheClientRetryWhileAResponsiveHolderRefusesOrderConnections() throws IOException {
+        cluster.writeFile("/file", 1, 0);
+        cluster.simulation.getNetwork().refuseConnections(pausedNode);
+        CompletableFuture<Boolean> result = cluster.submitCall(new ClientRequest.Truncate("/file", 1, "client"));
+        cluster.runSeconds(1);
+
+        assertThat(result.exceptionNow())
+                .isInstanceOfSatisfying(
+                        ClientException.class,
+                        error -> assertThat(error.getKind()).isEqualTo(ErrorKind.RETRIABLE));
     }
 
     private CompletableFuture<Boolean> startTruncate() {

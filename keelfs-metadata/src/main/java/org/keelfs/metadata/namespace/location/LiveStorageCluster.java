@@ -288,7 +288,8 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
-    public void copyPrefix(BlockVersion source, BlockVersion target, int[] nodeIndexes, Consumer<int[]> callback) {
+    public void copyPrefix(
+            BlockVersion source, BlockVersion target, int[] nodeIndexes, Consumer<PrefixCopier.Result> callback) {
         prefixCopier.copyPrefix(toReplicaVersion(source), toReplicaVersion(target), nodeIndexes, callback);
     }
 

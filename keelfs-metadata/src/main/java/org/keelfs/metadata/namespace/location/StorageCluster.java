@@ -9,6 +9,7 @@ import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.proto.ServiceState;
+import org.keelfs.metadata.recovery.PrefixCopier;
 import org.keelfs.metadata.recovery.RecoveryOutcome;
 import org.keelfs.metadata.recovery.RecoveryRequest;
 
@@ -113,7 +114,8 @@ public interface StorageCluster {
     void cancelRecovery(long blockId);
 
     /** Has each node copy a prefix of {@code source} to {@code target}, and returns those that did. */
-    void copyPrefix(BlockVersion source, BlockVersion target, int[] nodeIndexes, Consumer<int[]> callback);
+    void copyPrefix(
+            BlockVersion source, BlockVersion target, int[] nodeIndexes, Consumer<PrefixCopier.Result> callback);
 
     /** Has the node verify the checksums of its replica. */
     void verifyReplica(BlockVersion block, int nodeIndex);

@@ -53,6 +53,12 @@ public final class AwaitedCopies {
             shared.resumeActions.add(resumeAction);
         } else if (copy.holders().length < blocks.getMinReplicaCount(file)) {
             checkHoldersResponsive(file, cluster.getCurrentNodes(prefix.blockId()));
+            if (copy.interrupted()) {
+                throw new ClientException(
+                        ErrorKind.RETRIABLE,
+                        "Cannot " + operation + " yet: a holder of block " + prefix.blockId()
+                                + " did not answer the order to copy it");
+            }
             throw new ClientException(
                     ErrorKind.IO,
                     "Cannot " + operation + ": only " + copy.holders().length

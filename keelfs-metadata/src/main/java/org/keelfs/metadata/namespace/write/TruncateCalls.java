@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.ErrorKind;
@@ -29,7 +30,7 @@ import org.keelfs.metadata.namespace.write.AwaitedCopies.Prefix;
  */
 public final class TruncateCalls {
     /** Identifies the contents of a closed file, because saved bytes never change. */
-    private record FileVersion(long fileId, long lastBlockId, long length) {}
+    private record FileVersion(long fileId, BlockVersion lastBlock, long length) {}
 
     private final InodeTable inodes;
     private final FileBlocks blocks;
@@ -63,8 +64,8 @@ public final class TruncateCalls {
         if (newLength == inodes.getLength(file)) {
             return true;
         }
-        FileVersion version =
-                new FileVersion(inodes.getFileId(file), blocks.getLastBlock(file), inodes.getLength(file));
+        FileVersion version = new FileVersion(
+                inodes.getFileId(file), blocks.getVersion(blocks.getLastBlock(file)), inodes.getLength(file));
         if (!heldVersionsByCall.getOrDefault(call, version).equals(version)) {
             // A caller can give up without closing its connection, so only a retry may cut the newer bytes.
             throw new ClientException(
