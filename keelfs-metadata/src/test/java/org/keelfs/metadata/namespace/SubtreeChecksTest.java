@@ -76,6 +76,15 @@ class SubtreeChecksTest extends NamespaceFixture {
     }
 
     @Test
+    void checksForADeleteOnceARenameWouldEnterATrash() {
+        makeDirectory("/user", 0777);
+        CompletableFuture<Object> rename = submit(new Rename("/runs", "/user/bob"));
+        user = "alice";
+        var _ = submit(new Rename("/outside", "/runs/.Trash"));
+        assertFails(ErrorKind.ACCESS_DENIED, rename);
+    }
+
+    @Test
     void sharesSlicesBetweenUsers() {
         List<CompletableFuture<Object>> earlierSummaries =
                 IntStream.range(0, CALL_COUNT).mapToObj(_ -> submit(SUMMARY)).toList();

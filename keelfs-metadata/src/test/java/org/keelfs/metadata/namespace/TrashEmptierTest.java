@@ -80,6 +80,19 @@ class TrashEmptierTest extends NamespaceFixture {
         assertExpiresAfterTenToFourteenMinutes();
     }
 
+    @Test
+    void restartsTheAgeOfACheckpointThatWasRenamedBackToCurrent() {
+        String trash = "/user/alice/.Trash";
+        makeDirectory(trash + "/Current", 0700);
+        simulation.runFor(Duration.ofMinutes(10));
+        call(new Rename(trash + "/" + listDirectory(trash).getFirst().name().toStringUtf8(), trash + "/Current"));
+        writeFile(trash + "/Current/f", 1);
+
+        call(new Rename2(trash + "/Current", trash + "/270101000000", false, false));
+
+        assertExpiresAfterTenToFourteenMinutes();
+    }
+
     /** Hadoop's shell parses the name in this way. */
     @Test
     @SuppressWarnings("JavaUtilDate")

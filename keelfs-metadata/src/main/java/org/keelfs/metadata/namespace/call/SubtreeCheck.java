@@ -83,8 +83,8 @@ public final class SubtreeCheck {
         return rootId;
     }
 
-    boolean hasParameters(int root, int expectedMaxHeight) {
-        return rootId == inodes.getFileId(root) && maxHeight == expectedMaxHeight;
+    boolean hasParameters(Purpose expectedPurpose, int root, int expectedMaxHeight) {
+        return purpose == expectedPurpose && rootId == inodes.getFileId(root) && maxHeight == expectedMaxHeight;
     }
 
     /** Takes a change of {@code inode}, which is in the subtree. {@code oldParent} is 0 unless it was renamed. */

@@ -84,7 +84,7 @@ public final class SubtreeChecks {
             running.call()
                     .fail(new ClientException(ErrorKind.RETRIABLE, "Another attempt of this call has taken over"));
         }
-        SubtreeCheck check = running != null && running.check().hasParameters(root, maxHeight)
+        SubtreeCheck check = running != null && running.check().hasParameters(purpose, root, maxHeight)
                 ? running.check()
                 : new SubtreeCheck(state.getTree(), permissions, call.getUser(), purpose, root, maxHeight);
         if (check.checkSlice()) {

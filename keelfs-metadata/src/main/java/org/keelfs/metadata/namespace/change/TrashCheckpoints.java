@@ -16,6 +16,7 @@ import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
 import org.keelfs.metadata.namespace.proto.RenameEdit;
+import org.keelfs.metadata.namespace.proto.SetAttributesEdit;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 
@@ -66,15 +67,21 @@ final class TrashCheckpoints {
         renameDirectory(current, CHECKPOINT_FORMAT.format(Instant.ofEpochMilli(timeMillis + 999)));
     }
 
-    /** Adds the suffix to {@code inode} if {@code request}, which has just moved it, is how {@code -expunge} makes a checkpoint. */
+    /** Clears the age of {@code inode}, and adds the suffix, if {@code request}, which has just moved it, is how {@code -expunge} makes a checkpoint. */
     void protectClientCheckpoint(Rename2 request, int inode) {
         Matcher source = CURRENT_PATH.matcher(request.sourcePath());
-        if (expiryEnabled
-                && edits.isVersion3()
-                && source.matches()
-                && request.targetPath().startsWith(source.group(1))) {
+        if (expiryEnabled && source.matches() && request.targetPath().startsWith(source.group(1))) {
             Matcher name = CHECKPOINT_NAME.matcher(request.targetPath().substring(source.end(1)));
-            if (name.matches() && name.group(2) == null && isCheckpoint(inode)) {
+            if (!name.matches() || !isCheckpoint(inode)) {
+                return;
+            }
+            // A checkpoint that was renamed back to Current has an age, which does not apply to the later removals.
+            if (inodes.getAccessTime(inode) != 0) {
+                edits.appendServerEdit(NamespaceEdit.newBuilder()
+                        .setSetAttributes(
+                                SetAttributesEdit.newBuilder().setInode(inode).setAccessTime(0)));
+            }
+            if (edits.isVersion3() && name.group(2) == null) {
                 renameDirectory(inode, name.group(1));
             }
         }
