@@ -17,6 +17,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.ipc.RemoteException;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpHeaderValue;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Handler;
@@ -129,8 +130,14 @@ final class GatewayHandler extends Handler.Abstract {
         String className = cause instanceof RemoteException remote
                 ? remote.getClassName()
                 : cause.getClass().getName();
+        // A connection check may have consumed a part of the next request.
+        boolean closesConnection =
+                response.getHeaders().contains(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE.asString());
         response.reset();
         addProtectiveHeaders(response);
+        if (closesConnection) {
+            response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
+        }
         response.setStatus(
                 switch (cause) {
                     case HttpException malformed -> malformed.getCode();

@@ -9,9 +9,12 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.gson.Gson;
+import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.lang.reflect.Method;
 import java.net.InetAddress;
@@ -553,6 +556,26 @@ class HttpGatewayIT {
         while (System.nanoTime() - deadlineNanos < 0) {
             assertThat(hdfs.getFileStatus(file).getLen()).isEqualTo(1000);
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+        }
+    }
+
+    @Test
+    void errorClosesAConnectionFromWhichAPipelinedRequestWasConsumed() throws IOException {
+        Path file = new Path("/user/ana/pipelined/absent");
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.getPort())) {
+            socket.setSoTimeout((int) TIMEOUT.toMillis());
+            // The second request exceeds the server's input buffer, so the connection check finds its rest in the
+            // socket.
+            ByteArrayOutputStream requests = new ByteArrayOutputStream();
+            requests.write(formatUpload("POST", file, "TRUNCATE&newlength=0", 0, ""));
+            requests.write(formatUpload("PUT", file, "MKDIRS", 32_000, "x".repeat(32_000)));
+            socket.getOutputStream().write(requests.toByteArray());
+
+            List<String> headerLines = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+                    .lines()
+                    .takeWhile(line -> !line.isEmpty())
+                    .toList();
+            assertThat(headerLines).startsWith("HTTP/1.1 404 Not Found").contains("Connection: close");
         }
     }
 
