@@ -6,6 +6,6 @@
 
 **Fix.** The error is retryable if any order had an unknown outcome or did not reach its node. So is that of a truncate whose last block got a new stamp while it waited.
 
-**Test.** `LostPrefixCopyTest.makesTheClientRetryWhileAResponsiveHolderRefusesOrderConnections` failed without the fix.
+**Test.** `LostPrefixCopyTest.makesTheClientRetryWhileAResponsiveHolderRefusesOrderConnections` failed without the fix. The reproduction passes.
 
 **Cost.** While too many holders send heartbeats but refuse orders, a Java client retries for ten minutes, and each attempt makes the other holders copy the prefix.
