@@ -20,7 +20,12 @@ final class RestoreTrashCommand extends AdminSubcommand {
     @Mixin
     private NodeOptions nodes;
 
-    @Option(names = "--block", paramLabel = "ID", converter = BlockIdConverter.class, description = "Only this block.")
+    @Option(
+            names = "--block",
+            paramLabel = "ID",
+            split = ",",
+            converter = BlockIdConverter.class,
+            description = "Only these blocks.")
     private List<Long> blockIds = new ArrayList<>();
 
     @Option(names = "--reason", paramLabel = "TEXT", description = "Why; it goes into the audit trail.")

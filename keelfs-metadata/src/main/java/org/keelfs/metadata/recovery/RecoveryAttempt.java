@@ -156,7 +156,12 @@ final class RecoveryAttempt {
         }
         if (lossRisk != null) {
             undecidable = true;
-            finish(new RecoveryOutcome.Failed(lossRisk));
+            finish(new RecoveryOutcome.Failed(
+                    isRestored()
+                            ? lossRisk
+                                    + "; the block may be in a trash, so first run 'keelfs admin restore-trash --block "
+                                    + request.blockId() + "'"
+                            : lossRisk));
         } else if (length > 0) {
             finalizeReplicas(
                     holders.stream()
@@ -203,6 +208,7 @@ final class RecoveryAttempt {
     private boolean hasCompleteReplica(List<Member> holders) {
         return holders.stream()
                 .anyMatch(member -> !member.result.getPossiblyShort()
+                        && !member.mayLackAcknowledgedBytes
                         && (!mayPredateAppend(member) || (isInPipeline(member) && hasServedContinuously(member))));
     }
 
@@ -265,8 +271,7 @@ final class RecoveryAttempt {
             return "the metadata was restored, and an unreported volume may hold the block";
         }
         if (mayLackRestoredBytes()) {
-            return "the metadata was restored, and the block may be in a trash; run 'keelfs admin restore-trash --block "
-                    + request.blockId() + "'";
+            return "the metadata was restored, and no replica has a byte of the last writer";
         }
         return null;
     }
@@ -317,17 +322,28 @@ final class RecoveryAttempt {
         // An append without a new stamp that follows a restore gets a new block, so this one preceded it.
         boolean isWriteFromBeforeRestore =
                 isRestored() && (maxLength == Long.MAX_VALUE || request.mayAppendWithoutNewStamp());
-        return members.addAll(cluster.locations().getReplicas(request.blockId()).stream()
-                .filter(reported -> reported.replica().stamp() >= request.committedStamp()
-                        && reported.replica().length() >= request.flushedLength()
-                        && ((reported.replica().isFinalized()
-                                        && reported.replica().length() <= maxLength)
-                                || (isWriteFromBeforeRestore && isOfEndedIncarnation(reported.replica()))))
-                .mapToInt(ClassifiedReplica::nodeIndex)
-                .distinct()
-                .filter(nodeIndex -> members.stream().noneMatch(member -> member.nodeIndex == nodeIndex))
-                .mapToObj(Member::new)
-                .toList());
+        int oldMemberCount = members.size();
+        for (ClassifiedReplica reported : cluster.locations().getReplicas(request.blockId())) {
+            Replica replica = reported.replica();
+            boolean hasFlushedBytes = replica.length() >= request.flushedLength()
+                    && ((replica.isFinalized() && replica.length() <= maxLength)
+                            || (isWriteFromBeforeRestore && isOfEndedIncarnation(replica)));
+            if (replica.stamp() >= request.committedStamp()
+                    && (hasFlushedBytes || isPrefixOfBlock(reported))
+                    && members.stream().noneMatch(member -> member.nodeIndex == reported.nodeIndex())) {
+                Member holder = new Member(reported.nodeIndex());
+                holder.mayLackAcknowledgedBytes = !hasFlushedBytes || !replica.isFinalized();
+                members.add(holder);
+            }
+        }
+        return members.size() > oldMemberCount;
+    }
+
+    /** Returns whether {@code reported} has saved bytes and no others, as after the move of a member's disk to another node. */
+    private boolean isPrefixOfBlock(ClassifiedReplica reported) {
+        return reported.verdict() == Verdict.STALE
+                && reported.replica().length() >= Math.max(1, request.minimumLength())
+                && !cluster.blocks().mayHaveDivergentReplicas(request.blockId());
     }
 
     /** Returns whether {@code replica} is intact, and not from a history that may have started from another backup. */
@@ -386,14 +402,25 @@ final class RecoveryAttempt {
                 longest.stream().mapToInt(member -> member.nodeIndex).toArray(),
                 (nodeIndex, onResult) ->
                         orderSender.sendOrder(nodeIndex, Order.newBuilder().setFinalize(order), onResult),
-                finalizedNodes -> {
-                    if (finalizedNodes.length == 0) {
-                        finish(new RecoveryOutcome.Failed(
-                                "no pipeline member finalized its replica at length " + length));
-                    } else {
-                        reachMinimumCount(version, new IntArrayList(finalizedNodes));
-                    }
-                });
+                finalizedNodes -> confirmAfterFailure(version, longest.size(), finalizedNodes));
+    }
+
+    /**
+     * A failed order can end long after the others, whose nodes may have lost {@code version} since. The commit makes the failed node's
+     * replica stale, so the {@code holders} confirm until a round of {@code orderCount} orders has no failure.
+     */
+    private void confirmAfterFailure(ReplicaVersion version, int orderCount, int[] holders) {
+        if (holders.length == 0) {
+            finish(new RecoveryOutcome.Failed(
+                    "no pipeline member finalized its replica at length " + version.getLength()));
+        } else if (holders.length == orderCount) {
+            reachMinimumCount(version, new IntArrayList(holders));
+        } else if (!cancelled && !abortInSafeMode()) {
+            OrderGroup.sendToAll(
+                    holders,
+                    (nodeIndex, onResult) -> orderSender.sendConfirmOrder(nodeIndex, version, false, onResult),
+                    confirmedNodes -> confirmAfterFailure(version, holders.length, confirmedNodes));
+        }
     }
 
     /**
@@ -470,6 +497,9 @@ final class RecoveryAttempt {
         final int nodeIndex;
         OrderResult result = OrderResult.getDefaultInstance();
         boolean orderOutstanding;
+
+        /** Set for a node outside the pipeline whose replica is open, or of a length that the writer has not recorded. */
+        boolean mayLackAcknowledgedBytes;
 
         Member(int nodeIndex) {
             this.nodeIndex = nodeIndex;

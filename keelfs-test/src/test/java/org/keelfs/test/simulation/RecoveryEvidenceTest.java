@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,7 @@ import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.sim.SimulatedNode;
+import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
@@ -451,6 +453,50 @@ class RecoveryEvidenceTest {
         cluster.nodes.startNode(cluster.getStorageNode(4));
         cluster.runSeconds(15);
         cluster.assertClosedWithLength("/file", 1400);
+    }
+
+    /** The disk of a member has moved to node 3. It may be an old copy, so the operator decides. */
+    @Test
+    void closesAtAnOpenReplicaOutsideThePipelineOnceTheLossIsAccepted() throws IOException {
+        try (ReplicaWriter writer = cluster.writeReplica(cluster.getStorageNode(3), file.block(), 1400)) {
+            writer.sync();
+        }
+        cluster.killAndDeclareLost(file.members().toArray(SimulatedNode[]::new));
+        assertRecoveryBlocked("every pipeline member is lost");
+
+        acceptLoss();
+
+        cluster.assertClosedWithLength("/file", 1400);
+        cluster.assertReplicas(blockId, 2, 1400);
+    }
+
+    @Test
+    void commitsNoFinalizedReplicaThatWasLostWhileAnotherMemberHung() throws IOException {
+        OpenFile pair = cluster.createFile("/pair", 2, 3, 4);
+        long pairBlockId = pair.block().blockId();
+        for (SimulatedNode member : pair.members()) {
+            cluster.writeReplica(member, pair.block(), 1400).sync();
+        }
+        SimulatedNode hungMember = cluster.getStorageNode(3);
+        ReplicaStore finalizingStore = cluster.getStore(cluster.getStorageNode(4));
+        hungMember.setWorkerDelay(Duration.ofMillis(200), Duration.ofMillis(201));
+        cluster.call(new ClientRequest.RecoverLease("/pair", "other"));
+        cluster.simulation.runUntil(
+                () -> !cluster.getOrders(Order.KindCase.FINALIZE).isEmpty());
+        hungMember.pause();
+        cluster.runSeconds(1);
+
+        finalizingStore.deleteReplica(
+                pairBlockId, finalizingStore.findReplica(pairBlockId).generationStamp());
+        cluster.getStorageNode(4).crash();
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(15);
+        hungMember.crash();
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(30);
+
+        cluster.assertClosedWithLength("/pair", 1400);
+        cluster.assertReplicas(pairBlockId, 2, 1400);
     }
 
     @Test

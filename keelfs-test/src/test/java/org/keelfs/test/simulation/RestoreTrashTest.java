@@ -243,6 +243,21 @@ class RestoreTrashTest {
         cluster.assertClosedWithLength("/file", 2 * BLOCK_LENGTH);
     }
 
+    @Test
+    void namesRestoreTrashForARestoredBlockThatLacksItsRecordedLength() throws IOException {
+        restoreOldestTrashEntry();
+        cluster.runSeconds(1);
+        cluster.call(new ClientRequest.Append("/file", "DFSClient_1", false));
+        store.deleteReplica(blockId, store.findReplica(blockId).generationStamp());
+        overrideRollback();
+
+        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
+        cluster.runSeconds(15);
+
+        assertThat(cluster.getStatus().getBlockers(0).getCause())
+                .contains("the writer recorded", "restore-trash --block " + blockId);
+    }
+
     /** Its replicas look like those that a trash has returned from before the append. */
     @Test
     void unusedGoAppendFromBeforeARestoreClosesOnceItsLossIsDeclared() throws IOException {
