@@ -4,7 +4,7 @@
 
 **Cause.** A prefix copy reported only the nodes that succeeded. With too few of them and no silent holder, the error was final.
 
-**Fix.** The error is retryable if any order had an unknown outcome or did not reach its node. So is that of a truncate whose last block got a new stamp while it waited.
+**Fix.** The error is retryable if any order had an unknown outcome or did not reach its node. A truncate whose last block got a new stamp while it waited says that the file has changed.
 
 **Test.** `LostPrefixCopyTest.makesTheClientRetryWhileAResponsiveHolderRefusesOrderConnections` failed without the fix. The reproduction passes.
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
@@ -48,22 +49,25 @@ class HeldCopyCallsTest extends NamespaceFixture {
         assertFails(ErrorKind.STANDBY, answer);
     }
 
-    /** The HTTP gateway keeps its connection after its own client has left, but does not retry. */
+    /** A caller can give up without closing its connection, and a router repeats a call after a retryable error or a lost answer. */
     @Test
-    void cutsAReplacementOnlyIfTheClientRetries() {
+    void keepsAReplacementFromTheHeldAttemptAndItsRepeat() {
         CallContext context = createContext();
         CompletableFuture<Object> answer = submit(context, TRUNCATE);
         BlockVersion replacement = writeFile("/f", 900);
         finishCopy();
+        assertFails(ErrorKind.IO, answer);
 
+        failOver();
+        CallContext repeated =
+                new CallContext(user, 1, 2, context.callId(), AttemptNumbers.createRoutedNumber(0, 1), "host-1");
+        assertFails(ErrorKind.RETRIABLE, submit(repeated, TRUNCATE));
         assertThat(cluster.prefixCopies).as("copies of the replacement").isEmpty();
-        assertFails(ErrorKind.RETRIABLE, answer);
         assertThat(getBlocks("/f")).containsExactly(replacement);
 
-        CompletableFuture<Object> retry = submit(createRetry(context), TRUNCATE);
+        CompletableFuture<Object> newCall = submit(TRUNCATE);
         finishCopy();
-        assertThat(retry).isCompletedWithValue(true);
-        assertThat(getBlocks("/f")).extracting(BlockVersion::length).containsExactly(500L);
+        assertThat(newCall).isCompletedWithValue(true);
     }
 
     @Test
@@ -74,7 +78,7 @@ class HeldCopyCallsTest extends NamespaceFixture {
         finishCopy();
 
         assertThat(getBlocks("/f")).extracting(BlockVersion::length).containsExactly(1000L, 1L);
-        assertFails(ErrorKind.RETRIABLE, answer);
+        assertFails(ErrorKind.IO, answer);
     }
 
     @Test

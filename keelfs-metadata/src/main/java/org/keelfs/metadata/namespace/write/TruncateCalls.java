@@ -67,9 +67,10 @@ public final class TruncateCalls {
         FileVersion version = new FileVersion(
                 inodes.getFileId(file), blocks.getVersion(blocks.getLastBlock(file)), inodes.getLength(file));
         if (!heldVersionsByCall.getOrDefault(call, version).equals(version)) {
-            // A caller can give up without closing its connection, so only a retry may cut the newer bytes.
+            // A caller can give up without closing its connection, and a router would repeat a retryable call.
             throw new ClientException(
-                    ErrorKind.RETRIABLE, "File " + request.path() + " has changed while its truncate was waiting");
+                    ErrorKind.IO,
+                    "File " + request.path() + " has changed while its truncate was waiting, and was not truncated");
         }
         TruncateEdit.Builder edit = TruncateEdit.newBuilder().setInode(file).setNewLength(newLength);
         Prefix prefix = findPrefix(file, newLength);
