@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ThreadWatchdogTest {
     private final List<Runnable> probes = new ArrayList<>();
@@ -20,6 +22,18 @@ class ThreadWatchdogTest {
         watchdog.checkThreads();
         probes.removeFirst().run();
         watchdog.checkThreads();
+    }
+
+    /** The watchdog sees only processor time, so this thread looks like a blocked one. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "On saturated processors, a server hands over because one of its threads got no processor time for the election timeout",
+            withExceptions = AssertionError.class)
+    void reportsNoThreadThatWaitsForAProcessorForOneTimeout() {
+        for (int checkCount = 0; checkCount < ThreadWatchdog.CHECKS_PER_TIMEOUT; checkCount++) {
+            assertThat(watchdog.checkThreads()).isEmpty();
+        }
     }
 
     /** The rows are a blocked thread, one in an endless loop, and one with a small share of a busy processor. */
