@@ -10,6 +10,6 @@ on saturated cores a thread can get no processor time for 250 ms, or wait for on
 handovers remain, and no test or timeout changed.
 
 **Test.** `CheckpointCommandTest`, which calls the new method and so was not run without it. On real processes, the command succeeded through
-a pause of the active server during its checkpoint.
+a pause of the active server during its checkpoint. `ThreadWatchdogTest.reportsNoThreadThatWaitsForAProcessorForOneTimeout` is expected to fail.
 
 **Cost.** One status call. A repeated request has a second entry in the audit trail.
