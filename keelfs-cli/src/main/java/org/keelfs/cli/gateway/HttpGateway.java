@@ -75,7 +75,8 @@ public final class HttpGateway implements AutoCloseable {
         server.addConnector(connector);
         server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, server));
         QoSHandler changeLimit = createRequestLimit(new GatewayHandler(
-                guard, new UserFileSystems(ClientConfiguration.createHadoopConfiguration(configuration))));
+                guard,
+                new UserFileSystems(ClientConfiguration.createHadoopConfiguration(configuration), System::nanoTime)));
         changeLimit.excludeMethod("GET", "HEAD");
         QoSHandler readLimit = createRequestLimit(changeLimit);
         readLimit.includeMethod("GET", "HEAD");

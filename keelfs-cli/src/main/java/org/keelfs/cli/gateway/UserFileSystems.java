@@ -2,10 +2,12 @@ package org.keelfs.cli.gateway;
 
 import java.io.IOException;
 import java.security.PrivilegedExceptionAction;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.function.LongSupplier;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
@@ -14,7 +16,14 @@ import org.apache.hadoop.security.UserGroupInformation;
 /** The Hadoop clients of the most recent users. Thread-safe. */
 final class UserFileSystems {
     private static final int MAX_USER_COUNT = 1000;
-    private static final int MAX_IDLE_CLIENT_COUNT = 250;
+
+    /**
+     * Hadoop has ended an idle client's connection and lease renewal by then. Closing the client would end neither sooner, so a
+     * client that was dropped earlier would keep its threads beside those of its replacement.
+     */
+    private static final Duration IDLE_CLIENT_TIMEOUT = Duration.ofMinutes(1);
+
+    private record IdleClient(UserClient client, long releaseNanos) {}
 
     /** A user, and a Hadoop client with an RPC connection of its own. */
     record UserClient(UserGroupInformation user, DistributedFileSystem sharedFileSystem) {
@@ -25,12 +34,14 @@ final class UserFileSystems {
     }
 
     private final Configuration configuration;
+    private final LongSupplier nanoClock;
     private final LinkedHashMap<String, UserClient> fileSystemsByUser = new LinkedHashMap<>();
 
     /** The released clients of changes, most recent first. */
-    private final Deque<UserClient> idleClients = new ArrayDeque<>();
+    private final Deque<IdleClient> idleClients = new ArrayDeque<>();
 
-    UserFileSystems(Configuration configuration) {
+    UserFileSystems(Configuration configuration, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.configuration = configuration;
         // This loads the name rules, which createRemoteUser needs for a name with a domain.
         var _ = UserGroupInformation.isSecurityEnabled();
@@ -57,8 +68,8 @@ final class UserFileSystems {
      * disconnect when a router answers a ping, which it does only for the newest call of an idle connection.
      */
     synchronized UserClient acquireClient(String user) throws IOException {
-        for (Iterator<UserClient> iterator = idleClients.iterator(); iterator.hasNext(); ) {
-            UserClient client = iterator.next();
+        for (Iterator<IdleClient> iterator = idleClients.iterator(); iterator.hasNext(); ) {
+            UserClient client = iterator.next().client();
             if (client.user().getUserName().equals(user)) {
                 iterator.remove();
                 return client;
@@ -68,8 +79,9 @@ final class UserFileSystems {
     }
 
     synchronized void releaseClient(UserClient client) {
-        idleClients.addFirst(client);
-        if (idleClients.size() > MAX_IDLE_CLIENT_COUNT) {
+        long nowNanos = nanoClock.getAsLong();
+        idleClients.addFirst(new IdleClient(client, nowNanos));
+        while (nowNanos - idleClients.getLast().releaseNanos() > IDLE_CLIENT_TIMEOUT.toNanos()) {
             // The deletion of a temporary file may still use it, so it is not closed.
             idleClients.removeLast();
         }
