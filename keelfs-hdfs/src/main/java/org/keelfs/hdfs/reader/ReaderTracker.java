@@ -26,6 +26,7 @@ import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.namespace.access.PathResolver;
+import org.keelfs.metadata.namespace.location.ReaderLocations;
 
 /** Adapts each read to its client's library, and checks it against that client's earlier calls. Thread-safe. */
 public final class ReaderTracker implements ClientService {
@@ -203,7 +204,10 @@ public final class ReaderTracker implements ClientService {
         try {
             switch (library) {
                 case JAVA -> {
-                    return CompletableFuture.completedFuture(streams.filterJavaReply(key, request, located));
+                    // A request of any length from offset 0 can be a stream's open.
+                    LocatedBlocks listed =
+                            request.offset() == 0 ? ReaderLocations.listEmptyFirstBlock(located) : located;
+                    return CompletableFuture.completedFuture(streams.filterJavaReply(key, request, listed));
                 }
                 case GO -> lengths.checkGoRead(key, request, located);
                 case RUST -> lengths.checkRustRead(key, request, located);

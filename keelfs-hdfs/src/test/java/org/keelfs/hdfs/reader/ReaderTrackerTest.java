@@ -86,6 +86,14 @@ final class ReaderTrackerTest {
     }
 
     @Test
+    void listsAFirstBlockWithoutARecordedLengthForAnyPrefetchSize() {
+        fileLength = 0;
+        lastBlockComplete = false;
+
+        assertThat(listBlockIds(65_536)).containsExactly(blockId);
+    }
+
+    @Test
     void listsASentinelForAnEmptyReplacementOnlyToTheRequestThatOpenedItsPredecessor() {
         canRead(JAVA, 0, SHORT_PREFETCH_LENGTH);
         fileId++;
@@ -558,6 +566,8 @@ final class ReaderTrackerTest {
         LocatedBlock block = new LocatedBlock(new BlockVersion(blockId, 1, fileLength), offset, List.of(), _ -> TOKEN);
         return switch (request) {
             case GetBlockLocations _ when !hasBlock -> new LocatedBlocks(fileId, 0, false, List.of(), null, false);
+            case GetBlockLocations _
+            when fileLength == 0 && !lastBlockComplete -> new LocatedBlocks(fileId, 0, true, List.of(), block, false);
             case GetBlockLocations _ ->
                 new LocatedBlocks(fileId, fileLength, false, List.of(block), block, lastBlockComplete);
             case GetFileInfo _ ->

@@ -213,7 +213,7 @@ public final class ReaderLocations {
     }
 
     /** A stream that opens its file again compares only the listed blocks, so it needs one even without a recorded length. */
-    private static LocatedBlocks listEmptyFirstBlock(LocatedBlocks located) {
+    public static LocatedBlocks listEmptyFirstBlock(LocatedBlocks located) {
         return located.blocks().isEmpty() && located.lastBlock() != null
                 ? located.withBlocks(List.of(located.lastBlock()), null)
                 : located;
