@@ -9,7 +9,8 @@
 that keeps that block first stores a marker in a hidden extended attribute, and replies append it to that block's pool id. A new table was rejected, because earlier builds of
 version 3 refuse its checkpoint. The inode has four spare bits, which would repeat after 16 truncates.
 
-A stream of the generated configuration also got `EOFException` for a placeholder beyond the new end after a failover. It now gets "has changed".
+A stream of the generated configuration also got `EOFException` for a placeholder beyond the new end after a failover. It now gets "has changed". The server's warm-up sent such a request and so ended early,
+as a developer (a model) saw in `ClientPathWarmUpTest`. It now asks for later ranges with another length.
 
 **Tests.** In `OverwriteUnderStreamIT`, both expected failures of 1208 pass, and `streamNoticesATruncateInItsUnreportedBlockAfterAFailover` failed without the fix.
 `TruncateMarkersTest` covers checkpoints, appends and the hiding. All four cases of the reproduction now fail with "Blocklist has changed".

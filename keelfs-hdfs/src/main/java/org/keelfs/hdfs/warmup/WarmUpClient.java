@@ -127,12 +127,15 @@ public final class WarmUpClient implements AutoCloseable {
     }
 
     private void openFile(String path) throws IOException {
+        long offset = isRare() ? ScratchServer.BLOCK_LENGTH : 0;
+        // Most files have one block, and a stream's range beyond the end is refused.
+        boolean fromStream = !isRare() && offset == 0;
         connection.call(
                 "getBlockLocations",
                 GetBlockLocationsRequestProto.newBuilder()
                         .setSrc(path)
-                        .setOffset(isRare() ? ScratchServer.BLOCK_LENGTH : 0)
-                        .setLength(isRare() ? Long.MAX_VALUE : GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH)
+                        .setOffset(offset)
+                        .setLength(fromStream ? GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH : Long.MAX_VALUE)
                         .build());
     }
 
