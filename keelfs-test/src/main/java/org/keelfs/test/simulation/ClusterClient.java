@@ -13,6 +13,7 @@ import org.keelfs.metadata.api.CallOrigin;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.NodeLocation;
 import org.keelfs.metadata.proto.CallIdentity;
 import org.keelfs.sim.SimulatedNode;
@@ -147,13 +148,17 @@ final class ClusterClient {
     private static boolean alwaysWritesRecord(ClientRequest<?> request, Object result) {
         return switch (request) {
             case ClientRequest.Delete _, ClientRequest.SetReplication _ -> result.equals(true);
+            // A stream without its lease can get its own block back without nodes, which issues no stamp.
+            case ClientRequest.UpdateBlockForPipeline update ->
+                !(result instanceof LocatedBlock located
+                        && located.block().equals(update.block())
+                        && located.nodes().isEmpty());
             case ClientRequest.Create _,
                     ClientRequest.Append _,
                     ClientRequest.AddBlock _,
                     ClientRequest.Rename2 _,
                     ClientRequest.ChangeAcl _,
                     ClientRequest.SetQuota _,
-                    ClientRequest.UpdateBlockForPipeline _,
                     ClientRequest.UpdatePipeline _ -> true;
             default -> false;
         };
