@@ -158,6 +158,13 @@ public final class BlockTable implements DurableState {
         return rows.hasDivergentFlag(BlockId.getSlot(blockId)) || isFromBeforeRestore(blockId);
     }
 
+    /** Returns whether an open block is known to have been open in the restored backup. Before feature version 3 it is false. */
+    public boolean wasOpenAtBackup(long blockId) {
+        return featureVersion.isAtLeast(FeatureVersion.V3)
+                && isFromBeforeRestore(blockId)
+                && !rows.hasDivergentFlag(BlockId.getSlot(blockId));
+    }
+
     /** Returns whether the block's committed stamp is of an earlier incarnation. */
     public boolean isFromBeforeRestore(long blockId) {
         return StampCounter.getIncarnation(getStamp(blockId)) != stamps.getIncarnation();
@@ -353,6 +360,9 @@ public final class BlockTable implements DurableState {
         pipelinesBySlot.put(slot, new Pipeline(blockId, getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
         setVersion(slot, BlockRows.OPEN, rows.getStamp(slot), rows.getLength(slot));
         rows.setOriginalMembersFlag(slot, false);
+        if (featureVersion.isAtLeast(FeatureVersion.V3) && isFromBeforeRestore(blockId)) {
+            rows.setDivergentFlag(slot);
+        }
         endRowChange(slot);
         notifyPipelineChanged(blockId, memberNodeIndexes);
     }

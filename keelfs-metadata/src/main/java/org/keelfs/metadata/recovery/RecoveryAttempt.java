@@ -320,8 +320,10 @@ final class RecoveryAttempt {
                 ? request.minimumLength()
                 : Long.MAX_VALUE;
         // An append without a new stamp that follows a restore gets a new block, so this one preceded it.
-        boolean isWriteFromBeforeRestore =
-                isRestored() && (maxLength == Long.MAX_VALUE || request.mayAppendWithoutNewStamp());
+        boolean isWriteFromBeforeRestore = isRestored()
+                && (maxLength == Long.MAX_VALUE
+                        || request.mayAppendWithoutNewStamp()
+                        || cluster.blocks().wasOpenAtBackup(request.blockId()));
         int oldMemberCount = members.size();
         for (ClassifiedReplica reported : cluster.locations().getReplicas(request.blockId())) {
             Replica replica = reported.replica();

@@ -163,6 +163,64 @@ class RestoreTrashTest {
     }
 
     @Test
+    void recoveryOfARestoredJavaAppendWithoutARecordedLengthUsesAReplicaThatHasMoved() throws IOException {
+        assertMovedJavaAppendIsRecovered();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "Before finalization, recovery ignores the moved replicas of a restored Java append without a recorded length",
+            withExceptions = AssertionError.class)
+    void recoveryOfARestoredJavaAppendUsesAReplicaThatHasMovedBeforeFinalization() throws IOException {
+        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "2"));
+        moveReplicaToTrash();
+
+        assertMovedJavaAppendIsRecovered();
+    }
+
+    private void assertMovedJavaAppendIsRecovered() throws IOException {
+        restoreOldestTrashEntry();
+        cluster.runSeconds(1);
+        BlockVersion block = cluster.call(new ClientRequest.Append("/file", "DFSClient_1", false))
+                .lastBlock()
+                .block();
+        long stamp = cluster.call(new ClientRequest.UpdateBlockForPipeline("DFSClient_1", block))
+                .block()
+                .generation();
+        BlockVersion renewed = new BlockVersion(blockId, stamp, BLOCK_LENGTH);
+        restampReplica(blockId, stamp);
+        cluster.call(new ClientRequest.UpdatePipeline("DFSClient_1", block, renewed, List.of(node.getName())));
+        cluster.writeReplica(cluster.getStorageNode(1), renewed, 2 * BLOCK_LENGTH)
+                .finalizeReplica();
+        store.deleteReplica(blockId, stamp);
+        overrideRollback();
+
+        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
+        cluster.runSeconds(15);
+
+        cluster.assertClosedWithLength("/file", 2 * BLOCK_LENGTH);
+    }
+
+    @Test
+    void recoveryOfAJavaAppendThatFollowedARestoreIgnoresTheBytesOfTheDiscardedHistory() throws IOException {
+        restoreOldestTrashEntry();
+        long stamp = store.findReplica(blockId).generationStamp();
+        cluster.writeReplica(cluster.getStorageNode(1), new BlockVersion(blockId, stamp, 0), 2 * BLOCK_LENGTH)
+                .finalizeReplica();
+        overrideRollback();
+        cluster.call(new ClientRequest.Append("/file", "DFSClient_1", false));
+        store.deleteReplica(blockId, stamp);
+        cluster.restartServers();
+        cluster.runSeconds(20);
+
+        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
+        cluster.runSeconds(15);
+
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/file"))).isFalse();
+    }
+
+    @Test
     void recoveryOfARestoredGoAppendIgnoresAMovedReplicaOfASkippedIncarnation() throws IOException {
         restoreOldestTrashEntry();
         cluster.runSeconds(1);
