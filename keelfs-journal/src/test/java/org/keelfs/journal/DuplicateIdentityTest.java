@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -205,6 +206,11 @@ class DuplicateIdentityTest {
         cluster.getServer(0).getJournal().setNamespaceId(finalized ? 1 : 0);
         cluster.runPastTimeouts();
         restartNodesWithoutSecondServer(0, 1, 2, 0, 1, 2);
+
+        assertSecondServerIsElectedByTwoNodes();
+    }
+
+    private void assertSecondServerIsElectedByTwoNodes() {
         nodes.get(2).crash();
         servers.get(0).crash();
 
@@ -212,6 +218,32 @@ class DuplicateIdentityTest {
         cluster.runPastTimeouts();
 
         assertThat(cluster.getServer(1).isActive()).isTrue();
+    }
+
+    /** Only metadata-1 has reached the process of journal-0 that ran between the two restarts. */
+    @Test
+    void returningServerThatNamesAnEarlierProcessIsElectedByTwoNodes() {
+        cluster.runPastTimeouts();
+        servers.get(0).crash();
+        nodes.get(0).crash();
+        cluster.startJournalNode(0);
+        cluster.runPastTimeouts();
+        servers.get(1).crash();
+        nodes.get(0).losePower();
+        cluster.startJournalNode(0);
+        cluster.startServer(0);
+        cluster.runPastTimeouts();
+
+        assertSecondServerIsElectedByTwoNodes();
+    }
+
+    @Test
+    void serverThatMissedManyRollingRestartsIsElectedByTwoNodes() {
+        cluster.runPastTimeouts();
+        restartNodesWithoutSecondServer(
+                IntStream.range(0, 24).map(count -> count % 3).toArray());
+
+        assertSecondServerIsElectedByTwoNodes();
     }
 
     /** An earlier release sends the stored fields back unchanged, and stale process ids would verify no restarted node. */

@@ -50,12 +50,15 @@ public final class JournalNode implements AutoCloseable {
 
     private JournalNode(NodeRuntime runtime, Configuration configuration, NodeDirectory directory, Closeable lock)
             throws IOException {
-        StoredNodeState state = directory
+        StoredNodeState loadedState = directory
                 .loadState()
                 .orElse(directory
                         .createState(runtime.createRandom().nextLong())
                         .setRecovering(true)
                         .build());
+        // The id is durable before any server hears of it.
+        StoredNodeState state =
+                LogReplica.addProcessId(runtime, loadedState.toBuilder()).build();
         // The next step needs free space.
         if (runtime.getDisk().exists(directory.getCheckpointDirectory())) {
             CheckpointDirectory.open(runtime.getDisk(), directory.getCheckpointDirectory())

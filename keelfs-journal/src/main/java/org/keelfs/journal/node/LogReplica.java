@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LogReplica {
     private static final Logger LOG = LoggerFactory.getLogger(LogReplica.class);
+    private static final int MAX_STORED_PROCESS_COUNT = 64;
 
     /** Reacts to changes, on the event loop. */
     interface Observer {
@@ -56,7 +57,6 @@ final class LogReplica {
 
     private boolean admitted;
     private boolean tailRemoved;
-    private long processId;
 
     LogReplica(
             NodeRuntime runtime,
@@ -79,7 +79,6 @@ final class LogReplica {
         this.durablePromisedEpoch = storedState.getPromisedEpoch();
         this.durablyRecovering = storedState.getRecovering();
         this.clusterCommitted = storedState.getCommitted();
-        renewProcessId();
         durableNamespaceId = storedState.getNamespaceId();
         marks.setIdentity(getIdentity());
         marks.merge(storedState.getMarks());
@@ -112,13 +111,29 @@ final class LogReplica {
     }
 
     long getProcessId() {
-        return processId;
+        return state.getProcessIds(state.getProcessIdsCount() - 1);
+    }
+
+    /** Returns this process and the latest ones before it that have run on this directory. */
+    List<Long> getStoredProcessIds() {
+        return state.getProcessIdsList();
+    }
+
+    /** Appends a new process id to {@code state}, and returns {@code state}. */
+    static StoredNodeState.Builder addProcessId(NodeRuntime runtime, StoredNodeState.Builder state) {
+        List<Long> retainedIds = state.getProcessIdsList().stream()
+                .skip(Math.max(0, state.getProcessIdsCount() + 1 - MAX_STORED_PROCESS_COUNT))
+                .toList();
+        return state.clearProcessIds()
+                .addAllProcessIds(retainedIds)
+                .addProcessIds(runtime.createRandom().nextLong(1, Long.MAX_VALUE));
     }
 
     /** Takes a new process id, for which no admission holds. */
     void renewProcessId() {
-        processId = runtime.createRandom().nextLong(1, Long.MAX_VALUE);
+        addProcessId(runtime, state);
         admitted = false;
+        saveState();
     }
 
     long getPromisedEpoch() {
@@ -199,7 +214,7 @@ final class LogReplica {
                 .setVoting(isVoting())
                 .setAdmitted(admitted)
                 .setDiskStalled(log.getWriteQueue().isStalled())
-                .setProcessId(processId)
+                .setProcessId(getProcessId())
                 .setNamespaceId(durableNamespaceId)
                 .setMarks(marks.getMarks())
                 .setRestoreEpoch(getRestoreEpoch());

@@ -17,6 +17,7 @@ final class SuccessorDetector {
 
     SuccessorDetector(LogReplica replica) {
         this.replica = replica;
+        earlierProcessIds.addAll(replica.getStoredProcessIds());
     }
 
     /**
