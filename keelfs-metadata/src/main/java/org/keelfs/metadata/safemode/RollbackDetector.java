@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * that has to confirm the evidence first never completes.
  *
  * <p>The log can grow past a rollback before the nodes connect. So until they have, they are told of no transaction after the
- * adopted log, and that limit is journaled: a successor then compares their positions with the same transaction.
+ * adopted log. From version 3 that limit is journaled, so that a successor compares their positions with the same transaction.
  * A position is also compared with the end of its own epoch in the log, which needs no record.
  */
 public final class RollbackDetector implements AutoCloseable {
@@ -67,8 +67,7 @@ public final class RollbackDetector implements AutoCloseable {
         this.heartbeatServer = heartbeatServer;
         long inheritedLimit = safeMode.getAnnouncementLimit();
         promotionTransactionId = inheritedLimit != 0 ? inheritedLimit : adoptedTransactionId;
-        boolean limited = inheritedLimit != 0
-                || (awaitsNodes() && editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3));
+        boolean limited = inheritedLimit != 0 || awaitsNodes();
         setAnnouncementLimit(limited ? promotionTransactionId : 0);
         safeMode.setRollbackEvidenceSource(this::findEvidence);
         checkTimer = applyLoop.scheduleRepeating(CHECK_INTERVAL, this::checkEvidence);
@@ -109,7 +108,8 @@ public final class RollbackDetector implements AutoCloseable {
     }
 
     private void setAnnouncementLimit(long transactionId) {
-        if (transactionId != safeMode.getAnnouncementLimit()) {
+        if (transactionId != safeMode.getAnnouncementLimit()
+                && editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
             editLog.append(EditRecord.newBuilder()
                     .setSafeMode(SafeModeEdit.newBuilder().setAnnouncementLimit(transactionId)));
         }

@@ -3,6 +3,7 @@ package org.keelfs.test.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,25 @@ class RollbackDetectionTest {
         assertThat(staysInSafeMode(cluster)).isTrue();
     }
 
+    /** The first node has seen nothing of the lost history, and the other nodes' absences lengthen the log. */
+    @ParameterizedTest
+    @ValueSource(strings = {"2", "3"})
+    void holdsSafeModeIfANodeThatMissedTheLostTransactionsConnectsFirst(String featureVersion) throws IOException {
+        ScriptedCluster cluster =
+                new ScriptedCluster(1, 7, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), featureVersion));
+        cluster.writeFile("/file", 1, 0);
+        cluster.nodes.storageMachines.subList(2, 7).forEach(SimulatedNode::crash);
+        loseTransactions(cluster, true, 2);
+        cluster.simulation
+                .getNetwork()
+                .partition(cluster.nodes.serverMachines, cluster.nodes.storageMachines.subList(0, 2));
+        cluster.nodes.startStoppedNodes();
+        cluster.runSeconds(40);
+        cluster.simulation.getNetwork().heal();
+
+        assertThat(staysInSafeMode(cluster)).isTrue();
+    }
+
     private static void startWithoutStorageNodes(ScriptedCluster cluster) {
         cluster.simulation.getNetwork().partition(cluster.nodes.serverMachines, cluster.nodes.storageMachines);
         cluster.nodes.startStoppedNodes();
@@ -103,6 +123,11 @@ class RollbackDetectionTest {
     private static ScriptedCluster loseTransactions(String featureVersion, boolean losesElection, int lostCount) {
         ScriptedCluster cluster =
                 new ScriptedCluster(1, 3, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), featureVersion));
+        loseTransactions(cluster, losesElection, lostCount);
+        return cluster;
+    }
+
+    private static void loseTransactions(ScriptedCluster cluster, boolean losesElection, int lostCount) {
         List<SimulatedDisk.Snapshot> journalDisks = cluster.nodes.journalMachines.stream()
                 .map(machine -> machine.getDisk().createSnapshot())
                 .toList();
@@ -121,7 +146,6 @@ class RollbackDetectionTest {
         for (int index = 0; index < journalDisks.size(); index++) {
             cluster.nodes.journalMachines.get(index).getDisk().restore(journalDisks.get(index));
         }
-        return cluster;
     }
 
     private static boolean staysInSafeMode(ScriptedCluster cluster) {
