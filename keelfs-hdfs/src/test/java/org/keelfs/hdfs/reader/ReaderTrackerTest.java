@@ -94,6 +94,36 @@ final class ReaderTrackerTest {
     }
 
     @Test
+    void refusesAStreamsRangeThatItsFileHasLost() {
+        long openedLength = fileLength;
+        canRead(JAVA, 0, SHORT_PREFETCH_LENGTH);
+        hasBlock = false;
+
+        assertThat(submitRequest(JAVA, new GetBlockLocations(PATH, SHORT_PREFETCH_LENGTH, SHORT_PREFETCH_LENGTH)))
+                .isInstanceOf(ClientException.class);
+        assertThat(submitRequest(JAVA, new GetBlockLocations(PATH, openedLength, SHORT_PREFETCH_LENGTH)))
+                .as("a range that never existed")
+                .isInstanceOf(LocatedBlocks.class);
+        assertThat(submitRequest(JAVA, new GetBlockLocations(PATH, SHORT_PREFETCH_LENGTH, 1)))
+                .as("a range of another length")
+                .isInstanceOf(LocatedBlocks.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "After a failover, a stream with a short prefetch size gets EOFException beyond the end of a shortened file",
+            withExceptions = AssertionError.class)
+    void refusesAStreamsRangeThatItsFileHasLostAfterFailover() {
+        canRead(JAVA, 0, SHORT_PREFETCH_LENGTH);
+        hasBlock = false;
+        tracker = createTracker();
+
+        assertThat(submitRequest(JAVA, new GetBlockLocations(PATH, SHORT_PREFETCH_LENGTH, SHORT_PREFETCH_LENGTH)))
+                .isInstanceOf(ClientException.class);
+    }
+
+    @Test
     void listsASentinelForAnEmptyReplacementOnlyToTheRequestThatOpenedItsPredecessor() {
         canRead(JAVA, 0, SHORT_PREFETCH_LENGTH);
         fileId++;
