@@ -21,7 +21,7 @@ final class BlockLists {
     /** The reply for an open file can wait for a silent storage node, which must not delay other files. */
     private static final Striped<Semaphore> OPEN_FILE_PERMITS = Striped.lazyWeakSemaphore(1 << 16, 8);
 
-    /** Bound while a thread requests a whole block list. */
+    /** Bound while a thread requests the whole block list of a closed file. */
     private static final ScopedValue<Semaphore> CURRENT_PERMITS = ScopedValue.newInstance();
 
     private BlockLists() {}
@@ -36,16 +36,24 @@ final class BlockLists {
         boolean open = retryingServer
                 .getBlockLocations(path, offset, Math.min(length, 1))
                 .isUnderConstruction();
-        return ScopedValue.where(CURRENT_PERMITS, open ? OPEN_FILE_PERMITS.get(path) : DECODE_PERMITS)
+        if (open) {
+            // The permit covers the retries, because a router keeps the reply of a slow call only briefly.
+            return fetchWithPermit(OPEN_FILE_PERMITS.get(path), retryingServer, path, offset, length);
+        }
+        return ScopedValue.where(CURRENT_PERMITS, DECODE_PERMITS)
                 .call(() -> retryingServer.getBlockLocations(path, offset, length));
     }
 
-    /** Sends one attempt to {@code server}. No permit is held between attempts. */
+    /** Sends one attempt to {@code server}. The permits that all closed files share are not held between attempts. */
     static LocatedBlocks sendAttempt(ClientProtocol server, String path, long offset, long length) throws IOException {
         if (!CURRENT_PERMITS.isBound()) {
             return server.getBlockLocations(path, offset, length);
         }
-        Semaphore permits = CURRENT_PERMITS.get();
+        return fetchWithPermit(CURRENT_PERMITS.get(), server, path, offset, length);
+    }
+
+    private static LocatedBlocks fetchWithPermit(
+            Semaphore permits, ClientProtocol server, String path, long offset, long length) throws IOException {
         permits.acquireUninterruptibly();
         try {
             LocatedBlocks blocks = server.getBlockLocations(path, offset, length);

@@ -8,7 +8,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -93,7 +95,46 @@ class BlockListsTest {
         assertThat(requestedLengths).containsExactly(1L, 1L, 100L, 100L);
     }
 
+    /** A router keeps a slow call's reply only briefly, so its retry must not queue behind the other downloads. */
+    @Test
+    void startsNoFurtherRequestForAnOpenFileWhileEightAreInProgress() throws Exception {
+        int downloadCount = 20;
+        CountDownLatch firstCalls = new CountDownLatch(downloadCount);
+        CountDownLatch retries = new CountDownLatch(8);
+        Set<Thread> startedCallers = ConcurrentHashMap.newKeySet();
+        CompletableFuture<Void> membersAnswered = new CompletableFuture<>();
+        ClientProtocol server = Reflection.newProxy(ClientProtocol.class, (_, _, arguments) -> {
+            if ((long) arguments[2] == 1) {
+                firstCalls.countDown();
+            } else if (startedCallers.add(Thread.currentThread())) {
+                throw new RemoteException(RetriableException.class.getName(), "It is in progress");
+            } else {
+                retries.countDown();
+                membersAnswered.join();
+            }
+            return new LocatedBlocks(0, true, List.of(), null, false, null, null);
+        });
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            try {
+                for (int index = 0; index < downloadCount; index++) {
+                    executor.submit(() -> createProxy(server, 200).getBlockLocations("/open", 0, Long.MAX_VALUE));
+                }
+                assertThat(firstCalls.await(60, TimeUnit.SECONDS)).isTrue();
+                assertThat(retries.await(60, TimeUnit.SECONDS)).isTrue();
+
+                assertThat(startedCallers).hasSize(8);
+            } finally {
+                membersAnswered.complete(null);
+            }
+        }
+        assertThat(startedCallers).hasSize(downloadCount);
+    }
+
     private static ClientProtocol createProxy(ClientProtocol server) {
+        return createProxy(server, 0);
+    }
+
+    private static ClientProtocol createProxy(ClientProtocol server, int retryDelayMillis) {
         ClientProtocol transport = Reflection.newProxy(ClientProtocol.class, (_, _, arguments) -> {
             // Hadoop's transport consumes the call id that the retry handler has set for this thread.
             Client.setCallIdAndRetryCountUnprotected(null, 0, null);
@@ -101,7 +142,7 @@ class BlockListsTest {
         });
         return GatewayProxyProvider.createProxy(
                 new DefaultFailoverProxyProvider<>(ClientProtocol.class, transport),
-                RetryPolicies.retryUpToMaximumCountWithFixedSleep(20, 0, TimeUnit.MILLISECONDS));
+                RetryPolicies.retryUpToMaximumCountWithFixedSleep(20, retryDelayMillis, TimeUnit.MILLISECONDS));
     }
 
     private static LocatedBlock createBlock(String... nodeNames) {
