@@ -148,6 +148,11 @@ final class RecoveryAttempt {
             return;
         }
         stopFencing();
+        if (lossAccepted && !hasCompleteReplica && needsSkippedIncarnation()) {
+            finalizeLongestReplicas(
+                    members.stream().filter(this::reachesCommittedVersion).toList());
+            return;
+        }
         String lossRisk = hasCompleteReplica || lossAccepted ? null : findLossRisk(holders.size(), length);
         if (lossRisk == null && length == 0 && !canCloseWithoutReplica()) {
             lossRisk =
@@ -163,14 +168,27 @@ final class RecoveryAttempt {
                                     + request.blockId() + "'"
                             : lossRisk));
         } else if (length > 0) {
-            finalizeReplicas(
-                    holders.stream()
-                            .filter(member -> member.getLength() == length)
-                            .toList(),
-                    length);
+            finalizeLongestReplicas(holders);
         } else if (!tryFinalizeOlderReplicas()) {
             finish(request.minimumLength() == 0 ? new RecoveryOutcome.Empty() : new RecoveryOutcome.Lost());
         }
+    }
+
+    private void finalizeLongestReplicas(List<Member> holders) {
+        long length = holders.stream().mapToLong(Member::getLength).max().orElseThrow();
+        finalizeReplicas(
+                holders.stream().filter(member -> member.getLength() == length).toList(), length);
+    }
+
+    /** Returns whether only replicas of a skipped incarnation can have the last writer's bytes. */
+    private boolean needsSkippedIncarnation() {
+        return members.stream()
+                        .anyMatch(member -> reachesCommittedVersion(member)
+                                && isOfSkippedIncarnation(member)
+                                && member.getLength() > 0)
+                && members.stream()
+                        .filter(this::hasUsableReplica)
+                        .allMatch(member -> member.getLength() < request.flushedLength() || mayPredateAppend(member));
     }
 
     /** Before feature version 3, no record can tell a later append under the same stamp that this one has left replicas. */
@@ -244,6 +262,10 @@ final class RecoveryAttempt {
 
     /** Returns why the block may have more than {@code length} saved bytes, or null. No replica is known to be complete. */
     private @Nullable String findLossRisk(int holderCount, long length) {
+        if (needsSkippedIncarnation()) {
+            return "its replicas were changed after another restore. They start with this backup's bytes, unless that restore was"
+                    + " of an older backup and clients then appended to the file";
+        }
         if (length < (mayHaveLostUnsyncedFlush() ? request.minimumLength() : request.flushedLength())) {
             return "the writer recorded " + request.flushedLength() + " bytes, but the longest usable replica has "
                     + length;
@@ -355,6 +377,17 @@ final class RecoveryAttempt {
     }
 
     private boolean hasUsableReplica(Member member) {
+        return reachesCommittedVersion(member) && !isOfSkippedIncarnation(member);
+    }
+
+    /** Such a history may have started from an older backup, and appended other bytes. */
+    private boolean isOfSkippedIncarnation(Member member) {
+        long stamp = member.result.getReplica().getGenerationStamp();
+        return StampCounter.getIncarnation(stamp) < StampCounter.getIncarnation(request.recoveryStamp())
+                && !cluster.blocks().getStampCounter().isOfEndedIncarnation(stamp);
+    }
+
+    private boolean reachesCommittedVersion(Member member) {
         return member.result.getOutcome() == Outcome.OUTCOME_DONE
                 && member.result.getReplica().getGenerationStamp() >= request.committedStamp()
                 && member.getLength() >= request.minimumLength();

@@ -220,6 +220,46 @@ class RestoreTrashTest {
         assertThat(cluster.call(new ClientRequest.IsFileClosed("/file"))).isFalse();
     }
 
+    /** That history may have started from an older backup, and written other bytes. */
+    @Test
+    void recoveryPrefersAReplicaOfTheRestoredHistoryToALongerOneOfASkippedIncarnation() throws IOException {
+        BlockVersion block = cluster.createFile("/open", 2, 0, 1).block();
+        writeFinalizedReplica(node, block);
+        writeReplicaOfSkippedIncarnation(block.blockId());
+        overrideRollback();
+
+        cluster.call(new ClientRequest.RecoverLease("/open", "other"));
+        cluster.runSeconds(15);
+
+        cluster.assertClosedWithLength("/open", BLOCK_LENGTH);
+    }
+
+    /** That history may also have started from the same backup, so only the operator can accept its bytes. */
+    @Test
+    void recoveryUsesAReplicaOfASkippedIncarnationOnlyOnceTheOperatorAcceptsIt() throws IOException {
+        restoreOldestTrashEntry();
+        writeReplicaOfSkippedIncarnation(
+                cluster.createFile("/open", 1, 1).block().blockId());
+        overrideRollback();
+        cluster.call(new ClientRequest.RecoverLease("/open", "other"));
+        cluster.runSeconds(15);
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/open"))).isFalse();
+        assertThat(cluster.getStatus().getBlockers(0).getCause()).contains("after another restore");
+
+        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.runSeconds(15);
+
+        cluster.assertClosedWithLength("/open", 2 * BLOCK_LENGTH);
+    }
+
+    private void writeReplicaOfSkippedIncarnation(long replicaBlockId) throws IOException {
+        cluster.writeReplica(
+                        cluster.getStorageNode(1),
+                        new BlockVersion(replicaBlockId, (1L << 48) + 1, 0),
+                        2 * BLOCK_LENGTH)
+                .finalizeReplica();
+    }
+
     @Test
     void recoveryOfARestoredGoAppendIgnoresAMovedReplicaOfASkippedIncarnation() throws IOException {
         restoreOldestTrashEntry();
