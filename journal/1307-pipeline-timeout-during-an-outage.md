@@ -6,7 +6,7 @@
 
 **Fix:** It also starts again after a time without a journal majority, a pause of the server, and safe mode.
 
-**Test:** `LeaseOutageTest` failed without the fix in all three cases.
+**Test:** `PipelineTimeoutOutageTest` failed without the fix in all three cases.
 
 **Rerun:** The script passes.
 

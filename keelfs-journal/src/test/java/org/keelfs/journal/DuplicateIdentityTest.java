@@ -238,6 +238,26 @@ class DuplicateIdentityTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A node with a new disk takes a predecessor that only a returning server knows for a copy",
+            withExceptions = AssertionError.class)
+    void returningServerThatNamesAProcessOfAReplacedDiskIsElectedByTwoNodes() {
+        cluster.runPastTimeouts();
+        servers.get(0).crash();
+        nodes.get(0).crash();
+        cluster.startJournalNode(0);
+        cluster.runPastTimeouts();
+        servers.get(1).crash();
+        nodes.get(0).crash();
+        nodes.get(0).getDisk().erase();
+        cluster.startJournalNode(0);
+        cluster.startServer(0);
+        cluster.runPastTimeouts();
+
+        assertSecondServerIsElectedByTwoNodes();
+    }
+
+    @Test
     void serverThatMissedManyRollingRestartsIsElectedByTwoNodes() {
         cluster.runPastTimeouts();
         restartNodesWithoutSecondServer(

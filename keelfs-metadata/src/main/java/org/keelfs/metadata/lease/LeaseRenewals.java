@@ -7,11 +7,14 @@ import org.keelfs.metadata.lease.proto.Lease;
 
 /**
  * When each lease holder last renewed. Every lease counts as renewed when a server becomes active, and throughout a time
- * in which the server cannot take renewals: it has no journal majority, or its process is paused.
+ * in which the server cannot take renewals: it has no journal majority, its commits stall, or its process is paused.
  */
 public final class LeaseRenewals {
     /** A longer interval between two calls of {@link #recordTick} means that the server was not running. */
     private static final long MAX_TICK_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** A record that stays uncommitted for this many calls of {@link #recordCommitPosition} holds up the replies. */
+    private static final int MIN_STALLED_TICK_COUNT = 3;
 
     private final LeaseTable leases;
     private final Clock clock;
@@ -19,6 +22,8 @@ public final class LeaseRenewals {
     private final long hardLimitNanos;
     private long startNanos;
     private long lastTickNanos;
+    private long awaitedTransactionId;
+    private int stalledTickCount;
     private boolean quorumReached = true;
 
     public LeaseRenewals(LeaseTable leases, Clock clock, Duration softLimit, Duration hardLimit) {
@@ -34,6 +39,16 @@ public final class LeaseRenewals {
     public void recordTick() {
         restartAgesDuringOutage();
         lastTickNanos = clock.nowNanos();
+    }
+
+    /** Called once a second. Journal nodes whose disks hang still form a majority, but commit nothing. */
+    public void recordCommitPosition(long committedTransactionId, long appliedTransactionId) {
+        if (committedTransactionId >= awaitedTransactionId) {
+            awaitedTransactionId = appliedTransactionId;
+            stalledTickCount = 0;
+        } else if (++stalledTickCount >= MIN_STALLED_TICK_COUNT) {
+            startNanos = clock.nowNanos();
+        }
     }
 
     /** Called when the server loses or regains its journal majority. */

@@ -138,6 +138,7 @@ public final class NamespaceService implements AutoCloseable {
     private final ConcatCalls concatenations;
     private final TrashEmptier trashEmptier;
     private final OwnershipCollector ownershipCollector;
+    private final EditLog editLog;
     private final Cancellable maintenanceTask;
     private boolean reclaimScheduled;
     private boolean closed;
@@ -154,6 +155,7 @@ public final class NamespaceService implements AutoCloseable {
         this.state = state;
         this.cluster = cluster;
         this.loop = loop;
+        this.editLog = editLog;
         users = new UserDirectory(configuration);
         edits = new EditWriter(state, editLog, loop);
         attempts = new CallAttempts(state.getRetryCache(), edits);
@@ -400,6 +402,9 @@ public final class NamespaceService implements AutoCloseable {
 
     private void runMaintenance() {
         leaseManager.getRenewals().recordTick();
+        leaseManager
+                .getRenewals()
+                .recordCommitPosition(editLog.getCommittedTransactionId(), editLog.getLastAppliedTransactionId());
         reports.refresh();
         if (cluster.findSafeModeReason() == null) {
             leaseManager.checkLeases();
