@@ -57,9 +57,6 @@ final class OpenedStreams {
     /** The requests from offset 0 that can have been a stream's open, and were answered with a block. */
     private final Set<RangeKey> openKeys = Collections.newSetFromMap(ReaderKey.createTable());
 
-    /** For each open that listed only a part of its file, the greatest length that the file had. */
-    private final ConcurrentMap<RangeKey, Long> openedLengths = ReaderKey.createTable();
-
     /** Records an answer, and returns whether {@code request} can be the comparison of a stream that has a block. */
     boolean trackOpen(ReaderKey key, GetBlockLocations request, LocatedBlocks located) {
         if (request.offset() != 0 || !request.mayHavePrefetchLength()) {
@@ -100,12 +97,9 @@ final class OpenedStreams {
     /**
      * Without a token, Hadoop's stream opens the file again and compares its blocks. {@code getFileBlockLocations} needs no tokens.
      */
-    LocatedBlocks filterJavaReply(ReaderKey key, GetBlockLocations request, LocatedBlocks located)
-            throws ClientException {
-        RangeKey rangeKey = new RangeKey(key, request.length());
+    LocatedBlocks filterJavaReply(ReaderKey key, GetBlockLocations request, LocatedBlocks located) {
         if (request.offset() == 0) {
             if (request.length() < located.fileLength()) {
-                openedLengths.merge(rangeKey, located.fileLength(), Math::max);
                 recordOpen(key, located);
                 if (!located.lastBlockComplete()) {
                     // The stream reads that block without a later range, and never compares it.
@@ -115,10 +109,6 @@ final class OpenedStreams {
             return located;
         }
         if (located.blocks().isEmpty()) {
-            // For an empty list a stream throws EOFException, which programs take for the end of the file.
-            if (request.offset() < openedLengths.getOrDefault(rangeKey, 0L)) {
-                throw ReportedLengths.createChangedError(request);
-            }
             return located;
         }
         if (grantRange(key, request, located, /* grantsUnknown= */ false)) {

@@ -214,9 +214,15 @@ public final class ReaderLocations {
 
     /** A stream that opens its file again compares only the listed blocks, so it needs one even without a recorded length. */
     public static LocatedBlocks listEmptyFirstBlock(LocatedBlocks located) {
-        return located.blocks().isEmpty() && located.lastBlock() != null
-                ? located.withBlocks(List.of(located.lastBlock()), null)
-                : located;
+        LocatedBlock last = located.lastBlock();
+        if (!located.blocks().isEmpty() || last == null) {
+            return located;
+        }
+        // The length of last can be a negative value that only a stream understands.
+        BlockVersion empty =
+                new BlockVersion(last.block().blockId(), last.block().generation(), 0);
+        return located.withBlocks(
+                List.of(new LocatedBlock(empty, last.offset(), last.nodes(), last.tokenSource())), null);
     }
 
     private void checkReported(@Nullable BlockVersion unlocatedBlock) throws ClientException {
