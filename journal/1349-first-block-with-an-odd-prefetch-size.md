@@ -10,4 +10,7 @@
 
 **Test.** `ReaderTrackerTest.listsAFirstBlockWithoutARecordedLengthForAnyPrefetchSize` failed without the fix. Both cases of the reproduction now fail with "Blocklist has changed".
 
+**A regression.** The entry first had the negative length by which a stream learns an open block's length, as an independent tester (a model) showed (`negative-block-location-length`).
+It now has length 0. The same test checks that, and failed before. That reproduction passes.
+
 **Cost.** `getFileBlockLocations` of such a file has one entry instead of none.
