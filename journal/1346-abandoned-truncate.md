@@ -15,7 +15,8 @@ repeats. `keepsAReplacementFromTheHeldAttemptAndItsRepeat` failed before, and re
 
 **Tests.** Three cases of `HeldCopyCallsTest` failed without the fix. Both variants of the reproduction pass, and three of `cancelled-truncate-cuts-later-write`, in which another independent tester (a model) found the same bug.
 
-**Cost.** A truncate that overlaps another change of its file fails, and its caller has to repeat it.
+**Cost.** A truncate that overlaps another change of its file fails, and its caller has to repeat it. That includes another truncate, as an independent tester (a model) showed (`concurrent-truncate-fails`):
+the file's last block and length do not tell it from a truncate and an append. `completesTwoOverlappingTruncatesToDifferentLengths` is expected to fail.
 
 **Still open.** The gateway sees a disconnect only between attempts, and Hadoop RPC cannot cancel a call. So an HTTP truncate that is already waiting still cuts its unchanged file.
 `HttpGatewayIT.truncateThatWaitsForAStorageNodeIsCancelledByADisconnect` is expected to fail.

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
@@ -87,6 +88,21 @@ class HeldCopyCallsTest extends NamespaceFixture {
         finishCopy();
 
         assertThat(answers).allSatisfy(answer -> assertThat(answer).isCompletedWithValue(true));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A truncate fails if another truncate shortens its file while it waits",
+            withExceptions = AssertionError.class)
+    void completesTwoOverlappingTruncatesToDifferentLengths() {
+        CompletableFuture<Object> first = submit(TRUNCATE);
+        CompletableFuture<Object> second = submit(new Truncate("/f", 100, WRITER));
+        while (!cluster.prefixCopies.isEmpty()) {
+            finishCopy();
+        }
+
+        assertThat(List.of(first, second))
+                .allSatisfy(answer -> assertThat(answer).isCompletedWithValue(true));
     }
 
     private void finishCopy() {
