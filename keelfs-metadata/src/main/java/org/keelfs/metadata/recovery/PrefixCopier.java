@@ -1,7 +1,7 @@
 package org.keelfs.metadata.recovery;
 
-import java.util.EnumSet;
-import java.util.Set;
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import java.util.function.Consumer;
 import org.keelfs.core.order.proto.CopyPrefixOrder;
 import org.keelfs.core.order.proto.Order;
@@ -19,9 +19,9 @@ public final class PrefixCopier {
      * The end of a copy.
      *
      * @param holders the nodes that hold the synced, finalized target
-     * @param interrupted whether an order was lost or did not reach its node, so that another attempt can get more holders
+     * @param interruptedCount the nodes whose order was lost or did not reach them, which another attempt can add to the holders
      */
-    public record Result(int[] holders, boolean interrupted) {}
+    public record Result(int[] holders, int interruptedCount) {}
 
     private final OrderSender orderSender;
 
@@ -41,7 +41,7 @@ public final class PrefixCopier {
                 nodeIndexes,
                 (nodeIndex, onResult) ->
                         orderSender.sendOrder(nodeIndex, Order.newBuilder().setCopyPrefix(order), onResult),
-                /* interruptedBefore= */ false,
+                /* earlierInterruptedCount= */ 0,
                 result -> confirmAfterFailure(target, nodeIndexes.length, result, callback));
     }
 
@@ -58,13 +58,13 @@ public final class PrefixCopier {
         sendRound(
                 holders,
                 (nodeIndex, onResult) -> orderSender.sendConfirmOrder(nodeIndex, target, false, onResult),
-                result.interrupted(),
+                result.interruptedCount(),
                 confirmed -> confirmAfterFailure(target, holders.length, confirmed, callback));
     }
 
     private static void sendRound(
-            int[] nodeIndexes, OrderGroup.Member member, boolean interruptedBefore, Consumer<Result> callback) {
-        Set<Outcome> outcomes = EnumSet.noneOf(Outcome.class);
+            int[] nodeIndexes, OrderGroup.Member member, int earlierInterruptedCount, Consumer<Result> callback) {
+        Multiset<Outcome> outcomes = EnumMultiset.create(Outcome.class);
         OrderGroup.sendToAll(
                 nodeIndexes,
                 (nodeIndex, onResult) -> member.sendOrder(nodeIndex, result -> {
@@ -73,8 +73,8 @@ public final class PrefixCopier {
                 }),
                 holders -> callback.accept(new Result(
                         holders,
-                        interruptedBefore
-                                || outcomes.contains(Outcome.OUTCOME_UNKNOWN)
-                                || outcomes.contains(Outcome.OUTCOME_REFUSED))));
+                        earlierInterruptedCount
+                                + outcomes.count(Outcome.OUTCOME_UNKNOWN)
+                                + outcomes.count(Outcome.OUTCOME_REFUSED))));
     }
 }

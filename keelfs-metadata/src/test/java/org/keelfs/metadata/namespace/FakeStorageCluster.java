@@ -203,7 +203,7 @@ final class FakeStorageCluster implements StorageCluster {
     @Override
     public void copyPrefix(
             BlockVersion source, BlockVersion target, int[] nodeIndexes, Consumer<PrefixCopier.Result> callback) {
-        prefixCopies.add(holders -> callback.accept(new PrefixCopier.Result(holders, false)));
+        prefixCopies.add(holders -> callback.accept(new PrefixCopier.Result(holders, 0)));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.keelfs.test.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
 import java.io.IOException;
@@ -62,6 +63,19 @@ class LostPrefixCopyTest {
                 .isInstanceOfSatisfying(
                         ClientException.class,
                         error -> assertThat(error.getKind()).isEqualTo(ErrorKind.RETRIABLE));
+    }
+
+    @Test
+    void failsWithoutARetryIfTwoHoldersAreFullAndTheThirdIsDown() throws IOException {
+        cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.runSeconds(1);
+        cluster.getStorageNode(0).getDisk().setCapacity(SimulatedCluster.DATA_DIRECTORY, 1);
+        cluster.getStorageNode(1).getDisk().setCapacity(SimulatedCluster.DATA_DIRECTORY, 1);
+        cluster.getStorageNode(2).crash();
+        cluster.runSeconds(3);
+
+        assertThatThrownBy(() -> cluster.call(new ClientRequest.Truncate("/file", BLOCK_LENGTH - 1, "client")))
+                .hasMessageContaining("free space");
     }
 
     private CompletableFuture<Boolean> startTruncate() {

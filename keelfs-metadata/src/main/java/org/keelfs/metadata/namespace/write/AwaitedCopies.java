@@ -53,7 +53,7 @@ public final class AwaitedCopies {
             shared.resumeActions.add(resumeAction);
         } else if (copy.holders().length < blocks.getMinReplicaCount(file)) {
             checkHoldersResponsive(file, cluster.getCurrentNodes(prefix.blockId()));
-            if (copy.interrupted()) {
+            if (copy.holders().length + copy.interruptedCount() >= blocks.getMinReplicaCount(file)) {
                 throw new ClientException(
                         ErrorKind.RETRIABLE,
                         "Cannot " + operation + " yet: a holder of block " + prefix.blockId()

@@ -20,8 +20,8 @@ import org.keelfs.metadata.namespace.proto.ReserveBlockEdit;
  * same under every later generation stamp. A reserved block that no edit adopts is released.
  */
 public final class PrefixCopies {
-    /** A finished attempt. {@code holders} have the reserved block, and may be none. {@code interrupted} says that an order was lost. */
-    record Copy(long reservedBlockId, int[] holders, boolean interrupted) {
+    /** A finished attempt. {@code holders} have the reserved block, and may be none. {@code interruptedCount} orders were lost. */
+    record Copy(long reservedBlockId, int[] holders, int interruptedCount) {
         /** Returns the edit by which this copy replaces the closed block {@code blockId}. */
         NamespaceEdit.Builder createReplaceEdit(long blockId) {
             return NamespaceEdit.newBuilder()
@@ -60,7 +60,7 @@ public final class PrefixCopies {
         BlockVersion target = new BlockVersion(
                 reservedBlockId, blocks.getVersion(reservedBlockId).generation(), prefix.length());
         cluster.copyPrefix(prefix, target, nodeIndexes, result -> {
-            callback.accept(new Copy(reservedBlockId, result.holders(), result.interrupted()));
+            callback.accept(new Copy(reservedBlockId, result.holders(), result.interruptedCount()));
             runningBlockIds.remove(reservedBlockId);
         });
     }
