@@ -12,4 +12,6 @@ handovers remain, and no test or timeout changed.
 **Test.** `CheckpointCommandTest`, which calls the new method and so was not run without it. On real processes, the command succeeded through
 a pause of the active server during its checkpoint. `ThreadWatchdogTest.reportsNoThreadThatWaitsForAProcessorForOneTimeout` is expected to fail.
 
+**Runs.** That run, of 6d47d601, took 101 minutes, and this was the only failure among 3,049 tests. `BlackBoxIT` alone then passed once on two cores at e7e9d6c3.
+
 **Cost.** One status call. A repeated request has a second entry in the audit trail.
