@@ -1,6 +1,8 @@
 package org.keelfs.metadata.admin;
 
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.keelfs.core.BlockId;
@@ -34,6 +36,9 @@ final class TrashRestore {
     private final List<RosterNode> skippedNodes;
     private final Reply<ActionResult> reply;
     private final List<String> failures = new ArrayList<>();
+
+    /** The blocks of the current batch that a node has, whether it has reported them or not. */
+    private final LongSet heldBlockIds = new LongOpenHashSet();
 
     /** The selected nodes on which no order has failed. */
     private int[] nodeIndexes;
@@ -91,21 +96,28 @@ final class TrashRestore {
             return;
         }
         Runnable next = () -> findMissingBlocks(BlockId.getSlot(candidateIds.getLong(candidateIds.size() - 1)) + 1);
+        heldBlockIds.clear();
+        // A result can overtake its node's report, so the nodes first say which of these blocks they have.
+        restoreIfMissing(
+                candidateIds,
+                blocks.getStampCounter().getIssuedRanges(),
+                () -> restoreIfMissing(candidateIds, blocks.getStampCounter().getEndedIncarnationRanges(), next));
+    }
+
+    private void restoreIfMissing(LongList candidateIds, List<RestoreOrder.StampRange> stampRanges, Runnable next) {
         List<Long> missingIds =
                 candidateIds.longStream().filter(this::isMissing).boxed().toList();
         if (missingIds.isEmpty()) {
             next.run();
         } else {
-            sendOrders(
-                    createOrder(missingIds)
-                            .addAllStampRanges(blocks.getStampCounter().getEndedIncarnationRanges()),
-                    next);
+            sendOrders(createOrder(missingIds).addAllStampRanges(stampRanges), next);
         }
     }
 
-    /** Returns whether the block exists, and no reported replica is known to start with its bytes. */
+    /** Returns whether the block exists, and no replica is known to start with its bytes. */
     private boolean isMissing(long blockId) {
         return blocks.exists(blockId)
+                && !heldBlockIds.contains(blockId)
                 && cluster.locations().getReplicas(blockId).stream()
                         .map(ClassifiedReplica::replica)
                         .filter(replica -> replica.status() != ReplicaStatus.REPLICA_STATUS_CORRUPT)
@@ -145,6 +157,7 @@ final class TrashRestore {
                 (nodeIndex, onResult) ->
                         orders.sendOrder(nodeIndex, Order.newBuilder().setRestore(order), result -> {
                             restoredCount += result.getReplicaCount();
+                            heldBlockIds.addAll(result.getHeldBlockIdsList());
                             if (result.getOutcome() != Outcome.OUTCOME_DONE) {
                                 failures.add(
                                         cluster.roster().getNode(nodeIndex).name() + " (" + result.getDetail() + ")");

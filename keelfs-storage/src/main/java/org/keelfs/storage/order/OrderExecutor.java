@@ -250,7 +250,21 @@ public final class OrderExecutor {
                 }
             }
         }
-        return result.toBuilder().setReplicaCount(restoredCount).build();
+        return result.toBuilder()
+                .setReplicaCount(restoredCount)
+                .addAllHeldBlockIds(order.getBlockIdsList().stream()
+                        .filter(blockId -> hasSelectedReplica(order, blockId))
+                        .toList())
+                .build();
+    }
+
+    private boolean hasSelectedReplica(RestoreOrder order, long blockId) {
+        Replica replica = store.findReplica(blockId);
+        return order.containsCommittedStamps(blockId)
+                && replica != null
+                && replica.state() != ReplicaState.CORRUPT
+                && !isStale(order, replica)
+                && isStampSelected(order, replica.generationStamp());
     }
 
     /** Returns whether the node has no replica of the block, or a stale one while {@code trashed} is neither stale nor corrupt. */

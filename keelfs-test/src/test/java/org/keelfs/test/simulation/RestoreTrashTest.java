@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.RestoreTrashRequest;
@@ -89,6 +90,21 @@ class RestoreTrashTest {
         assertThat(restoreTrash()).isEqualTo("Restored 4 replicas on 3 nodes");
 
         assertThat(store.listTrash()).isEmpty();
+    }
+
+    @Test
+    void leavesAnAppendedReplicaInTheTrashWhileTheReportOfACurrentOneIsDelayed() throws IOException {
+        SimulatedNode appendedNode = cluster.getStorageNode(1);
+        writeFinalizedReplica(appendedNode, new BlockVersion(blockId, 1000, 0));
+        cluster.runSeconds(2);
+        cluster.getStore(appendedNode).deleteReplica(blockId, 1000);
+        cluster.runSeconds(2);
+        cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
+        cluster.simulation.getNetwork().stallConnections(node, ReportProtocols.REPORT, Duration.ofSeconds(5));
+
+        assertThat(restoreTrash()).isEqualTo("Restored 1 replicas on 3 nodes");
+
+        assertThat(cluster.findHolders(blockId)).containsExactly(node);
     }
 
     @Test
