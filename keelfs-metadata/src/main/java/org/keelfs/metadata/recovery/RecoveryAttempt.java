@@ -180,15 +180,20 @@ final class RecoveryAttempt {
                 holders.stream().filter(member -> member.getLength() == length).toList(), length);
     }
 
-    /** Returns whether only replicas of a skipped incarnation can have the last writer's bytes. */
+    /** Returns whether only replicas of a skipped incarnation may have the last writer's bytes. A single usable one may be on an old disk. */
     private boolean needsSkippedIncarnation() {
-        return members.stream()
-                        .anyMatch(member -> reachesCommittedVersion(member)
-                                && isOfSkippedIncarnation(member)
-                                && member.getLength() > 0)
-                && members.stream()
-                        .filter(this::hasUsableReplica)
-                        .allMatch(member -> member.getLength() < request.flushedLength() || mayPredateAppend(member));
+        long skippedLength = members.stream()
+                .filter(member -> reachesCommittedVersion(member) && isOfSkippedIncarnation(member))
+                .mapToLong(Member::getLength)
+                .max()
+                .orElse(0);
+        List<Member> candidates = members.stream()
+                .filter(this::hasUsableReplica)
+                .filter(member -> member.getLength() >= request.flushedLength() && !mayPredateAppend(member))
+                .toList();
+        return candidates.size() < 2
+                && skippedLength
+                        > candidates.stream().mapToLong(Member::getLength).max().orElse(0);
     }
 
     /** Before feature version 3, no record can tell a later append under the same stamp that this one has left replicas. */

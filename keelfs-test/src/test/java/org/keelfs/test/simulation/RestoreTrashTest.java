@@ -268,6 +268,41 @@ class RestoreTrashTest {
         cluster.assertClosedWithLength("/open", 2 * BLOCK_LENGTH);
     }
 
+    /** The member with the shorter replica has restarted, so its disk may be an old copy. */
+    @Test
+    void recoveryTrustsNoSingleRestartedMemberBesideALongerReplicaOfASkippedIncarnation() throws IOException {
+        BlockVersion block = cluster.createFile("/open", 2, 1, 2).block();
+        cluster.writeReplica(cluster.getStorageNode(2), block, BLOCK_LENGTH).sync();
+        cluster.getStorageNode(2).crash();
+        cluster.nodes.startStoppedNodes();
+        restoreOldestTrashEntry();
+        writeReplicaOfSkippedIncarnation(block.blockId());
+        overrideRollback();
+        cluster.call(new ClientRequest.RecoverLease("/open", "other"));
+        cluster.runSeconds(15);
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/open"))).isFalse();
+
+        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.runSeconds(15);
+
+        cluster.assertClosedWithLength("/open", 2 * BLOCK_LENGTH);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A replica that changed after another restore hides the backup's replica in its node's trash",
+            withExceptions = AssertionError.class)
+    void namedBlockReplacesAReplicaOfASkippedIncarnation() throws IOException {
+        writeFinalizedReplica(node, new BlockVersion(blockId, (1L << 48) + 1, 0));
+        long stamp = store.listTrash().getFirst().replica().generationStamp();
+        overrideRollback();
+
+        restoreTrash();
+        restoreNamedBlock();
+
+        assertThat(store.findReplica(blockId).generationStamp()).isEqualTo(stamp);
+    }
+
     private void writeReplicaOfSkippedIncarnation(long replicaBlockId) throws IOException {
         cluster.writeReplica(
                         cluster.getStorageNode(1),
