@@ -6,6 +6,6 @@
 
 **Fix:** A single usable replica that is not known to be complete is not enough beside a longer one of a skipped incarnation. The file waits for `declare-lost --blocks`, which takes the longer.
 
-**Test:** `RestoreTrashTest.recoveryTrustsNoSingleRestartedMemberBesideALongerReplicaOfASkippedIncarnation` failed before the fix.
+**Test:** `RestoreTrashTest.recoveryTrustsNoSingleRestartedMemberBesideALongerReplicaOfASkippedIncarnation` failed before the fix. This reproduction and that of 1334 pass.
 
 **Cost:** If the single replica was right, and the other restore was of an older backup, that command accepts the other bytes. The status warns of that.
