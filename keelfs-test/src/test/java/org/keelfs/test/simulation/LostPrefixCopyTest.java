@@ -78,6 +78,19 @@ class LostPrefixCopyTest {
                 .hasMessageContaining("free space");
     }
 
+    /** Each retry would copy again on the healthy holder, and fill its trash. */
+    @Test
+    void failsWithoutARetryIfOneHolderIsFullAndAnotherIsDown() throws IOException {
+        cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.runSeconds(1);
+        cluster.getStorageNode(0).getDisk().setCapacity(SimulatedCluster.DATA_DIRECTORY, 1);
+        cluster.getStorageNode(2).crash();
+        cluster.runSeconds(3);
+
+        assertThatThrownBy(() -> cluster.call(new ClientRequest.Truncate("/file", BLOCK_LENGTH - 1, "client")))
+                .hasMessageContaining("free space");
+    }
+
     private CompletableFuture<Boolean> startTruncate() {
         cluster.runSeconds(1);
         pausedNode.pause();

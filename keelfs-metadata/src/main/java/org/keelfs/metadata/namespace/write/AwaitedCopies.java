@@ -22,6 +22,7 @@ public final class AwaitedCopies {
     /** A copy of a prefix, shared by every call that needs it. */
     private static final class SharedCopy {
         final List<Runnable> resumeActions = new ArrayList<>();
+        int orderCount;
         PrefixCopies.@Nullable Copy result;
     }
 
@@ -53,7 +54,9 @@ public final class AwaitedCopies {
             shared.resumeActions.add(resumeAction);
         } else if (copy.holders().length < blocks.getMinReplicaCount(file)) {
             checkHoldersResponsive(file, cluster.getCurrentNodes(prefix.blockId()));
-            if (copy.holders().length + copy.interruptedCount() >= blocks.getMinReplicaCount(file)) {
+            // After an order that failed on its node, each retry would only add a copy to the trash of the other
+            // holders.
+            if (copy.interruptedCount() > 0 && copy.holders().length + copy.interruptedCount() == shared.orderCount) {
                 throw new ClientException(
                         ErrorKind.RETRIABLE,
                         "Cannot " + operation + " yet: a holder of block " + prefix.blockId()
@@ -84,6 +87,7 @@ public final class AwaitedCopies {
         int[] holders = locator.getHoldersForChange(prefix.blockId(), blocks.getMinReplicaCount(file));
         checkHoldersResponsive(file, holders);
         SharedCopy shared = new SharedCopy();
+        shared.orderCount = holders.length;
         long stamp = blocks.getVersion(prefix.blockId()).generation();
         copies.startCopy(file, new BlockVersion(prefix.blockId(), stamp, prefix.length()), holders, copy -> {
             shared.result = copy;
