@@ -19,7 +19,7 @@ public final class PrefixCopier {
      * The end of a copy.
      *
      * @param holders the nodes that hold the synced, finalized target
-     * @param interruptedCount the nodes whose order was lost or did not reach them, which another attempt can add to the holders
+     * @param interruptedCount the nodes whose order was lost, which another attempt can add to the holders. A refusal does not count, because it can recur at once.
      */
     public record Result(int[] holders, int interruptedCount) {}
 
@@ -71,10 +71,7 @@ public final class PrefixCopier {
                     outcomes.add(result.getOutcome());
                     onResult.accept(result);
                 }),
-                holders -> callback.accept(new Result(
-                        holders,
-                        earlierInterruptedCount
-                                + outcomes.count(Outcome.OUTCOME_UNKNOWN)
-                                + outcomes.count(Outcome.OUTCOME_REFUSED))));
+                holders -> callback.accept(
+                        new Result(holders, earlierInterruptedCount + outcomes.count(Outcome.OUTCOME_UNKNOWN))));
     }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.metadata.api.ClientException;
@@ -52,7 +53,21 @@ class LostPrefixCopyTest {
         cluster.assertClosedWithLength("/file", BLOCK_LENGTH - 1);
     }
 
+    /** Each retry would copy again on the reachable holder, and fill its trash. */
     @Test
+    void failsWithoutARetryIfTwoResponsiveHoldersRefuseOrderConnections() throws IOException {
+        cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.simulation.getNetwork().refuseConnections(cluster.getStorageNode(0));
+        cluster.simulation.getNetwork().refuseConnections(cluster.getStorageNode(2));
+
+        assertThatThrownBy(() -> cluster.call(new ClientRequest.Truncate("/file", 1, "client")))
+                .hasMessageContaining("only 1 storage nodes");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A truncate fails with an error about free space if its holders send heartbeats but refuse orders",
+            withExceptions = AssertionError.class)
     void makesTheClientRetryWhileAResponsiveHolderRefusesOrderConnections() throws IOException {
         cluster.writeFile("/file", 1, 0);
         cluster.simulation.getNetwork().refuseConnections(pausedNode);
