@@ -1,6 +1,6 @@
 # A stream with a short prefetch size reads other bytes at the same offset after a truncate
 
-**Found by.** An independent tester (a model), `short-prefetch-stream-rereads-footer-after-truncate`. The build from before this round shows it too. [1340](1340-truncate-marker.md) fixes it from feature version 3.
+**Found by.** An independent tester (a model), `short-prefetch-stream-rereads-footer-after-truncate`. The earlier build shows it too. [1340](1340-truncate-marker.md) fixes it from feature version 3.
 
 **How it shows.** A stream reads its file's end. The file is truncated, and perhaps appended to. Once the stream's tokens have expired or its nodes have restarted, it reads the new bytes, or ends early.
 It needs no failover. With the generated configuration the read fails, as it should.
