@@ -285,6 +285,15 @@ final class RecoveryAttempt {
                     ? "every pipeline member is lost"
                     : "the only member that answered may have an old disk";
         }
+        // After a restore, a member without a replica may have a longer one in its trash, so it reveals no old disk.
+        if (isRestored()
+                && holderCount == 1
+                && members.stream().anyMatch(member -> isInPipeline(member) && hasUsableReplica(member))
+                && members.stream()
+                        .anyMatch(member ->
+                                isInPipeline(member) && member.result.getOutcome() == Outcome.OUTCOME_NOT_FOUND)) {
+            return "the only node with a replica may have an old disk";
+        }
         // A holder that an append left out says nothing about the appended bytes.
         long omittedHolderCount = members.stream()
                 .filter(member -> !isInPipeline(member) && hasUsableReplica(member))

@@ -303,6 +303,29 @@ class RestoreTrashTest {
         assertThat(store.findReplica(blockId).generationStamp()).isEqualTo(stamp);
     }
 
+    @Test
+    void recoveryTrustsNoSingleRestartedMemberWhileAnotherHasItsReplicaInTheTrash() throws IOException {
+        BlockVersion block = cluster.createFile("/open", 2, 1, 2).block();
+        cluster.writeReplica(cluster.getStorageNode(2), block, BLOCK_LENGTH).sync();
+        cluster.getStorageNode(2).crash();
+        cluster.nodes.startStoppedNodes();
+        restoreOldestTrashEntry();
+        writeReplicaOfSkippedIncarnation(block.blockId());
+        cluster.getStore(cluster.getStorageNode(1)).deleteReplica(block.blockId(), (1L << 48) + 1);
+        overrideRollback();
+        cluster.call(new ClientRequest.RecoverLease("/open", "other"));
+        cluster.runSeconds(15);
+        assertThat(cluster.call(new ClientRequest.IsFileClosed("/open"))).isFalse();
+
+        cluster.callAdmin(
+                RepairOperations.RESTORE_TRASH,
+                RestoreTrashRequest.newBuilder().addBlockIds(block.blockId()).build());
+        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
+        cluster.runSeconds(15);
+
+        cluster.assertClosedWithLength("/open", 2 * BLOCK_LENGTH);
+    }
+
     private void writeReplicaOfSkippedIncarnation(long replicaBlockId) throws IOException {
         cluster.writeReplica(
                         cluster.getStorageNode(1),
