@@ -6,7 +6,8 @@
 
 **Fix.** After a restore, one member's replica that is not known to be complete is not enough beside a member without any. The status advises `restore-trash --block`.
 
-**Test.** `RestoreTrashTest.recoveryTrustsNoSingleRestartedMemberWhileAnotherHasItsReplicaInTheTrash` failed without the fix. No independent tester has tried to break the fix.
+**Test.** `RestoreTrashTest.recoveryTrustsNoSingleRestartedMemberWhileAnotherHasItsReplicaInTheTrash` failed without the fix. The reproduction keeps all bytes once it follows that advice; as written it accepts the loss with `declare-lost --blocks` alone.
+No independent tester has tried to break the fix.
 
 **Cost.** Such a file stays open until `restore-trash --block` or `declare-lost --blocks`, also if its replica was whole.
 
