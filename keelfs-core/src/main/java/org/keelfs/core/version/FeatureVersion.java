@@ -19,8 +19,11 @@ public final class FeatureVersion {
     /** The formats that docs/formats.md lists for version 3. */
     public static final int V3 = 3;
 
+    /** The formats that docs/formats.md lists for version 4. */
+    public static final int V4 = 4;
+
     /** The newest version that this release supports. */
-    public static final int NEWEST = V3;
+    public static final int NEWEST = V4;
 
     private final AtomicInteger number = new AtomicInteger(V1);
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
