@@ -24,6 +24,7 @@
     <module>keelfs-metadata</module>
     <module>keelfs-storage</module>
     <module>keelfs-hdfs</module>
+    <module>keelfs-gateway</module>
     <module>keelfs-cli</module>
     <module>keelfs-reference</module>
     <module>keelfs-bench</module>
@@ -75,6 +76,11 @@
       <dependency>
         <groupId>org.keelfs</groupId>
         <artifactId>keelfs-hdfs</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.keelfs</groupId>
+        <artifactId>keelfs-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

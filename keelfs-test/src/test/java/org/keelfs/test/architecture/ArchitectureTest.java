@@ -37,6 +37,7 @@ class ArchitectureTest {
                     "org.keelfs.metadata",
                     "org.keelfs.storage",
                     "org.keelfs.hdfs",
+                    "org.keelfs.gateway",
                     "org.keelfs.cli");
 
     @Test
@@ -53,6 +54,8 @@ class ArchitectureTest {
                 .definedBy("org.keelfs.storage..")
                 .layer("hdfs")
                 .definedBy("org.keelfs.hdfs..")
+                .layer("gateway")
+                .definedBy("org.keelfs.gateway..")
                 .layer("cli")
                 .definedBy("org.keelfs.cli..")
                 .whereLayer("core")
@@ -65,8 +68,10 @@ class ArchitectureTest {
                 .mayOnlyAccessLayers("core")
                 .whereLayer("hdfs")
                 .mayOnlyAccessLayers("core", "metadata", "storage")
+                .whereLayer("gateway")
+                .mayOnlyAccessLayers("core", "metadata", "hdfs")
                 .whereLayer("cli")
-                .mayOnlyAccessLayers("core", "journal", "metadata", "storage", "hdfs")
+                .mayOnlyAccessLayers("core", "journal", "metadata", "storage", "hdfs", "gateway")
                 .check(PRODUCT);
     }
 
@@ -82,10 +87,10 @@ class ArchitectureTest {
     }
 
     @Test
-    void onlyTheFrontEndAndTheCommandLineUseHadoop() {
+    void onlyTheFrontEndsAndTheCommandLineUseHadoop() {
         noClasses()
                 .that()
-                .resideOutsideOfPackages("org.keelfs.hdfs..", "org.keelfs.cli..")
+                .resideOutsideOfPackages("org.keelfs.hdfs..", "org.keelfs.gateway..", "org.keelfs.cli..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.apache.hadoop..")

@@ -27,7 +27,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
-import org.keelfs.cli.gateway.HttpGateway;
+import org.keelfs.cli.config.ClientConfiguration;
+import org.keelfs.gateway.HttpGateway;
 
 /** Requests the status of an open file whose only storage node is down. */
 class GatewayStatusIT {
@@ -53,7 +54,10 @@ class GatewayStatusIT {
                 directory.resolve("cluster"),
                 ClusterSpec.DEFAULT.withStorageNodes(1, 1).withSettings(Map.of("audit.reads", "true")));
         gateway = new HttpGateway(
-                cluster.getConfiguration(), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), List.of());
+                cluster.getConfiguration(),
+                ClientConfiguration.createHadoopConfiguration(cluster.getConfiguration()),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                List.of());
         hdfs = (DistributedFileSystem) cluster.createFileSystem();
         for (Path file : List.of(FILE, DELETED_FILE)) {
             FSDataOutputStream output = hdfs.create(file, (short) 1);

@@ -64,7 +64,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
-import org.keelfs.cli.gateway.HttpGateway;
+import org.keelfs.cli.config.ClientConfiguration;
+import org.keelfs.gateway.HttpGateway;
 import org.keelfs.reference.ChildProcess;
 
 /** Uses the HTTP gateway with Hadoop's WebHDFS client, plain requests, Python's clients and samtools. */
@@ -97,6 +98,7 @@ class HttpGatewayIT {
                         .withSettings(Map.of("client.block-size", "1MiB", "audit.reads", "true")));
         gateway = new HttpGateway(
                 cluster.getConfiguration(),
+                ClientConfiguration.createHadoopConfiguration(cluster.getConfiguration()),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 List.of("data.example.org"));
         hdfs = cluster.createFileSystem();
@@ -665,7 +667,11 @@ class HttpGatewayIT {
         Duration idleTimeout = Duration.ofSeconds(5);
         InetAddress loopback = InetAddress.getLoopbackAddress();
         try (HttpGateway other = new HttpGateway(
-                        cluster.getConfiguration(), new InetSocketAddress(loopback, 0), List.of(), idleTimeout);
+                        cluster.getConfiguration(),
+                        ClientConfiguration.createHadoopConfiguration(cluster.getConfiguration()),
+                        new InetSocketAddress(loopback, 0),
+                        List.of(),
+                        idleTimeout);
                 Closer closer = Closer.create()) {
             List<Socket> sockets = new ArrayList<>();
             cluster.pause("router-0", "router-1");

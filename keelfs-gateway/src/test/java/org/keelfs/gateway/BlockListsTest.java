@@ -1,4 +1,4 @@
-package org.keelfs.cli.gateway;
+package org.keelfs.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package org.keelfs.cli.gateway;
+package org.keelfs.gateway;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -19,7 +19,6 @@ import org.eclipse.jetty.server.handler.QoSHandler;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
-import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.hdfs.rpc.TrustedNetworks;
 import org.slf4j.Logger;
@@ -48,14 +47,22 @@ public final class HttpGateway implements AutoCloseable {
     private final ServerConnector connector;
 
     /** Binds {@code address}. URLs may name its host, one of {@code aliases}, localhost or an IP address. */
-    public HttpGateway(Configuration configuration, InetSocketAddress address, List<String> aliases)
+    public HttpGateway(
+            Configuration configuration,
+            org.apache.hadoop.conf.Configuration clientConfiguration,
+            InetSocketAddress address,
+            List<String> aliases)
             throws IOException {
-        this(configuration, address, aliases, IDLE_TIMEOUT);
+        this(configuration, clientConfiguration, address, aliases, IDLE_TIMEOUT);
     }
 
     /** Closes a connection whose client is silent for {@code idleTimeout}. */
     public HttpGateway(
-            Configuration configuration, InetSocketAddress address, List<String> aliases, Duration idleTimeout)
+            Configuration configuration,
+            org.apache.hadoop.conf.Configuration clientConfiguration,
+            InetSocketAddress address,
+            List<String> aliases,
+            Duration idleTimeout)
             throws IOException {
         RequestGuard guard = new RequestGuard(
                 TrustedNetworks.forListener(address, configuration),
@@ -74,9 +81,8 @@ public final class HttpGateway implements AutoCloseable {
         connector.setAcceptQueueSize(MAX_CONNECTION_COUNT);
         server.addConnector(connector);
         server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, server));
-        QoSHandler changeLimit = createRequestLimit(new GatewayHandler(
-                guard,
-                new UserFileSystems(ClientConfiguration.createHadoopConfiguration(configuration), System::nanoTime)));
+        QoSHandler changeLimit = createRequestLimit(
+                new GatewayHandler(guard, new UserFileSystems(clientConfiguration, System::nanoTime)));
         changeLimit.excludeMethod("GET", "HEAD");
         QoSHandler readLimit = createRequestLimit(changeLimit);
         readLimit.includeMethod("GET", "HEAD");

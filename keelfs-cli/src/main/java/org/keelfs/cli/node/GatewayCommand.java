@@ -1,4 +1,4 @@
-package org.keelfs.cli.gateway;
+package org.keelfs.cli.node;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -6,10 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.config.ClusterOptions;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.SignalLogger;
+import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.gateway.HttpGateway;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,9 +46,13 @@ public final class GatewayCommand implements Callable<Integer> {
         if (port < 1 || port > 65_535) {
             throw new ConfigurationException("--port must be 1 to 65535, got " + port);
         }
+        Configuration configuration = cluster.loadConfiguration();
         try (SignalLogger _ = new SignalLogger();
-                HttpGateway _ =
-                        new HttpGateway(cluster.loadConfiguration(), new InetSocketAddress(host, port), aliases)) {
+                HttpGateway _ = new HttpGateway(
+                        configuration,
+                        ClientConfiguration.createHadoopConfiguration(configuration),
+                        new InetSocketAddress(host, port),
+                        aliases)) {
             new CountDownLatch(1).await();
         }
         return ExitCode.SUCCESS;

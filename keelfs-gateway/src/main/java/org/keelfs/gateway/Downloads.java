@@ -1,4 +1,4 @@
-package org.keelfs.cli.gateway;
+package org.keelfs.gateway;
 
 import java.io.EOFException;
 import java.io.FileNotFoundException;

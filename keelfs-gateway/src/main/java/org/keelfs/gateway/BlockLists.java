@@ -1,4 +1,4 @@
-package org.keelfs.cli.gateway;
+package org.keelfs.gateway;
 
 import com.google.common.util.concurrent.Striped;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package org.keelfs.cli.gateway;
+package org.keelfs.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,20 +6,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.Test;
-import org.keelfs.cli.config.ClientConfiguration;
-import org.keelfs.cli.gateway.UserFileSystems.UserClient;
-import org.keelfs.core.config.ClusterSettings;
-import org.keelfs.core.config.Configuration;
+import org.keelfs.gateway.UserFileSystems.UserClient;
 
 /** A Hadoop client connects only for its first call, so no server is needed. */
 class UserFileSystemsTest {
     private long nowNanos;
-    private final UserFileSystems fileSystems = new UserFileSystems(
-            ClientConfiguration.createHadoopConfiguration(Configuration.of(Map.of(
-                    "cluster.id", "test", ClusterSettings.METADATA_SERVERS.name(), "127.0.0.1:9000,127.0.0.1:9100"))),
-            () -> nowNanos);
+    private final UserFileSystems fileSystems = new UserFileSystems(createConfiguration(), () -> nowNanos);
 
     @Test
     void reusesTheClientOfEachRecentUser() throws IOException {
@@ -41,6 +35,18 @@ class UserFileSystemsTest {
         UserClient _ = acquireAndRelease("bob");
 
         assertThat(acquireAndRelease("ana")).isNotSameAs(client);
+    }
+
+    private static Configuration createConfiguration() {
+        Configuration configuration = new Configuration();
+        configuration.set("fs.defaultFS", "hdfs://test");
+        configuration.set("dfs.nameservices", "test");
+        configuration.set("dfs.ha.namenodes.test", "first");
+        configuration.set("dfs.namenode.rpc-address.test.first", "127.0.0.1:9000");
+        configuration.set(
+                "dfs.client.failover.proxy.provider.test",
+                "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider");
+        return configuration;
     }
 
     private UserClient acquireAndRelease(String user) throws IOException {

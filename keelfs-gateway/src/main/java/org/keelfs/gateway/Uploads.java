@@ -1,4 +1,4 @@
-package org.keelfs.cli.gateway;
+package org.keelfs.gateway;
 
 import com.google.protobuf.ByteString;
 import java.io.FileNotFoundException;

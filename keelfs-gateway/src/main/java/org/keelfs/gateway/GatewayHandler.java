@@ -1,4 +1,4 @@
-package org.keelfs.cli.gateway;
+package org.keelfs.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 

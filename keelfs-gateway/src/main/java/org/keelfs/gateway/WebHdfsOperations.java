@@ -1,7 +1,7 @@
-package org.keelfs.cli.gateway;
+package org.keelfs.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.keelfs.cli.gateway.JsonResponses.sendValue;
+import static org.keelfs.gateway.JsonResponses.sendValue;
 
 import com.google.gson.Gson;
 import java.io.IOException;

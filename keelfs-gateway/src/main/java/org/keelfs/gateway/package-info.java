@@ -1,5 +1,5 @@
 /** The HTTP gateway: WebHDFS and plain downloads, served through the Hadoop client. */
 @NullMarked
-package org.keelfs.cli.gateway;
+package org.keelfs.gateway;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,4 @@
-package org.keelfs.cli.gateway;
+package org.keelfs.gateway;
 
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
