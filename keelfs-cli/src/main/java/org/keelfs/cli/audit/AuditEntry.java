@@ -1,16 +1,18 @@
 package org.keelfs.cli.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import org.apache.commons.text.StringEscapeUtils;
 import org.jspecify.annotations.Nullable;
-import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest;
 
 /** One line of the file audit log. */
-record AuditEntry(long timeMillis, boolean allowed, CallContext context, Action action) {
+record AuditEntry(long timeMillis, boolean allowed, String user, String clientHost, Action action) {
     private static final DateTimeFormatter TIME_FORMAT =
             DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss,SSS", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -69,6 +71,43 @@ record AuditEntry(long timeMillis, boolean allowed, CallContext context, Action 
         }
     }
 
+    /** Returns the entry that {@link #encodePayload} has encoded. */
+    static AuditEntry decodePayload(byte[] payload) {
+        ByteBuffer input = ByteBuffer.wrap(payload);
+        return new AuditEntry(
+                input.getLong(),
+                input.get() != 0,
+                readString(input),
+                readString(input),
+                new Action(readString(input), readString(input), readString(input)));
+    }
+
+    /** Returns the entry as an {@link AuditQueue} stores it. Replies wait for this, so it formats and escapes nothing. */
+    byte[] encodePayload() {
+        byte[][] fields = {
+            user.getBytes(UTF_8),
+            clientHost.getBytes(UTF_8),
+            action.command().getBytes(UTF_8),
+            action.source().getBytes(UTF_8),
+            String.valueOf(action.destination()).getBytes(UTF_8)
+        };
+        int length = Long.BYTES + 1;
+        for (byte[] field : fields) {
+            length += Integer.BYTES + field.length;
+        }
+        ByteBuffer output = ByteBuffer.allocate(length).putLong(timeMillis).put((byte) (allowed ? 1 : 0));
+        for (byte[] field : fields) {
+            output.putInt(field.length).put(field);
+        }
+        return output.array();
+    }
+
+    private static String readString(ByteBuffer input) {
+        byte[] bytes = new byte[input.getInt()];
+        input.get(bytes);
+        return new String(bytes, UTF_8);
+    }
+
     /** Appends a line that tells the log's readers of dropped entries. */
     static void appendGapLine(StringBuilder line, long timeMillis, long droppedCount) {
         TIME_FORMAT.formatTo(Instant.ofEpochMilli(timeMillis), line);
@@ -78,8 +117,8 @@ record AuditEntry(long timeMillis, boolean allowed, CallContext context, Action 
     void appendLine(StringBuilder line) {
         TIME_FORMAT.formatTo(Instant.ofEpochMilli(timeMillis), line);
         line.append(" INFO FSNamesystem.audit: allowed=").append(allowed);
-        appendField(line, "ugi", context.user() + " (auth:SIMPLE)");
-        appendField(line, "ip", "/" + context.clientHost());
+        appendField(line, "ugi", user + " (auth:SIMPLE)");
+        appendField(line, "ip", "/" + clientHost);
         appendField(line, "cmd", action.command());
         appendField(line, "src", action.source());
         appendField(line, "dst", String.valueOf(action.destination()));

@@ -4,15 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,35 +20,30 @@ import org.slf4j.LoggerFactory;
  */
 final class AuditWriter {
     private static final Logger LOG = LoggerFactory.getLogger(AuditWriter.class);
-    private static final long MAX_QUEUED_BYTES = 64 << 20;
-    private static final int ENTRY_OVERHEAD_BYTES = 200;
-    private static final int BATCH_CHARACTERS = 256 << 10;
+    private static final int BATCH_BYTES = 128 << 10;
     private static final int FILE_COUNT = 8;
-
-    /** An entry, and the number of entries that were dropped directly before it. */
-    private record QueuedEntry(long gapCount, AuditEntry entry) {}
 
     private final Path file;
     private final long maxBytes;
-    private final Queue<QueuedEntry> entries = new ConcurrentLinkedQueue<>();
-    private final AtomicLong queuedBytes = new AtomicLong();
-    private final AtomicLong droppedCount = new AtomicLong();
+    private final AuditQueue queue;
     private ByteBuffer unwrittenLines = ByteBuffer.allocate(0);
+    /** The queue's position after the entries of {@code unwrittenLines}. */
+    private long batchEndPosition;
+
+    private boolean lastLineTerminated;
     private boolean failing;
     private volatile boolean closed;
 
-    AuditWriter(Path file, long maxBytes) {
+    AuditWriter(Path file, long maxBytes, AuditQueue queue) {
         this.file = file;
         this.maxBytes = maxBytes;
+        this.queue = queue;
     }
 
     /** Thread-safe. While the queue is full, entries are dropped and counted, so that calls continue. */
     void addEntry(AuditEntry entry) {
-        if (queuedBytes.get() <= MAX_QUEUED_BYTES) {
-            queuedBytes.addAndGet(estimateBytes(entry));
-            entries.add(new QueuedEntry(droppedCount.getAndSet(0), entry));
-        } else if (droppedCount.getAndIncrement() == 0) {
-            LOG.error("Dropping entries of {}, because {} bytes wait for its disk", file, MAX_QUEUED_BYTES);
+        if (queue.addPayload(entry.encodePayload()) == 1) {
+            LOG.error("Dropping entries of {}, because the queue for its disk is full", file);
         }
     }
 
@@ -69,6 +62,9 @@ final class AuditWriter {
         try {
             while (unwrittenLines.hasRemaining() || encodeBatch()) {
                 appendLines();
+                if (!unwrittenLines.hasRemaining()) {
+                    queue.removeUntil(batchEndPosition);
+                }
             }
             failing = false;
         } catch (IOException e) {
@@ -82,16 +78,17 @@ final class AuditWriter {
     /** Returns whether there is anything to write. */
     private boolean encodeBatch() {
         StringBuilder lines = new StringBuilder();
-        while (lines.length() <= BATCH_CHARACTERS && !entries.isEmpty()) {
-            QueuedEntry queued = entries.remove();
-            AuditEntry entry = queued.entry();
-            queuedBytes.addAndGet(-estimateBytes(entry));
-            reportGap(lines, entry.timeMillis(), queued.gapCount());
-            entry.appendLine(lines);
+        AuditQueue.Batch batch = queue.peekBatch(BATCH_BYTES);
+        for (AuditQueue.Element element : batch.elements()) {
+            if (element.payload().length == 0) {
+                reportGap(lines, System.currentTimeMillis(), element.gapCount());
+            } else {
+                AuditEntry entry = AuditEntry.decodePayload(element.payload());
+                reportGap(lines, entry.timeMillis(), element.gapCount());
+                entry.appendLine(lines);
+            }
         }
-        if (entries.isEmpty()) {
-            reportGap(lines, System.currentTimeMillis(), droppedCount.getAndSet(0));
-        }
+        batchEndPosition = batch.endPosition();
         unwrittenLines = ByteBuffer.wrap(lines.toString().getBytes(UTF_8));
         return unwrittenLines.hasRemaining();
     }
@@ -104,6 +101,10 @@ final class AuditWriter {
     }
 
     private void appendLines() throws IOException {
+        if (!lastLineTerminated) {
+            terminateLastLine();
+            lastLineTerminated = true;
+        }
         if (Files.notExists(file)) {
             MoreFiles.createParentDirectories(file);
         } else if (unwrittenLines.position() == 0 && Files.size(file) >= Math.max(1, maxBytes / FILE_COUNT)) {
@@ -111,6 +112,18 @@ final class AuditWriter {
         }
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
             channel.write(unwrittenLines);
+        }
+    }
+
+    /** A killed process can have written part of a line. Its entry is still queued, and must start a new line. */
+    private void terminateLastLine() throws IOException {
+        if (Files.exists(file) && Files.size(file) > 0) {
+            try (RandomAccessFile log = new RandomAccessFile(file.toFile(), "rw")) {
+                log.seek(log.length() - 1);
+                if (log.read() != '\n') {
+                    log.write('\n');
+                }
+            }
         }
     }
 
@@ -127,11 +140,5 @@ final class AuditWriter {
 
     private Path getRotatedFile(int number) {
         return number == 0 ? file : file.resolveSibling(file.getFileName() + "." + number);
-    }
-
-    private static long estimateBytes(AuditEntry entry) {
-        return ENTRY_OVERHEAD_BYTES
-                + (long) entry.action().source().length()
-                + String.valueOf(entry.action().destination()).length();
     }
 }

@@ -15,7 +15,7 @@ import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.ForwardingReply;
 import org.keelfs.metadata.api.Reply;
 
-/** Records the calls that succeed or are denied, as their replies leave. None of it runs on the apply thread. */
+/** Records the calls that succeed or are denied, before their replies leave. None of it runs on the apply thread. */
 public final class AuditedClientService implements ClientService {
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(20);
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(1);
@@ -36,13 +36,17 @@ public final class AuditedClientService implements ClientService {
         if (maxBytes == 0) {
             return service;
         }
-        AuditWriter writer = new AuditWriter(nodeDirectory.resolve("audit", "hdfs-audit.log"), maxBytes);
+        AuditQueueFile queueFile = new AuditQueueFile(nodeDirectory);
+        AuditWriter writer =
+                new AuditWriter(nodeDirectory.resolve("audit", "hdfs-audit.log"), maxBytes, queueFile.openQueue());
+        Thread.ofPlatform().name("audit-cleanup").daemon().start(queueFile::deleteOrphanedFiles);
         var _ = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().name("audit").daemon().factory())
                 .scheduleWithFixedDelay(writer::writeEntries, 0, WRITE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(
                         () -> CompletableFuture.runAsync(writer::close)
+                                .thenRun(queueFile::deleteIfEmpty)
                                 .completeOnTimeout(null, EXIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                                 .join(),
                         "audit-flush"));
@@ -57,7 +61,11 @@ public final class AuditedClientService implements ClientService {
     @Override
     public void recordDenial(CallContext context, String command) {
         writer.addEntry(new AuditEntry(
-                System.currentTimeMillis(), false, context, new AuditEntry.Action(command, "null", null)));
+                System.currentTimeMillis(),
+                false,
+                context.user(),
+                context.clientHost(),
+                new AuditEntry.Action(command, "null", null)));
     }
 
     private final class AuditedReply<R> extends ForwardingReply<R> {
@@ -107,7 +115,8 @@ public final class AuditedClientService implements ClientService {
         private void addEntry(boolean allowed) {
             AuditEntry.Action action = AuditEntry.Action.ofRequest(request);
             if (action != null) {
-                writer.addEntry(new AuditEntry(System.currentTimeMillis(), allowed, context, action));
+                writer.addEntry(new AuditEntry(
+                        System.currentTimeMillis(), allowed, context.user(), context.clientHost(), action));
             } else if (!allowed) {
                 recordDenial(
                         context, StringUtils.uncapitalize(request.getClass().getSimpleName()));

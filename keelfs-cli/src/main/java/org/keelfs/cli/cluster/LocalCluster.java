@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.cli.audit.AuditQueueFile;
 import org.keelfs.cli.client.AdminClient;
 import org.keelfs.cli.client.AdminException;
 import org.keelfs.cli.config.AllSettings;
@@ -288,6 +289,9 @@ public final class LocalCluster implements AutoCloseable {
         killNodes(getNodes());
         for (NodeProcess node : getNodes()) {
             node.deletePidFile();
+            if (node.getKind() == NodeKind.METADATA_SERVER) {
+                new AuditQueueFile(node.getDataDirectory()).deleteIfEmpty();
+            }
         }
     }
 

@@ -3,10 +3,12 @@ package org.keelfs.cli.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelfs.metadata.admin.CallbackReply;
@@ -21,12 +23,19 @@ class AuditWriterTest {
     @TempDir
     Path directory;
 
+    @TempDir
+    Path queueDirectory;
+
     @Test
     void escapesPathThatImitatesFieldsAndLines() {
         Path file = directory.resolve("audit", "log");
-        AuditWriter writer = new AuditWriter(file, 1 << 20);
+        AuditWriter writer = createWriter(file, 1 << 20);
         writer.addEntry(new AuditEntry(
-                1500, false, CONTEXT, AuditEntry.Action.ofRequest(new ClientRequest.Rename("/a\tcmd=x\nb", "/c"))));
+                1500,
+                false,
+                "ana",
+                "10.1.2.3",
+                AuditEntry.Action.ofRequest(new ClientRequest.Rename("/a\tcmd=x\nb", "/c"))));
         writer.writeEntries();
         assertThat(file)
                 .hasContent(
@@ -37,9 +46,9 @@ class AuditWriterTest {
     @Test
     void keepsEntriesWhileTheDiskIsFull() throws IOException {
         Path file = Files.createSymbolicLink(directory.resolve("log"), Path.of("/dev/full"));
-        AuditWriter writer = new AuditWriter(file, 1 << 20);
+        AuditWriter writer = createWriter(file, 1 << 20);
         for (String path : List.of("/first", "/second")) {
-            writer.addEntry(new AuditEntry(0, true, CONTEXT, new AuditEntry.Action("delete", path, null)));
+            writer.addEntry(new AuditEntry(0, true, "ana", "10.1.2.3", new AuditEntry.Action("delete", path, null)));
             writer.writeEntries();
         }
 
@@ -52,21 +61,22 @@ class AuditWriterTest {
     @Test
     void recordsTheCountOfDroppedEntriesInTheLog() throws IOException {
         Path file = directory.resolve("log");
-        AuditWriter writer = new AuditWriter(file, 1 << 30);
-        AuditEntry entry = new AuditEntry(0, true, CONTEXT, new AuditEntry.Action("delete", "x".repeat(1 << 20), null));
-        for (int index = 0; index < 70; index++) {
+        AuditWriter writer = createWriter(file, 1 << 30);
+        AuditEntry entry =
+                new AuditEntry(0, true, "ana", "10.1.2.3", new AuditEntry.Action("delete", "x".repeat(1 << 20), null));
+        for (int index = 0; index < 21; index++) {
             writer.addEntry(entry);
         }
 
         writer.writeEntries();
 
-        assertThat(Files.readAllLines(file)).hasSize(65).last().matches(line -> line.endsWith("dropped=6"));
+        assertThat(Files.readAllLines(file)).hasSize(16).last().matches(line -> line.endsWith("dropped=6"));
     }
 
     @Test
     void sendsNoReplyAfterTheFinalFlush() {
         Path file = directory.resolve("log");
-        AuditWriter writer = new AuditWriter(file, 1 << 20);
+        AuditWriter writer = createWriter(file, 1 << 20);
         ClientService delegate = new ClientService() {
             @Override
             @SuppressWarnings("unchecked")
@@ -88,13 +98,110 @@ class AuditWriterTest {
 
     @Test
     void deletesOldestFilesBeyondMaxSize() {
-        AuditWriter writer = new AuditWriter(directory.resolve("log"), 80_000);
+        AuditWriter writer = createWriter(directory.resolve("log"), 80_000);
         for (int index = 0; index < 5000; index++) {
-            writer.addEntry(new AuditEntry(0, true, CONTEXT, new AuditEntry.Action("delete", "/" + index, null)));
+            writer.addEntry(
+                    new AuditEntry(0, true, "ana", "10.1.2.3", new AuditEntry.Action("delete", "/" + index, null)));
             writer.writeEntries();
         }
         assertThat(directory.toFile().listFiles()).hasSize(8);
         assertThat(directory.resolve("log")).content().contains("src=/4999\t");
         assertThat(directory.resolve("log.7")).content().doesNotContain("src=/0\t");
+    }
+
+    @Test
+    void successorWritesExactlyTheUnwrittenEntriesOfAKilledProcess() throws IOException {
+        Path file = directory.resolve("log");
+        AuditWriter killedWriter = createWriter(file, 1 << 20);
+        killedWriter.addEntry(createEntry("/written"));
+        killedWriter.writeEntries();
+        killedWriter.addEntry(createEntry("/queued-é"));
+
+        createWriter(file, 1 << 20).writeEntries();
+
+        assertThat(readSourcePaths(file)).containsExactly("/written", "/queued-\\u00E9");
+    }
+
+    @Test
+    void successorWritesTheEntriesAndTheDropCountOfAProcessWhoseDiskWasFull() throws IOException {
+        Path file = Files.createSymbolicLink(directory.resolve("log"), Path.of("/dev/full"));
+        AuditWriter killedWriter = createWriter(file, 1 << 30);
+        killedWriter.addEntry(createEntry("/queued"));
+        killedWriter.addEntry(createEntry("x".repeat(AuditQueueFile.QUEUE_BYTES)));
+        killedWriter.writeEntries();
+        Files.delete(file);
+
+        createWriter(file, 1 << 30).writeEntries();
+
+        assertThat(file).content().hasLineCount(2).containsSubsequence("src=/queued", "dropped=1");
+    }
+
+    @Test
+    void startsANewLineAfterThePartialLineOfAKilledProcess() throws IOException {
+        Path file = Files.writeString(directory.resolve("log"), "1970-01");
+        AuditWriter writer = createWriter(file, 1 << 20);
+        writer.addEntry(createEntry("/file"));
+
+        writer.writeEntries();
+
+        assertThat(file).content().startsWith("1970-01\n1970-01-01 ").hasLineCount(2);
+    }
+
+    @Test
+    void keepsEntriesThatWrapAroundTheEndOfTheQueue() throws IOException {
+        Path file = directory.resolve("log");
+        AuditWriter writer = new AuditWriter(file, 1 << 30, new AuditQueue(ByteBuffer.allocate(251)));
+        List<String> paths =
+                IntStream.range(0, 1000).mapToObj(index -> "/" + index).toList();
+        for (String path : paths) {
+            writer.addEntry(createEntry(path));
+            writer.writeEntries();
+        }
+        assertThat(readSourcePaths(file)).isEqualTo(paths);
+    }
+
+    @Test
+    void writesEntriesIfSharedMemoryIsUnavailable() throws IOException {
+        Path file = directory.resolve("log");
+        Path otherDirectory = Files.createDirectory(directory.resolve("other"));
+        Path link = Files.createSymbolicLink(directory.resolve("link"), otherDirectory);
+        AuditWriter writer = new AuditWriter(file, 1 << 20, new AuditQueueFile(link, directory).openQueue());
+        writer.addEntry(createEntry("/file"));
+
+        writer.writeEntries();
+
+        assertThat(readSourcePaths(file)).containsExactly("/file");
+        assertThat(otherDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void deletesAQueueOnlyIfItIsEmptyOrItsServerDirectoryIsDeleted() {
+        AuditQueueFile queueFile = new AuditQueueFile(queueDirectory, directory);
+        new AuditQueueFile(queueDirectory, directory.resolve("deleted")).openQueue();
+        AuditWriter writer = createWriter(directory.resolve("log"), 1 << 20);
+        writer.addEntry(createEntry("/file"));
+
+        queueFile.deleteOrphanedFiles();
+        queueFile.deleteIfEmpty();
+        assertThat(queueDirectory.toFile().list()).hasSize(1);
+        assertThat(queueFile.openQueue().isEmpty()).isFalse();
+
+        writer.writeEntries();
+        queueFile.deleteIfEmpty();
+        assertThat(queueDirectory).isEmptyDirectory();
+    }
+
+    private AuditWriter createWriter(Path file, long maxBytes) {
+        return new AuditWriter(file, maxBytes, new AuditQueueFile(queueDirectory, directory).openQueue());
+    }
+
+    private static AuditEntry createEntry(String path) {
+        return new AuditEntry(0, true, "ana", "10.1.2.3", new AuditEntry.Action("delete", path, null));
+    }
+
+    private static List<String> readSourcePaths(Path file) throws IOException {
+        return Files.readAllLines(file).stream()
+                .map(line -> line.replaceFirst(".*\tsrc=([^\t]*)\t.*", "$1"))
+                .toList();
     }
 }

@@ -8,10 +8,12 @@ import static org.keelfs.test.operations.CommandResult.runSuccessfully;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -88,6 +90,36 @@ class AccessControlIT {
                         .content()
                         .containsPattern("allowed=false\tugi=carol.*cmd=safemode_leave")
                         .contains("cmd=saveNamespace", "cmd=datanodeReport", "cmd=isFileClosed", "cmd=listOpenFiles"));
+    }
+
+    @Test
+    void auditsEveryAcknowledgedChangeOfAKilledServerWhoseAuditDiskWasFull() throws Exception {
+        runSuccessfully(cluster, "admin", "wait-healthy", "--timeout", "2m");
+        String server = cluster.getActiveServerName();
+        java.nio.file.Path log = cluster.getNode(server).getDataDirectory().resolve("audit", "hdfs-audit.log");
+        Files.createDirectories(log.getParent());
+        Files.move(
+                Files.createSymbolicLink(log.resolveSibling("link"), java.nio.file.Path.of("/dev/full")),
+                log,
+                StandardCopyOption.ATOMIC_MOVE);
+        List<String> paths =
+                IntStream.range(0, 100).mapToObj(index -> "/audited/" + index).toList();
+        try (FileSystem fileSystem = cluster.createFileSystem()) {
+            for (String path : paths) {
+                fileSystem.mkdirs(new Path(path));
+            }
+        }
+
+        cluster.kill(server);
+        Files.delete(log);
+        cluster.restart(server);
+
+        await().atMost(Duration.ofSeconds(30))
+                .untilAsserted(() -> assertThat(log)
+                        .content()
+                        .containsSubsequence(paths.stream()
+                                .map(path -> "cmd=mkdirs\tsrc=" + path + "\t")
+                                .toList()));
     }
 
     @Test
