@@ -96,7 +96,9 @@ final class Endpoint<O extends MessageLite, I extends MessageLite> implements Co
 
     @Override
     public int getWireVersion() {
-        return established && peer != null ? Math.min(maxWireVersion, peer.maxWireVersion) : FeatureVersion.V1;
+        return established && peer != null
+                ? Math.min(maxWireVersion, peer.maxWireVersion)
+                : FeatureVersion.OLDEST_RUNNING;
     }
 
     void setHandler(ConnectionHandler<I> handler) {

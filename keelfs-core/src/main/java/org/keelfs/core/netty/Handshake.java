@@ -70,6 +70,8 @@ final class Handshake {
                 || request.getProtocolVersion() != protocol.version()) {
             response.setRefusal("the port serves " + protocol.name() + " version " + protocol.version() + ", not "
                     + request.getProtocolName() + " version " + request.getProtocolVersion());
+        } else if (request.getMaxWireVersion() < FeatureVersion.OLDEST_RUNNING) {
+            response.setRefusal(describeOldPeer(request.getMaxWireVersion()));
         } else {
             response.setProof(computeProof(serverMac.get(), challenge, request))
                     .setMaxWireVersion(FeatureVersion.NEWEST);
@@ -85,6 +87,15 @@ final class Handshake {
         if (!isEqual(response.getProof(), computeProof(serverMac.get(), challenge, request))) {
             throw new ProtocolViolationException("the cluster secrets differ");
         }
+        if (response.getMaxWireVersion() < FeatureVersion.OLDEST_RUNNING) {
+            throw new ProtocolViolationException(describeOldPeer(response.getMaxWireVersion()));
+        }
+    }
+
+    private static String describeOldPeer(int maxWireVersion) {
+        return "one end supports only feature version " + FeatureVersion.decodeField(maxWireVersion)
+                + ", and the other needs version " + FeatureVersion.OLDEST_RUNNING
+                + " or later. Stop every node, and start all of them with the newer release";
     }
 
     private static ByteString computeProof(Mac mac, HandshakeChallenge challenge, HandshakeRequest request) {

@@ -51,7 +51,7 @@ final class NettyConnection<I extends MessageLite, O extends MessageLite> extend
     private @Nullable ConnectionHandler<I> handler;
     private @Nullable Cancellable handshakeTimer;
     private FrameHandler frameHandler = (_, _) -> {};
-    private volatile int wireVersion = FeatureVersion.V1;
+    private volatile int wireVersion = FeatureVersion.OLDEST_RUNNING;
     private boolean established;
     private boolean closed;
 
@@ -87,7 +87,7 @@ final class NettyConnection<I extends MessageLite, O extends MessageLite> extend
     }
 
     void negotiateWireVersion(int peerMaxWireVersion) {
-        wireVersion = Math.min(FeatureVersion.NEWEST, FeatureVersion.decodeField(peerMaxWireVersion));
+        wireVersion = Math.min(FeatureVersion.NEWEST, peerMaxWireVersion);
     }
 
     @Override

@@ -10,10 +10,10 @@ import java.util.concurrent.atomic.AtomicInteger;
  * negotiate their wire version from the same numbers. Thread-safe.
  */
 public final class FeatureVersion {
-    /** The formats of release 0.1.0. */
+    /** Only stored data has this version. */
     public static final int V1 = 1;
 
-    /** The formats that docs/formats.md lists for version 2. */
+    /** Only stored data has this version. */
     public static final int V2 = 2;
 
     /** The formats that docs/formats.md lists for version 3. */
@@ -22,8 +22,14 @@ public final class FeatureVersion {
     /** The formats that docs/formats.md lists for version 4. */
     public static final int V4 = 4;
 
+    /** The version of the previous release. No peer may be older, and the first active server raises older data to it. */
+    public static final int OLDEST_RUNNING = V3;
+
     /** The newest version that this release supports. */
     public static final int NEWEST = V4;
+
+    /** Sealed blocks, with which a truncate or a restore needs no storage node. */
+    public static final int SEALED_BLOCKS = V4;
 
     private final AtomicInteger number = new AtomicInteger(V1);
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -38,6 +44,13 @@ public final class FeatureVersion {
     /** Returns the version that a protobuf field states. Version 1 has no such fields, so they read as 0. */
     public static int decodeField(int fieldValue) {
         return Math.max(V1, fieldValue);
+    }
+
+    /** Returns why this release does not join a cluster that an earlier one runs at {@code version}. */
+    public static String describeRefusedCluster(int version) {
+        return "an earlier release runs this cluster at feature version " + version
+                + ". Finalize it at version " + OLDEST_RUNNING
+                + " with that release first, or stop every node and start all of them with this release";
     }
 
     public int getNumber() {

@@ -59,7 +59,7 @@ final class HealthExchange {
         Map<Integer, List<ServerHealth>> entriesByServer = links.getAll().stream()
                 .filter(NodeLink::isVoting)
                 .sorted(Comparator.comparingInt(NodeLink::getSilentTickCount))
-                .flatMap(link -> listServers(link.getReport()).stream())
+                .flatMap(link -> link.getReport().getServersList().stream())
                 .filter(health -> health.getServerIndex() != serverIndex)
                 .collect(Collectors.groupingBy(ServerHealth::getServerIndex, TreeMap::new, Collectors.toList()));
         return entriesByServer.values().stream()
@@ -77,15 +77,5 @@ final class HealthExchange {
         if (report.hasEchoedNanos()) {
             roundTripNanos[link.getIndex()] = clock.nowNanos() - report.getEchoedNanos();
         }
-    }
-
-    /** A node of release 0.1.0 names only the server that it prefers, which is enough to replace a stuck one. */
-    private static List<ServerHealth> listServers(NodeReport report) {
-        return report.getServersCount() > 0 || !report.hasPreferredIndex()
-                ? report.getServersList()
-                : List.of(ServerHealth.newBuilder()
-                        .setServerIndex(report.getPreferredIndex())
-                        .setRank(Readiness.READY.getRank())
-                        .build());
     }
 }

@@ -95,6 +95,7 @@ public final class JournalNode implements AutoCloseable {
                 new ReplicaObserver());
         reads = new ReadService(replica);
         logService = new LogService(
+                runtime,
                 replica,
                 reads,
                 configuration.get(ClusterSettings.METADATA_SERVERS).size());

@@ -5,6 +5,7 @@ import java.util.List;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.net.ProtocolViolationException;
+import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.proto.Append;
 import org.keelfs.journal.proto.AppendReply;
@@ -27,6 +28,7 @@ final class LogService {
     /** Closes the connections of machines that disappeared without a reset. */
     private static final int IDLE_TICK_COUNT = 120 * Ticks.PER_LINK_TIMEOUT;
 
+    private final NodeRuntime runtime;
     private final LogReplica replica;
     private final ReadService reads;
     private final int serverCount;
@@ -40,7 +42,8 @@ final class LogService {
     private final SuccessorDetector successorDetector;
     private WatermarkCollector watermarks;
 
-    LogService(LogReplica replica, ReadService reads, int serverCount) {
+    LogService(NodeRuntime runtime, LogReplica replica, ReadService reads, int serverCount) {
+        this.runtime = runtime;
         this.replica = replica;
         this.reads = reads;
         this.serverCount = serverCount;
@@ -150,6 +153,10 @@ final class LogService {
         if (processes.isDuplicate(session) || heartbeat.getClaimedEpoch() != replica.getPromisedEpoch()) {
             releaseWriter(session);
         } else if (heartbeat.getClaimedEpoch() > 0) {
+            if (heartbeat.getFeatureVersion() < FeatureVersion.OLDEST_RUNNING
+                    && heartbeat.getHealth().getSupportedVersion() == FeatureVersion.OLDEST_RUNNING) {
+                throw runtime.halt(FeatureVersion.describeRefusedCluster(heartbeat.getFeatureVersion()));
+            }
             writerMonitor.setWriter(session);
             if (replica.isAdmitted() && session.isAppender()) {
                 replica.adoptNamespaceId(heartbeat.getCommittedNamespaceId());

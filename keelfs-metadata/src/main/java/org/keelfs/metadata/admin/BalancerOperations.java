@@ -1,7 +1,6 @@
 package org.keelfs.metadata.admin;
 
 import com.google.protobuf.Empty;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.StartBalancerRequest;
 import org.keelfs.metadata.api.ClientException;
@@ -30,10 +29,6 @@ public record BalancerOperations(ClusterView cluster, EditLog editLog, Balancer 
     }
 
     private ActionResult startBalancer(Operator operator, StartBalancerRequest request) throws ClientException {
-        if (!editLog.getFeatureVersion().isAtLeast(FeatureVersion.V2)) {
-            throw new ClientException(
-                    ErrorKind.UNSUPPORTED, "the balancer needs 'keelfs admin upgrade finalize' first");
-        }
         if (!(request.getThresholdPercent() >= 0 && request.getThresholdPercent() <= 100)) {
             throw new ClientException(
                     ErrorKind.INVALID_ARGUMENT,

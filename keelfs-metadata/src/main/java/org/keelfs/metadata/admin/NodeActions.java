@@ -108,10 +108,7 @@ record NodeActions(ClusterView cluster, EditLog editLog, RepairManager repair)
 
     private Change endMaintenance(List<RosterNode> nodes) throws ClientException {
         requireState(nodes, Set.of(ServiceState.MAINTENANCE));
-        return new Change(
-                "maintenance end",
-                cluster.roster().createMaintenanceEndEdit(nodes, editLog.getFeatureVersion()),
-                "In service");
+        return new Change("maintenance end", cluster.roster().createMaintenanceEndEdit(nodes), "In service");
     }
 
     private Change cancelDecommission(List<RosterNode> nodes) throws ClientException {

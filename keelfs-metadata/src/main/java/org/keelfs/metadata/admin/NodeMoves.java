@@ -4,7 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.keelfs.core.net.NodeAddress;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.api.ClientException;
@@ -48,15 +47,15 @@ record NodeMoves(ClusterView cluster, EditLog editLog)
                     "the waiting processes have changed since the preview, so nothing was moved; run the command again");
         }
         operator.requireReason("accepting a move");
-        addressesByNode.forEach((node, address) -> editLog.append(RepairOperations.createRecord(
-                        cluster, operator, "accept-move " + formatMove(node, address))
-                .setRoster(RosterEdit.newBuilder()
-                        .setRegistration(NodeRegistration.newBuilder()
-                                .setName(node.name())
-                                .setRack(node.rack())
-                                .setHost(address.host())
-                                .setPort(address.port())
-                                .setPinsAddress(editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3))))));
+        addressesByNode.forEach((node, address) -> editLog.append(
+                RepairOperations.createRecord(cluster, operator, "accept-move " + formatMove(node, address))
+                        .setRoster(RosterEdit.newBuilder()
+                                .setRegistration(NodeRegistration.newBuilder()
+                                        .setName(node.name())
+                                        .setRack(node.rack())
+                                        .setHost(address.host())
+                                        .setPort(address.port())
+                                        .setPinsAddress(true)))));
         reply.succeed(RepairOperations.createResult("Moved: " + moves));
     }
 

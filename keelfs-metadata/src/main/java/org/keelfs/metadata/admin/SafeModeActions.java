@@ -1,6 +1,5 @@
 package org.keelfs.metadata.admin;
 
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
 import org.keelfs.metadata.api.ClientException;
@@ -44,12 +43,7 @@ public record SafeModeActions(
 
     /** A delayed attempt must not end a safe mode that began after the call was answered, or begin one again. */
     private void runActionOnce(Operator operator, SafeModeRequest request) throws ClientException {
-        CallIdentity call = editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)
-                ? request.getCall()
-                : request.getCall().toBuilder()
-                        .clearRequestHash()
-                        .clearConnectionId()
-                        .build();
+        CallIdentity call = request.getCall();
         CallOutcome earlier = retryCache.findOutcome(call);
         if (earlier == null && !retryCache.mayBeEvicted(call)) {
             appendFence(call, STARTED);

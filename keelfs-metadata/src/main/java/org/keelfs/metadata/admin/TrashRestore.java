@@ -11,7 +11,6 @@ import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.RestoreOrder;
 import org.keelfs.core.report.proto.ReplicaStatus;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.admin.proto.ActionResult;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
@@ -129,13 +128,12 @@ final class TrashRestore {
 
     private RestoreOrder.Builder createOrder(List<Long> blockIds) {
         RestoreOrder.Builder order = RestoreOrder.newBuilder().addAllBlockIds(blockIds);
-        if (editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
-            blockIds.stream()
-                    .filter(blockId ->
-                            blocks.exists(blockId) && (!blocks.isOpen(blockId) || blocks.isFromBeforeRestore(blockId)))
-                    .forEach(blockId -> order.putCommittedStamps(blockId, blocks.getStamp(blockId))
-                            .putCommittedLengths(blockId, computeMinCurrentLength(blockId)));
-        }
+
+        blockIds.stream()
+                .filter(blockId ->
+                        blocks.exists(blockId) && (!blocks.isOpen(blockId) || blocks.isFromBeforeRestore(blockId)))
+                .forEach(blockId -> order.putCommittedStamps(blockId, blocks.getStamp(blockId))
+                        .putCommittedLengths(blockId, computeMinCurrentLength(blockId)));
         return order;
     }
 

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.checkpoint.CheckpointImage.BaseChunk;
 import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableSnapshot;
@@ -40,7 +39,7 @@ final class StateSnapshot {
     private final byte[] chunkContents;
     private final ByteBuffer layerEntries;
     private final ByteBuffer compressedChunk;
-    private final boolean compresses;
+
     private boolean previousLayersCached;
     private int layerTableIndex;
     private int writtenChunkCount;
@@ -55,7 +54,6 @@ final class StateSnapshot {
         chunkContents = new byte[layout.getChunkBytes()];
         layerEntries = ByteBuffer.allocate(layout.getChunkBytes());
         compressedChunk = ChunkCompression.allocateFrameBuffer(layout.getChunkBytes());
-        compresses = layout.getFormatVersion() >= FeatureVersion.V2;
     }
 
     /** Writes about one chunk that the cache lacks, and returns false once the cache holds the whole snapshot. */
@@ -114,8 +112,8 @@ final class StateSnapshot {
             BaseChunk base = previousChunks.get(chunkIndex);
             BitSet changedLines = snapshot.getChangedLines(chunkIndex);
             boolean due = Math.floorMod(chunkIndex + previous.sequenceNumber(), ROTATION_LENGTH) == 0;
-            boolean needsCompression = compresses && !ChunkKeys.isCompressed(base.key());
-            if (base.layerCount() == 0 && changedLines.isEmpty() && !(due && needsCompression)) {
+
+            if (base.layerCount() == 0 && changedLines.isEmpty()) {
                 return base;
             }
             if (!due && changedLines.cardinality() * DENSE_CHANGE_DIVISOR <= chunkContents.length / LINE_BYTES) {
@@ -164,10 +162,7 @@ final class StateSnapshot {
     }
 
     private String writeTableChunk(int tableIndex, ByteBuffer contents) throws IOException {
-        return writeChunk(
-                tableIndex,
-                compresses,
-                compresses ? ChunkCompression.compressChunk(contents, compressedChunk) : contents);
+        return writeChunk(tableIndex, true, ChunkCompression.compressChunk(contents, compressedChunk));
     }
 
     private String writeChunk(int tableIndex, boolean compressed, ByteBuffer contents) throws IOException {

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.report.proto.Heartbeat;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.proto.ServiceState;
 
 /**
@@ -73,12 +72,6 @@ public final class Liveness {
         }
         NodeHeartbeat heartbeat = findHeartbeat(nodeIndex);
         return heartbeat != null && heartbeat.connected() && !isOverdue(heartbeat);
-    }
-
-    /** Returns whether the node's latest heartbeat is from a release that supports feature version 3. */
-    public boolean supportsVersion3(int nodeIndex) {
-        NodeHeartbeat heartbeat = findHeartbeat(nodeIndex);
-        return heartbeat != null && heartbeat.message().getSupportedVersion() >= FeatureVersion.V3;
     }
 
     /** Returns whether the volume's node is not silent, and has the volume scanning or ready. */

@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.report.proto.Heartbeat;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.checkpoint.DurableState;
 import org.keelfs.metadata.membership.RosterVolume.Presence;
 import org.keelfs.metadata.proto.NodeRegistration;
@@ -202,10 +201,10 @@ public final class Roster implements DurableState {
                 .build();
     }
 
-    /** Returns the edit that ends these nodes' maintenance. From version 3 on, their absences so far no longer count. */
-    public RosterEdit createMaintenanceEndEdit(List<RosterNode> changedNodes, FeatureVersion version) {
+    /** Returns the edit that ends these nodes' maintenance. Their absences so far no longer count. */
+    public RosterEdit createMaintenanceEndEdit(List<RosterNode> changedNodes) {
         RosterEdit.Builder edit = createServiceStateEdit(changedNodes, ServiceState.IN_SERVICE, 0).toBuilder();
-        edit.getServiceStateBuilder().setRestartsAbsences(version.isAtLeast(FeatureVersion.V3));
+        edit.getServiceStateBuilder().setRestartsAbsences(true);
         return edit.build();
     }
 

@@ -20,7 +20,6 @@ import org.keelfs.core.report.proto.VolumeStatus;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
 import org.keelfs.core.runtime.NodeRuntime;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.ReplicaUpdater;
 import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.editlog.EditLog;
@@ -78,7 +77,7 @@ public final class RosterMonitor implements AutoCloseable {
     private final BitSet silentNodes = new BitSet();
     private Cancellable checkTimer = () -> {};
     private boolean massAbsence;
-    private volatile boolean pinsAddresses;
+
     private boolean closed;
 
     public RosterMonitor(
@@ -111,7 +110,6 @@ public final class RosterMonitor implements AutoCloseable {
             appendEdit(RosterEdit.newBuilder()
                     .setNamespaceId(runtime.createRandom().nextLong(1, Long.MAX_VALUE)));
         }
-        startPinningAddresses();
         heartbeatServer.setRegistrationListener(this::scheduleRegistration);
         scheduleRegistration();
         publishPosition();
@@ -131,14 +129,6 @@ public final class RosterMonitor implements AutoCloseable {
         roster.removeListener(windowListener);
         heartbeatServer.setRegistrationListener(() -> {});
         heartbeatServer.setReplyTemplate(HeartbeatReply.getDefaultInstance());
-    }
-
-    /** From feature version 3 on, registers each node again whose address is not pinned yet. */
-    private void startPinningAddresses() {
-        if (!pinsAddresses && editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
-            pinsAddresses = true;
-            scheduleRegistration();
-        }
     }
 
     private void scheduleRegistration() {
@@ -188,7 +178,7 @@ public final class RosterMonitor implements AutoCloseable {
                             .setRack(heartbeat.getRack())
                             .setHost(heartbeat.getHost())
                             .setPort(heartbeat.getPort())
-                            .setPinsAddress(pinsAddresses)
+                            .setPinsAddress(true)
                             .addAllVolumeIds(heartbeat.getVolumesList().stream()
                                     .map(VolumeStatus::getVolumeId)
                                     .toList())));
@@ -205,22 +195,14 @@ public final class RosterMonitor implements AutoCloseable {
         if (node == null) {
             return heartbeat.getVolumesCount() > 0;
         }
-        return (pinsAddresses && !node.addressPinned())
+        return !node.addressPinned()
                 || !node.rack().equals(heartbeat.getRack())
                 || !roster.hasAddressAndVolumes(node, heartbeat);
     }
 
     private void checkNodes() {
-        // Below version 3 no limit is journaled, so these records could hide a rollback from a successor.
-        if (!editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)
-                && liveness.getHeartbeats().isEmpty()) {
-            timers.advanceClock(true);
-            publishPosition();
-            return;
-        }
         // The clock stands still during a mass absence. Otherwise its end would make the last nodes lost at once.
         timers.advanceClock(massAbsence);
-        startPinningAddresses();
         endMaintenanceWindows();
         journalMaintenanceWindows();
         checkNodesFrom(0, new IntArrayList());
@@ -250,7 +232,7 @@ public final class RosterMonitor implements AutoCloseable {
         List<RosterNode> reportingNodes = findNodesInMaintenance(isExpired.and(
                 node -> roster.hasVolume(node, volume -> volume.isAbsent() && liveness.hasWorkingVolume(volume))));
         if (!reportingNodes.isEmpty()) {
-            appendEdit(roster.createMaintenanceEndEdit(reportingNodes, editLog.getFeatureVersion()).toBuilder());
+            appendEdit(roster.createMaintenanceEndEdit(reportingNodes).toBuilder());
         }
         // A node that has sent this server no heartbeat may be reporting too, until it is silent.
         List<RosterNode> otherNodes = findNodesInMaintenance(
@@ -265,7 +247,7 @@ public final class RosterMonitor implements AutoCloseable {
         List<RosterNode> nodes = findNodesInMaintenance(_ -> true);
         if (nodes.isEmpty()) {
             timers.clearMaintenanceWindows();
-        } else if (editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
+        } else {
             nodes.stream()
                     .filter(node -> node.maintenanceEndClockMillis() == 0)
                     .collect(Collectors.groupingBy(RosterNode::maintenanceEndMillis))

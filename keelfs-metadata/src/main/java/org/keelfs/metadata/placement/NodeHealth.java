@@ -87,7 +87,7 @@ public final class NodeHealth implements AutoCloseable {
     /** Records that a client has recovered a pipeline without the members that {@code newMembers} lacks. */
     public void recordPipelineChange(int[] oldMembers, int[] newMembers) {
         for (int member : oldMembers) {
-            if (!IntList.of(newMembers).contains(member) && reportsDataPath(member)) {
+            if (!IntList.of(newMembers).contains(member)) {
                 clientFailures.recordFailure(member, liveness.getListeningNanos());
             }
         }
@@ -130,12 +130,6 @@ public final class NodeHealth implements AutoCloseable {
             }
         }
         evaluation = new Evaluation(suspicions, ipAddresses, unreachableNames);
-    }
-
-    /** A node of release 0.1.0 does not. It loses the last ack of a Rust writer, which then drops it although it is healthy. */
-    private boolean reportsDataPath(int nodeIndex) {
-        NodeHeartbeat heartbeat = liveness.findHeartbeat(nodeIndex);
-        return heartbeat != null && heartbeat.message().getDataPath().getHeartbeatIntervalMillis() > 0;
     }
 
     private void logChanges(@Nullable Suspicion[] suspicions) {

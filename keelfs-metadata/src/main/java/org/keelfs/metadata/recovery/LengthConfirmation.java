@@ -18,9 +18,6 @@ final class LengthConfirmation {
 
     private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofSeconds(5);
 
-    /** The detail with which the releases of feature versions 1 and 2 fail the query. Any other failure counts as no answer. */
-    private static final String UNKNOWN_ORDER_DETAIL = "unknown kind of order";
-
     private final EventLoop applyLoop;
     private final ReplicaVersion claim;
     private final LongConsumer callback;
@@ -52,9 +49,8 @@ final class LengthConfirmation {
         if (result.getOutcome() == Outcome.OUTCOME_DONE || result.getOutcome() == Outcome.OUTCOME_NOT_FOUND) {
             longestLength = Math.max(longestLength, result.getReplica().getLength());
         }
-        boolean lacksQuery = result.getOutcome() == Outcome.OUTCOME_FAILED
-                && result.getDetail().equals(UNKNOWN_ORDER_DETAIL);
-        if (!answered && !finished && (longestLength >= 0 || lacksQuery)) {
+
+        if (!answered && !finished && longestLength >= 0) {
             answered = true;
             timer.cancel();
             timer = applyLoop.schedule(SLOW_MEMBER_TIMEOUT, this::finish);
@@ -64,13 +60,11 @@ final class LengthConfirmation {
         }
     }
 
-    /** If the members that answer lack the query, the claim stands: a length that is too high causes errors, but protects the saved bytes. */
     private void finish() {
         if (!finished) {
             finished = true;
             timer.cancel();
-            callback.accept(
-                    answered && longestLength < 0 ? claim.getLength() : Math.min(longestLength, claim.getLength()));
+            callback.accept(Math.min(longestLength, claim.getLength()));
         }
     }
 }

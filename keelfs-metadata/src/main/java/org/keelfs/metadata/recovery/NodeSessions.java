@@ -1,14 +1,8 @@
 package org.keelfs.metadata.recovery;
 
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.metadata.block.StampCounter;
@@ -24,13 +18,8 @@ public final class NodeSessions implements AutoCloseable {
     /** Every stamp above {@code startStamp} was issued after the process with {@code sessionId} had started. */
     private record Session(long sessionId, long startStamp, boolean published) {}
 
-    private static final int MAX_APPEND_COUNT = 16_384;
-
     private final ClusterView cluster;
     private final Map<Integer, Session> sessionsByNode = new ConcurrentHashMap<>();
-
-    /** By the stamp of a reopened block, the processes that are older than its append. Without an entry, recovery needs every member. */
-    private final SequencedMap<Long, Set<Long>> appendSessionIdsByStamp = new LinkedHashMap<>();
 
     private Cancellable pollTimer = () -> {};
 
@@ -60,23 +49,7 @@ public final class NodeSessions implements AutoCloseable {
         // A discarded history can have deleted the replicas of a block from before a restore.
         boolean restored = StampCounter.getIncarnation(stamp)
                 != cluster.blocks().getStampCounter().getIncarnation();
-        return session != null && !restored && (session.startStamp() < stamp || isOlderThanAppend(session, stamp))
-                ? session.sessionId()
-                : 0;
-    }
-
-    /** Records that the processes of {@code nodeIndexes} are older than an append under {@code stamp} that issues no stamp of its own. */
-    public synchronized void recordAppend(long stamp, int[] nodeIndexes) {
-        appendSessionIdsByStamp.putLast(
-                stamp,
-                Arrays.stream(nodeIndexes)
-                        .mapToObj(sessionsByNode::get)
-                        .filter(Objects::nonNull)
-                        .map(Session::sessionId)
-                        .collect(Collectors.toSet()));
-        if (appendSessionIdsByStamp.size() > MAX_APPEND_COUNT) {
-            appendSessionIdsByStamp.pollFirstEntry();
-        }
+        return session != null && !restored && session.startStamp() < stamp ? session.sessionId() : 0;
     }
 
     /** Records that the node's process is older than the next stamp. */
@@ -98,10 +71,6 @@ public final class NodeSessions implements AutoCloseable {
     @Override
     public void close() {
         pollTimer.cancel();
-    }
-
-    private synchronized boolean isOlderThanAppend(Session session, long stamp) {
-        return appendSessionIdsByStamp.getOrDefault(stamp, Set.of()).contains(session.sessionId());
     }
 
     private void recordAllSessions() {

@@ -17,7 +17,6 @@ import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
 import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.core.runtime.Cancellable;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Replica;
 import org.keelfs.metadata.block.StampCounter;
@@ -154,11 +153,6 @@ final class RecoveryAttempt {
             return;
         }
         String lossRisk = hasCompleteReplica || lossAccepted ? null : findLossRisk(holders.size(), length);
-        if (lossRisk == null && length == 0 && !canCloseWithoutReplica()) {
-            lossRisk =
-                    "it has no usable replica, and 'declare-lost --blocks' closes an append of this client only after"
-                            + " 'keelfs admin upgrade finalize'";
-        }
         if (lossRisk != null) {
             undecidable = true;
             finish(new RecoveryOutcome.Failed(
@@ -194,13 +188,6 @@ final class RecoveryAttempt {
         return candidates.size() < 2
                 && skippedLength
                         > candidates.stream().mapToLong(Member::getLength).max().orElse(0);
-    }
-
-    /** Before feature version 3, no record can tell a later append under the same stamp that this one has left replicas. */
-    private boolean canCloseWithoutReplica() {
-        return request.minimumLength() == 0
-                || !request.mayAppendWithoutNewStamp()
-                || cluster.blocks().getFeatureVersion().isAtLeast(FeatureVersion.V3);
     }
 
     /**

@@ -10,7 +10,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.membership.RosterVolume;
@@ -127,9 +126,7 @@ public final class Balancer implements AutoCloseable {
     }
 
     private BalancerPolicy addProgress(BalancerPolicy policy, List<ReplicaMove> plannedMoves) {
-        if (!editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
-            return policy;
-        }
+
         BalancerPolicy.Builder progress =
                 policy.toBuilder().setMovedBytes(activeMoves.getMovedBytes()).clearPendingMoves();
         Stream.concat(activeMoves.streamUnfinishedMoves(), plannedMoves.stream())

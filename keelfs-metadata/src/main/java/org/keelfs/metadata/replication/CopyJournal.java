@@ -2,7 +2,6 @@ package org.keelfs.metadata.replication;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.proto.CopyTargets;
 import org.keelfs.metadata.proto.EditRecord;
@@ -37,10 +36,8 @@ final class CopyJournal {
         if (targets.getOrderedCount() + targets.getFailedCount() == 0) {
             return;
         }
-        if (editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
-            editLog.append(
-                    EditRecord.newBuilder().setRoster(RosterEdit.newBuilder().setCopyTargets(targets)));
-        }
+
+        editLog.append(EditRecord.newBuilder().setRoster(RosterEdit.newBuilder().setCopyTargets(targets)));
         orderSenders.forEach(Runnable::run);
         orderSenders.clear();
         targets.clear();

@@ -119,11 +119,9 @@ record PipelineAssessment(
                 && (heartbeat == null || !heartbeat.message().getContinuityInterrupted());
     }
 
-    /** Nodes of earlier releases do not tell when they started. */
     private static boolean mayHaveRunSince(ClusterView cluster, int nodeIndex, long stamp) {
         NodeHeartbeat heartbeat = cluster.liveness().findHeartbeat(nodeIndex);
         return heartbeat == null
-                || !cluster.liveness().supportsVersion3(nodeIndex)
                 || (heartbeat.message().hasStartStamp() && heartbeat.message().getStartStamp() < stamp);
     }
 

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.runtime.Cancellable;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.BlockListener;
 import org.keelfs.metadata.block.BlockReportListener;
 import org.keelfs.metadata.editlog.EditLog;
@@ -298,7 +297,7 @@ public final class RepairManager implements AutoCloseable {
     private void withdrawDeclaredLosses(ReplicationScan scan) {
         List<Long> blockIds =
                 scan.getReturnedBlockIds().stream().filter(this::hasReturned).toList();
-        if (!blockIds.isEmpty() && editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
+        if (!blockIds.isEmpty()) {
             editLog.append(EditRecord.newBuilder()
                     .setSafeMode(SafeModeEdit.newBuilder()
                             .setDeclaredLossWithdrawn(

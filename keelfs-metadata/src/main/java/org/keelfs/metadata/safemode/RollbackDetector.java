@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.core.report.proto.LogPosition;
 import org.keelfs.core.runtime.Cancellable;
 import org.keelfs.core.runtime.EventLoop;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.block.ReplicaUpdater;
 import org.keelfs.metadata.block.StampCounter;
 import org.keelfs.metadata.editlog.EditLog;
@@ -27,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * that has to confirm the evidence first never completes.
  *
  * <p>The log can grow past a rollback before the nodes connect. So until they have, they are told of no transaction after the
- * adopted log. From version 3 that limit is journaled, so that a successor compares their positions with the same transaction.
+ * adopted log. That limit is journaled, so that a successor compares their positions with the same transaction.
  * A position is also compared with the end of its own epoch in the log, which needs no record.
  */
 public final class RollbackDetector implements AutoCloseable {
@@ -89,9 +88,7 @@ public final class RollbackDetector implements AutoCloseable {
                     + " times, and incarnation " + highestIncarnation + " exists");
         }
         RollbackOverride.Builder override = RollbackOverride.newBuilder().setIncarnation((int) highestIncarnation + 1);
-        if (editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
-            override.setFileIdOffset(HashCommon.murmurHash3(override.getIncarnation()) & (Integer.MAX_VALUE - 1));
-        }
+        override.setFileIdOffset(HashCommon.murmurHash3(override.getIncarnation()) & (Integer.MAX_VALUE - 1));
         return SafeModeEdit.newBuilder().setRollbackOverride(override).build();
     }
 
@@ -108,8 +105,7 @@ public final class RollbackDetector implements AutoCloseable {
     }
 
     private void setAnnouncementLimit(long transactionId) {
-        if (transactionId != safeMode.getAnnouncementLimit()
-                && editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3)) {
+        if (transactionId != safeMode.getAnnouncementLimit()) {
             editLog.append(EditRecord.newBuilder()
                     .setSafeMode(SafeModeEdit.newBuilder().setAnnouncementLimit(transactionId)));
         }

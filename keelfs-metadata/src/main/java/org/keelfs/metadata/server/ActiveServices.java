@@ -57,6 +57,7 @@ public final class ActiveServices implements AutoCloseable {
             MetadataState state,
             StandingServices standing,
             EditLog editLog,
+            long adoptedTransactionId,
             IntUnaryOperator peerVersions) {
         this.state = state;
         committedSnapshot = StatusSnapshot.captureState(state);
@@ -66,11 +67,11 @@ public final class ActiveServices implements AutoCloseable {
         Liveness liveness = standing.getLiveness();
         VolumeAccounting accounting = standing.getAccounting();
         StampCounter stamps = state.blocks().getStampCounter();
-        // The last transaction is this epoch's first, and can stand in for a lost one.
+
         rollbackDetector = new RollbackDetector(
                 applyLoop,
                 editLog,
-                editLog.getLastAppliedTransactionId() - 1,
+                adoptedTransactionId,
                 state.safeMode(),
                 stamps,
                 standing.getUpdater(),

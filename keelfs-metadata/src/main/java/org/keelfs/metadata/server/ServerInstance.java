@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.net.VersionProbe;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.checkpoint.Checkpoint;
 import org.keelfs.journal.client.Journal;
@@ -176,6 +177,7 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
 
     @Override
     public void onCaughtUp() {
+        refuseOldCluster();
         inheritedLog.captureEnd(journal.getStatus().nodes());
         server.getTimeline().recordMilestone(Milestone.LOG_REPLAYED);
         server.getCheckpointSelector().recordSuccess();
@@ -200,12 +202,20 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
                 this::applyOwnRecord,
                 state.safeMode().getStartupCompletion());
 
-        // Release 0.1.0 halts at any upgrade record, so a file system that starts at version 1 gets none.
-        int initialVersion = context.configuration().get(UpgradeSettings.INITIAL_FEATURE_VERSION);
-        if (state.roster().getNamespaceId() == 0 && initialVersion > FeatureVersion.V1) {
-            editLog.append(FeatureState.createUpgradeRecord(initialVersion));
+        // The last transaction is this epoch's first, and can stand in for a lost one.
+        long adoptedTransactionId = editLog.getLastAppliedTransactionId() - 1;
+        int minVersion = state.roster().getNamespaceId() == 0
+                ? context.configuration().get(UpgradeSettings.INITIAL_FEATURE_VERSION)
+                : FeatureVersion.OLDEST_RUNNING;
+        if (!editLog.getFeatureVersion().isAtLeast(minVersion)) {
+            LOG.info(
+                    "Raising the feature version from {} to {}",
+                    editLog.getFeatureVersion().getNumber(),
+                    minVersion);
+            editLog.append(FeatureState.createUpgradeRecord(minVersion));
         }
-        activeServices = new ActiveServices(context, state, standingServices, editLog, journal::getPeerVersion);
+        activeServices = new ActiveServices(
+                context, state, standingServices, editLog, adoptedTransactionId, journal::getPeerVersion);
         commitGate = new CommitGate(
                 editLog,
                 activeServices.getClientService(),
@@ -338,6 +348,18 @@ public final class ServerInstance implements JournalListener, CheckpointSchedule
     private void applyOwnRecord(EditRecord record) {
         state.applyUncommitted(record, journal.getAppliedTransactionId() + 1, journal.getCommittedTransactionId());
         appliedByteCount += record.getSerializedSize();
+    }
+
+    /** This server would end the rollback of a running cluster as soon as it became active. */
+    private void refuseOldCluster() {
+        int version = state.features().getVersion().getNumber();
+        int activeVersion = journal.getActiveServerIndex().stream()
+                .map(journal::getPeerVersion)
+                .findAny()
+                .orElse(VersionProbe.UNKNOWN);
+        if (version < FeatureVersion.OLDEST_RUNNING && activeVersion == FeatureVersion.OLDEST_RUNNING) {
+            throw context.runtime().halt(FeatureVersion.describeRefusedCluster(version));
+        }
     }
 
     private void publishFeatureVersion() {

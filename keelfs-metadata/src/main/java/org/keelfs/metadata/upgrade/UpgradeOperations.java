@@ -123,8 +123,7 @@ public record UpgradeOperations(
                             node.name(),
                             heartbeat == null
                                     ? VersionProbe.UNKNOWN
-                                    : FeatureVersion.decodeField(
-                                            heartbeat.message().getSupportedVersion()));
+                                    : heartbeat.message().getSupportedVersion());
                 });
     }
 

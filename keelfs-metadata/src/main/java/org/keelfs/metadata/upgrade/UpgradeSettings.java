@@ -9,7 +9,7 @@ public final class UpgradeSettings {
     public static final ConfigKey<Integer> INITIAL_FEATURE_VERSION = ConfigKey.ofInt(
             "upgrade.initial-feature-version",
             FeatureVersion.NEWEST,
-            FeatureVersion.V1,
+            FeatureVersion.OLDEST_RUNNING,
             FeatureVersion.NEWEST,
             "The feature version of a new file system. Lower it to rehearse an upgrade. It has no effect after the first start.");
 

@@ -72,7 +72,7 @@ class StateSnapshotTest {
         int maxLayerCount = 0;
         for (int round = 1; round <= 60; round++) {
             writeRandomly(random.nextInt(10) == 0 ? 2000 : 60, TABLE_BYTES * round / 60);
-            version.raiseTo(round < 20 ? FeatureVersion.V1 : FeatureVersion.V2);
+
             Checkpoint checkpoint = writeSnapshot();
             maxLayerCount = Math.max(maxLayerCount, image.layers().size());
             TableSet loaded = loadTables(checkpoint, "first", "second");
@@ -108,25 +108,6 @@ class StateSnapshotTest {
                             .count())
                     .isLessThan(chunkCount / 4);
         }
-    }
-
-    @Test
-    void compressesUnchangedChunksWithinOneRotationAfterTheUpgrade() throws IOException {
-        startMachine(1);
-        writeRandomly(500, TABLE_BYTES);
-        Checkpoint checkpoint = writeSnapshot();
-        assertThat(checkpoint.chunkKeys()).noneMatch(ChunkKeys::isCompressed);
-
-        version.raiseTo(FeatureVersion.V2);
-        for (int round = 0; round < 8; round++) {
-            checkpoint = writeSnapshot();
-        }
-        assertThat(image.streamTableKeys()).allMatch(ChunkKeys::isCompressed);
-        long storedBytes = 0;
-        for (String key : checkpoint.chunkKeys()) {
-            storedBytes += cache.read(key).size();
-        }
-        assertThat(storedBytes).isLessThan(TABLE_BYTES / 4);
     }
 
     @Test

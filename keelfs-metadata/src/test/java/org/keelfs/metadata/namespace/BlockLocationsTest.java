@@ -77,7 +77,7 @@ class BlockLocationsTest extends NamespaceFixture {
         featureVersion = new FeatureVersion();
         records.clear();
         failOver();
-        featureVersion.raiseTo(FeatureVersion.V2);
+        featureVersion.raiseTo(FeatureVersion.NEWEST);
         writeFile("/f", 14 * BLOCK_SIZE);
         failOver(image.copyThroughCheckpoint());
 
@@ -202,21 +202,6 @@ class BlockLocationsTest extends NamespaceFixture {
         assertRefused(ErrorKind.IO, range);
         assertThat(call(new CallContext(user, 5, 6, 1, 0, "host-1"), range).blocks())
                 .hasSize(1);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "Before finalization, a stream that opened a file with an unreported block can miss a truncate after a failover",
-            withExceptions = AssertionError.class)
-    void refusesALaterRangeToAStreamWithAPlaceholderAfterATruncateAndAFailover() {
-        featureVersion = new FeatureVersion();
-        featureVersion.raiseTo(FeatureVersion.V2);
-        GetBlockLocations range = openWithPlaceholder();
-        truncateSecondBlock();
-        failOver();
-
-        assertFails(ErrorKind.IO, submit(range));
     }
 
     @Test

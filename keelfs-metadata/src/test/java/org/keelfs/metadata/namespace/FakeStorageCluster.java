@@ -72,15 +72,7 @@ final class FakeStorageCluster implements StorageCluster {
     }
 
     @Override
-    public boolean verifiesAppends(int nodeIndex) {
-        return verifiesAppends;
-    }
-
-    @Override
     public void recordSessions(int[] nodeIndexes) {}
-
-    @Override
-    public void recordAppend(long stamp, int[] nodeIndexes) {}
 
     @Override
     public long findSessionBefore(int nodeIndex, long stamp) {

@@ -7,7 +7,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.Delete;
@@ -57,15 +56,6 @@ class OwnershipLimitTest extends NamespaceFixture {
         assertThat(image.blocks().getUndoLog().tryUndoRecords(committedCount, records.size()))
                 .isTrue();
         assertThat(image.namespace().saveSection()).isEqualTo(expectedSection);
-    }
-
-    @Test
-    void freesNoPairBeforeVersion3() {
-        featureVersion = new FeatureVersion();
-        featureVersion.raiseTo(FeatureVersion.V2);
-        fillTable();
-        simulation.runFor(Duration.ofMinutes(2));
-        assertRefused(ErrorKind.IO, NEW_PAIR);
     }
 
     @Test

@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.ClientRequest.ChangeAcl;
 import org.keelfs.metadata.api.ClientRequest.CheckAccess;
@@ -22,18 +21,6 @@ class QualifiedUserTest extends NamespaceFixture {
         makeDirectory("/user/alice/.Trash/Current", 0700);
 
         assertThat(getStatus("/user/alice").owner()).isEqualTo("alice");
-    }
-
-    @Test
-    void keepsTheFullNameAsOwnerWhileAnEarlierReleaseCanBecomeActive() {
-        featureVersion = new FeatureVersion();
-        featureVersion.raiseTo(FeatureVersion.V2);
-        makeDirectory("/shared", 0777);
-        user = "alice@example.org";
-
-        makeDirectory("/shared/own", 0700);
-
-        assertThat(getStatus("/shared/own").owner()).isEqualTo(user);
     }
 
     @Test

@@ -7,11 +7,8 @@ import static org.keelfs.metadata.api.ErrorKind.SPACE_QUOTA_EXCEEDED;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.keelfs.core.version.FeatureVersion;
-import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.ClientRequest.AddBlock;
 import org.keelfs.metadata.api.ClientRequest.Append;
-import org.keelfs.metadata.api.ClientRequest.ChangeAcl;
 import org.keelfs.metadata.api.ClientRequest.Complete;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.GetContentSummary;
@@ -20,7 +17,6 @@ import org.keelfs.metadata.api.ClientRequest.Rename;
 import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.api.ClientRequest.SetQuota;
 import org.keelfs.metadata.api.ClientRequest.SetReplication;
-import org.keelfs.metadata.api.ErrorKind;
 
 class QuotaTest extends NamespaceFixture {
     @Test
@@ -88,18 +84,5 @@ class QuotaTest extends NamespaceFixture {
         makeDirectory("/q", 0755);
         call(new SetQuota("/q", SetQuota.UNCHANGED, 3 * 2 * BLOCK_SIZE));
         call(new Complete("/q/f", 0, WRITER, withLength(startFile("/q/f"), 5 * BLOCK_SIZE)));
-    }
-
-    @Test
-    void needsFeatureVersion2LikeAcls() {
-        featureVersion = new FeatureVersion();
-
-        assertRefused(ErrorKind.IO, new SetQuota("/", 10, 10));
-        assertRefused(
-                ErrorKind.IO,
-                new ChangeAcl(
-                        "/",
-                        ChangeAcl.Operation.MODIFY_ENTRIES,
-                        List.of(new AclEntry(false, AclEntry.Type.USER, "bob", 0))));
     }
 }

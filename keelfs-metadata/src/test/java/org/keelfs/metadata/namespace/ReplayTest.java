@@ -58,10 +58,11 @@ class ReplayTest extends NamespaceFixture {
     void liveReplayedAndCheckpointedStatesAreIdentical(long seed) throws IOException {
         random = new SplittableRandom(seed);
         featureVersion = new FeatureVersion();
+        featureVersion.raiseTo(FeatureVersion.OLDEST_RUNNING);
         recordsUndo = true;
         for (int round = 0; round < 10; round++) {
             if (round == 3) {
-                featureVersion.raiseTo(FeatureVersion.V2);
+                featureVersion.raiseTo(FeatureVersion.NEWEST);
             }
             StateImage checkpointed = image.copyThroughCheckpoint();
             int checkpointedCount = records.size();

@@ -18,7 +18,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.AttemptNumbers;
@@ -395,16 +394,6 @@ class RetriedCallsTest extends NamespaceFixture {
     }
 
     @Test
-    void runsOneOfTheHedgedCopiesBeforeVersion3() {
-        featureVersion = new FeatureVersion();
-        featureVersion.raiseTo(FeatureVersion.V2);
-
-        assertOneHedgedCopyRuns();
-
-        assertThat(image.getContents()).containsEntry("retry-copies", ByteString.EMPTY);
-    }
-
-    @Test
     void failsEveryRetryAfterItsClientsMarkWasEvicted() {
         CallContext context = createRoutedContext(7, 1);
         FileStatus status = call(context, createRequest("/f", true));
@@ -555,16 +544,6 @@ class RetriedCallsTest extends NamespaceFixture {
         assertFails(IO, submit(createAttempt(-1, 1, new CallOrigin(7, 11, 1)), mkdirs));
         assertFails(IO, submit(createAttempt(-1, 0, new CallOrigin(7, 0, 2)), mkdirs));
         assertThat(call(createAttempt(-1, 0, new CallOrigin(7, 12, 3)), mkdirs)).isTrue();
-    }
-
-    @Test
-    void failsCallOfSecondClientWithTheSameIdBeforeVersion3() {
-        featureVersion = new FeatureVersion();
-        featureVersion.raiseTo(FeatureVersion.V2);
-        call(createAttempt(-1, 0, new CallOrigin(7, 11, 1)), new Mkdirs("/a", 0755, true));
-
-        assertFails(IO, submit(createAttempt(-1, 0, new CallOrigin(8, 12, 2)), new Mkdirs("/b", 0755, true)));
-        assertThat(image.getContents()).containsEntry("retry-outcomes-origins", ByteString.EMPTY);
     }
 
     @Test

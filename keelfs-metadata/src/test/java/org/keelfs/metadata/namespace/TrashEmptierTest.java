@@ -10,8 +10,6 @@ import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientRequest.Mkdirs;
 import org.keelfs.metadata.api.ClientRequest.Rename;
 import org.keelfs.metadata.api.ClientRequest.Rename2;
@@ -106,26 +104,6 @@ class TrashEmptierTest extends NamespaceFixture {
         assertThat(new SimpleDateFormat("yyMMddHHmmss", Locale.ROOT).parse(name).getTime())
                 .isGreaterThan(removalMillis + Duration.ofDays(60 * 365).toMillis());
         assertExpiresAfterTenToFourteenMinutes();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "With Hadoop's defaults, a plain -expunge deletes the checkpoints from before finalization",
-            withExceptions = AssertionError.class)
-    @SuppressWarnings("JavaUtilDate")
-    void protectsACheckpointFromBeforeFinalizationFromAPlainExpunge() throws ParseException {
-        featureVersion = new FeatureVersion();
-        featureVersion.raiseTo(FeatureVersion.V2);
-        writeFile("/user/alice/.Trash/Current/f", 1);
-        long removalMillis = getStatus("/user/alice/.Trash/Current/f").modificationTime();
-        simulation.runFor(Duration.ofMinutes(2));
-        featureVersion.raiseTo(FeatureVersion.V3);
-        simulation.runFor(Duration.ofMinutes(2));
-
-        String name = listDirectory("/user/alice/.Trash").getFirst().name().toStringUtf8();
-
-        assertThat(new SimpleDateFormat("yyMMddHHmmss", Locale.ROOT).parse(name).getTime())
-                .isGreaterThan(removalMillis + Duration.ofDays(60 * 365).toMillis());
     }
 
     @Test

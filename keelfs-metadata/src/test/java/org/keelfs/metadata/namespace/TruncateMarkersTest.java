@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
@@ -82,30 +80,6 @@ class TruncateMarkersTest extends NamespaceFixture {
 
         truncateFile(BLOCK_SIZE + 1);
         assertThat(call(new GetXAttrs("/f", List.of()))).hasSize(Limits.MAX_XATTR_COUNT);
-    }
-
-    @Test
-    void isNotStoredBeforeFinalization() {
-        truncateAtVersion2();
-
-        assertThat(records).noneMatch(record -> record.getNamespace().hasUpdateXattr());
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "Before finalization, a stream with a short prefetch size can miss a truncate of an open last block",
-            withExceptions = AssertionError.class)
-    void marksATruncateBeforeFinalization() {
-        truncateAtVersion2();
-
-        assertThat(getMarker()).isNotEqualTo(TruncateMarkers.NONE);
-    }
-
-    private void truncateAtVersion2() {
-        featureVersion = new FeatureVersion();
-        featureVersion.raiseTo(FeatureVersion.V2);
-        truncateFile(2 * BLOCK_SIZE);
     }
 
     private static SetXAttr createAttributeRequest(Namespace namespace, String name) {

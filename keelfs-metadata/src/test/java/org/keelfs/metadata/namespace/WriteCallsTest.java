@@ -14,10 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
@@ -225,11 +222,8 @@ class WriteCallsTest extends NamespaceFixture {
         assertRefused(INVALID_ARGUMENT, new Truncate("/f", 1501, WRITER));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {FeatureVersion.V2, FeatureVersion.V3})
-    void truncationAtABlockBoundaryReplacesTheLastSurvivingBlock(int version) {
-        featureVersion = new FeatureVersion();
-        featureVersion.raiseTo(version);
+    @Test
+    void truncationAtABlockBoundaryReplacesTheLastSurvivingBlock() {
         writeFile("/f", 3000);
         List<BlockVersion> original = getBlocks("/f");
         CallContext context = createContext();

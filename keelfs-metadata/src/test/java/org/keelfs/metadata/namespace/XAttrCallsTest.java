@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.GetXAttrs;
@@ -16,6 +15,12 @@ import org.keelfs.metadata.api.ClientRequest.RemoveXAttr;
 import org.keelfs.metadata.api.ClientRequest.SetXAttr;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.ExtendedAttribute;
+import org.keelfs.metadata.namespace.proto.NamespaceEdit;
+import org.keelfs.metadata.namespace.proto.SetXAttrsEdit;
+import org.keelfs.metadata.namespace.proto.StoredXAttr;
+import org.keelfs.metadata.namespace.proto.StoredXAttrs;
+import org.keelfs.metadata.namespace.tree.DirectoryTree;
+import org.keelfs.metadata.proto.EditRecord;
 import org.keelfs.metadata.table.NativeTableMemory;
 
 class XAttrCallsTest extends NamespaceFixture {
@@ -61,15 +66,22 @@ class XAttrCallsTest extends NamespaceFixture {
 
     @Test
     void journalsOnlyTheChangeAndKeepsTheAttributesOfVersion1() {
-        featureVersion = new FeatureVersion();
         List<ExtendedAttribute> expected = new ArrayList<>();
+        StoredXAttrs.Builder stored = StoredXAttrs.newBuilder();
         for (int index = 0; index < 30; index++) {
             expected.addFirst(createAttribute("a" + index, 16_000));
-            call(new SetXAttr("/", expected.getFirst(), true, false));
+            stored.addAttributes(
+                    0, StoredXAttr.newBuilder().setName("a" + index).setValue(ByteString.copyFrom(new byte[16_000])));
         }
-        assertThat(records).noneMatch(record -> record.getNamespace().hasUpdateXattr());
+        EditRecord version1Record = EditRecord.newBuilder()
+                .setNamespace(NamespaceEdit.newBuilder()
+                        .setSetXattrs(SetXAttrsEdit.newBuilder()
+                                .setInode(DirectoryTree.ROOT)
+                                .setAttributes(stored)))
+                .build();
+        records.add(version1Record);
+        failOver();
 
-        featureVersion.raiseTo(FeatureVersion.V2);
         // The two names have the same hash.
         call(new SetXAttr("/", createAttribute("Aa", 1), true, false));
         call(new SetXAttr("/", createAttribute("BB", 2), true, false));

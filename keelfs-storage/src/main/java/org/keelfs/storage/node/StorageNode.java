@@ -46,6 +46,7 @@ import org.keelfs.storage.scrub.Scrubber;
  * Every method is thread-safe.
  */
 public final class StorageNode implements AutoCloseable {
+    private final NodeRuntime runtime;
     private final EventLoop heartbeatLoop;
     private final EventLoop controlLoop;
     private final ReadGate readGate = new ReadGate();
@@ -71,6 +72,7 @@ public final class StorageNode implements AutoCloseable {
             IntSupplier transferCount,
             EventLoop controlLoop)
             throws IOException {
+        this.runtime = runtime;
         this.controlLoop = controlLoop;
         heartbeatLoop = runtime.getEventLoop("heartbeat");
         heartbeatLoop.raisePriority();
@@ -254,6 +256,9 @@ public final class StorageNode implements AutoCloseable {
                 controlLoop.execute(() -> positionStore.setTokenLag(tokenClock.getLag()));
             }
             if (reply.getActive() && reply.getRefusal().isEmpty()) {
+                if (reply.getFeatureVersion() < FeatureVersion.OLDEST_RUNNING) {
+                    throw runtime.halt(FeatureVersion.describeRefusedCluster(reply.getFeatureVersion()));
+                }
                 unreachableListener.accept(reply.getUnreachable());
                 featureVersion.raiseTo(reply.getFeatureVersion());
                 controlLoop.execute(() -> positionStore.observePosition(reply.getNamespaceId(), reply.getPosition()));

@@ -22,9 +22,6 @@ import org.keelfs.storage.replica.ReplicaState;
  * are sent as entries. A group that the server could not match is read from the snapshot again and sent as entries.
  */
 final class FullReportWriter {
-    /** A value of {@code maxGroupedStamp} with which every replica is sent as an entry. */
-    static final long NO_GROUPS = -1;
-
     private static final ThreadLocal<ReplicaBatch> BATCH = ThreadLocal.withInitial(ReplicaBatch::new);
 
     /** A chunk with slot groups, and a cursor before the group with {@code nextGroupIndex}. */

@@ -19,7 +19,6 @@ import org.keelfs.core.report.proto.ReportWelcome;
 import org.keelfs.core.report.proto.ServerReportMessage;
 import org.keelfs.core.report.proto.StreamStart;
 import org.keelfs.core.report.proto.VolumeFailure;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.storage.replica.InventorySnapshot;
 import org.keelfs.storage.replica.VolumeState;
 import org.keelfs.storage.replica.VolumeStatus;
@@ -41,7 +40,7 @@ final class ReportStream {
     private final ChangeLog changeLog;
     private final List<VolumeStatus> volumes;
     private final int chunkWindow;
-    private final boolean hasWireVersion2;
+
     private final Queue<Marker> markers = new ArrayDeque<>();
     private final BitSet volumesNeedingFullReport = new BitSet();
     private @Nullable FullReportWriter fullReport;
@@ -64,7 +63,7 @@ final class ReportStream {
         this.changeLog = changeLog;
         this.volumes = volumes;
         chunkWindow = welcome.getChunkWindow();
-        hasWireVersion2 = connection.getWireVersion() >= FeatureVersion.V2;
+
         boolean resumes = welcome.getResumable() && changeLog.canResumeAfter(welcome.getAppliedSequence());
         sentSequence = resumes ? welcome.getAppliedSequence() : changeLog.getLastSequence();
         appliedSequence = sentSequence;
@@ -130,7 +129,7 @@ final class ReportStream {
         }
         volumesNeedingFullReport.set(volume.volumeIndex(), volume.state().isServing());
         String volumeId = getVolumeId(volume.volumeIndex());
-        if (volume.state() == VolumeState.TIMED_OUT && hasWireVersion2) {
+        if (volume.state() == VolumeState.TIMED_OUT) {
             queueMarker(
                     changeLog.getLastSequence(), NodeReportMessage.newBuilder().setAbsentVolumeId(volumeId));
         } else if (volume.state() == VolumeState.FAILED && volume.volumeId() != 0) {
@@ -174,7 +173,7 @@ final class ReportStream {
     }
 
     void queueRecheck(RecheckRequest request) {
-        if (hasWireVersion2 && markers.isEmpty()) {
+        if (markers.isEmpty()) {
             queueMarker(
                     changeLog.getLastSequence(), NodeReportMessage.newBuilder().setRecheckRequest(request));
         }
@@ -190,8 +189,7 @@ final class ReportStream {
             } else if (fullReport != null
                     && fullReport.hasChunk()
                     && sentChunkCount - appliedChunkCount < chunkWindow) {
-                FullReportChunk chunk = fullReport.createChunk(
-                        ++sentChunkCount, hasWireVersion2 ? lastKnownStamp : FullReportWriter.NO_GROUPS);
+                FullReportChunk chunk = fullReport.createChunk(++sentChunkCount, lastKnownStamp);
                 connection.send(
                         NodeReportMessage.newBuilder().setFullReportChunk(chunk).build());
             } else if (fullReport == null && !volumesNeedingFullReport.isEmpty()) {

@@ -21,7 +21,6 @@ import org.keelfs.core.net.ConnectionHandler;
 import org.keelfs.core.report.ReplicaDigest;
 import org.keelfs.core.report.ReportProtocols;
 import org.keelfs.core.report.proto.FullReportBegin;
-import org.keelfs.core.report.proto.FullReportChunk;
 import org.keelfs.core.report.proto.FullReportVerdict;
 import org.keelfs.core.report.proto.Heartbeat;
 import org.keelfs.core.report.proto.HeartbeatReply;
@@ -137,19 +136,6 @@ class ReportTest {
     }
 
     @Test
-    void sendsOnlyEntriesToAServerOfTheFirstWireVersion() {
-        simulation.getNetwork().setMaxWireVersion(server, FeatureVersion.V1);
-        sendWelcome(ReportWelcome.newBuilder().setChunkWindow(1));
-        receiveMessage(MessageCase.FULL_REPORT_BEGIN);
-
-        FullReportChunk chunk = receiveMessage(MessageCase.FULL_REPORT_CHUNK).getFullReportChunk();
-
-        assertThat(chunk.getReplicaCount()).isEqualTo(2);
-        assertThat(chunk.getSlotGroups()).isEmpty();
-        receiveMessage(MessageCase.FULL_REPORT_END);
-    }
-
-    @Test
     void sendsADigestThatIncludesItsChanges() throws IOException {
         receiveFullReport();
         storage.store.deleteReplica(1, 10);
@@ -174,6 +160,7 @@ class ReportTest {
                 LogPosition.getDefaultInstance())) {
             heartbeatReply = HeartbeatReply.newBuilder()
                     .setActive(true)
+                    .setFeatureVersion(FeatureVersion.NEWEST)
                     .setNamespaceId(7)
                     .setPosition(replied)
                     .build();

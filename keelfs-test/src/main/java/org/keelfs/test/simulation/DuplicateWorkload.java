@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
@@ -26,19 +25,15 @@ final class DuplicateWorkload {
     private static final Mkdirs MKDIRS = new Mkdirs(PATH, 0755, true);
 
     private final SimulatedCluster cluster;
-    private final ReferenceState reference;
     private final RandomGenerator random;
 
-    DuplicateWorkload(SimulatedCluster cluster, ReferenceState reference, RandomGenerator random) {
+    DuplicateWorkload(SimulatedCluster cluster, RandomGenerator random) {
         this.cluster = cluster;
-        this.reference = reference;
         this.random = random;
     }
 
     CompletableFuture<?> runOperation(ClusterClient client) {
-        return reference.state.features().getVersion().isAtLeast(FeatureVersion.V3) && random.nextInt(4) == 0
-                ? reuseCallId(client)
-                : delayAttempt(client);
+        return random.nextInt(4) == 0 ? reuseCallId(client) : delayAttempt(client);
     }
 
     private CompletableFuture<?> reuseCallId(ClusterClient client) {

@@ -246,7 +246,7 @@ final class SimulatedCluster {
                 .with(StorageNodeSettings.SCRUB_INTERVAL, "8s")
                 .with(
                         UpgradeSettings.INITIAL_FEATURE_VERSION,
-                        random.nextInt(4) == 0 ? FeatureVersion.V1 : FeatureVersion.NEWEST)
+                        random.nextInt(4) == 0 ? FeatureVersion.OLDEST_RUNNING : FeatureVersion.NEWEST)
                 .with(VolumeSettings.RESERVED_BYTES, "0")
                 .with(VolumeSettings.TRASH_RETENTION, "2s");
     }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.Create;
@@ -106,7 +105,7 @@ final class Workload {
             fileClients.add(createClient());
             runClient(fileClients.getLast(), this::runOperation);
         }
-        DuplicateWorkload duplicates = new DuplicateWorkload(cluster, reference, random);
+        DuplicateWorkload duplicates = new DuplicateWorkload(cluster, random);
         // They share a client, because the smallest retry cache has eviction marks for only four.
         runClient(
                 createClient(),
@@ -148,12 +147,10 @@ final class Workload {
                 .thenApply(status -> createWriter(client, path, clientName, status, closes));
     }
 
-    /** Before feature version 3, the server recognizes the fenced stream only if it has a block. */
     private CompletableFuture<?> reopenFile(ClusterClient client, String path) {
         String clientName = JAVA_NAME_PREFIX + ++writerCount;
         ClusterClient successor = fileClients.get((fileClients.indexOf(client) + 1) % CLIENT_COUNT);
-        boolean writesFirst =
-                random.nextBoolean() || !reference.state.features().getVersion().isAtLeast(FeatureVersion.V3);
+        boolean writesFirst = random.nextBoolean();
         return openNewFile(client, path, clientName, true)
                 .thenCompose(fenced -> (writesFirst ? fenced.writePacket() : DONE)
                         .thenCompose(_ -> client.call(new RecoverLease(path, clientName)))

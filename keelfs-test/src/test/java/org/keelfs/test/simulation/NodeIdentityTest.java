@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.Connection;
 import org.keelfs.core.net.ConnectionHandler;
@@ -27,10 +26,7 @@ import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.NodeSelection;
 import org.keelfs.metadata.api.ClientRequest;
-import org.keelfs.metadata.membership.RosterNode;
 import org.keelfs.metadata.server.MetadataState;
-import org.keelfs.metadata.upgrade.UpgradeOperations;
-import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
 import org.keelfs.storage.node.StorageNode;
 import org.keelfs.storage.report.NodeIdentity;
@@ -81,24 +77,12 @@ class NodeIdentityTest {
     }
 
     @Test
-    void servesReplicasOfSilentOriginalBeforeFinalization() throws IOException {
-        startUnfinalizedCluster();
-
-        verifyReplicaOfSilentOriginal();
-    }
-
-    @Test
-    void refusesCopyOfANodeThatWasAbsentWhenTheServersStartedBeforeFinalization() throws IOException {
-        startUnfinalizedCluster();
+    void refusesCopyOfANodeThatWasAbsentWhenTheServersStarted() throws IOException {
         verifyOriginalAfterServerRestart(15);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Before finalization, servers that start before a node's absence is journaled admit its copy",
-            withExceptions = AssertionError.class)
-    void refusesCopyOfANodeThatStoppedWithTheServersBeforeFinalization() throws IOException {
-        startUnfinalizedCluster();
+    void refusesCopyOfANodeThatStoppedWithTheServers() throws IOException {
         verifyOriginalAfterServerRestart(0);
     }
 
@@ -114,25 +98,6 @@ class NodeIdentityTest {
         cluster.runSeconds(20);
 
         assertHolder(blockId, original.getAddress());
-    }
-
-    @Test
-    void acceptsAMoveWithoutAPinInItsRecordBeforeFinalization() throws IOException {
-        startUnfinalizedCluster();
-        long blockId = cluster.writeFile("/file", 1, 0);
-        original.losePower();
-        copyDisk();
-        startOther(original.getName());
-        cluster.runSeconds(13);
-
-        acceptMove();
-        cluster.runSeconds(3);
-        cluster.failOver();
-        cluster.runSeconds(3);
-
-        assertHolder(blockId, other.getAddress());
-        assertThat(getState().roster().findNode(original.getName()).addressPinned())
-                .isFalse();
     }
 
     @Test
@@ -155,7 +120,6 @@ class NodeIdentityTest {
 
     @Test
     void recoversClosedAndOpenBlocksOfDisplacedOriginalAfterItsCopyHasStopped() throws IOException {
-        startUnfinalizedCluster();
         copyDisk();
         long blockId = cluster.writeFile("/closed", 1, 0);
         var file = cluster.createFile("/open", 1, 0);
@@ -280,25 +244,6 @@ class NodeIdentityTest {
         assertThatThrownBy(this::acceptMove).hasMessageContaining("no selected storage node waits");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void pinsAddressesFromFinalizationOn(boolean finalizes) throws IOException {
-        startUnfinalizedCluster();
-        if (finalizes) {
-            cluster.callAdmin(UpgradeOperations.FINALIZE, Empty.getDefaultInstance());
-            cluster.runSeconds(2);
-        }
-        original.losePower();
-        copyDisk();
-        startOther(original.getName());
-
-        cluster.runSeconds(13);
-
-        assertThat(getState().roster().findNode(original.getName()))
-                .returns(finalizes, RosterNode::addressPinned)
-                .returns(original.getAddress(), RosterNode::address);
-    }
-
     @Test
     void admitsVolumesUnderAnotherNameOnlyAfterTheirNodeHasStopped() throws IOException {
         copyDisk();
@@ -367,12 +312,6 @@ class NodeIdentityTest {
         assertThatThrownBy(() -> cluster.callAdmin(RepairOperations.ACCEPT_MOVE, request.build()))
                 .hasMessageContaining("since the preview");
         assertThat(getState().roster().findNode(original.getName()).address()).isEqualTo(original.getAddress());
-    }
-
-    private void startUnfinalizedCluster() {
-        cluster = new ScriptedCluster(1, 3, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "2"));
-        original = cluster.getStorageNode(0);
-        other = cluster.simulation.getNode("other");
     }
 
     private void restartServersWithDelayedLoad() {

@@ -242,7 +242,7 @@ class RecoveryEvidenceTest {
 
     @Test
     void closesAnUnusedAppendOnTwoRestartedMembersBeforeFinalization() throws IOException {
-        ScriptedCluster upgraded = new ScriptedCluster(1, 5, Map.of("upgrade.initial-feature-version", "2"));
+        ScriptedCluster upgraded = new ScriptedCluster(1, 5, Map.of("upgrade.initial-feature-version", "3"));
         upgraded.writeFile("/file", 3, 0, 1, 2);
         upgraded.getStorageNode(0).crash();
         upgraded.getStorageNode(1).crash();
@@ -259,7 +259,7 @@ class RecoveryEvidenceTest {
 
     @Test
     void distrustsTwoOldDisksFromBeforeAnAppendBeforeFinalization() throws IOException {
-        ScriptedCluster upgraded = new ScriptedCluster(1, 5, Map.of("upgrade.initial-feature-version", "2"));
+        ScriptedCluster upgraded = new ScriptedCluster(1, 5, Map.of("upgrade.initial-feature-version", "3"));
         upgraded.writeFile("/file", 3, 0, 1, 2);
         BlockVersion block = upgraded.call(new ClientRequest.Append("/file", GO_CLIENT, false))
                 .lastBlock()
@@ -796,7 +796,7 @@ class RecoveryEvidenceTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, go-hdfs-1, 1", "3, go-hdfs-1, 1", "2, DFSClient_1, 0", "3, DFSClient_1, 0"})
+    @CsvSource({"4, go-hdfs-1, 1", "3, go-hdfs-1, 1", "4, DFSClient_1, 0", "3, DFSClient_1, 0"})
     void maintenanceForeseesThatTwoRestartedMembersCannotAnswerForAGoAppend(
             String featureVersion, String clientName, int expectedCount) throws IOException {
         ScriptedCluster restarted =
@@ -917,27 +917,6 @@ class RecoveryEvidenceTest {
 
         cluster.runSeconds(2);
         assertThat(getLastBlockNodes()).isEmpty();
-    }
-
-    @Test
-    void closesNoGoAppendAsLostBeforeFinalization() throws IOException {
-        ScriptedCluster upgraded = new ScriptedCluster(1, 5, Map.of("upgrade.initial-feature-version", "2"));
-        upgraded.writeFile("/file", 3, 0, 1, 2);
-        upgraded.call(new ClientRequest.Append("/file", GO_CLIENT, false));
-        upgraded.killAndDeclareLost(upgraded.getStorageNode(0), upgraded.getStorageNode(1), upgraded.getStorageNode(2));
-        upgraded.call(new ClientRequest.RecoverLease("/file", "other"));
-        upgraded.runSeconds(15);
-
-        upgraded.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
-        upgraded.runSeconds(15);
-
-        assertThat(upgraded.call(new ClientRequest.IsFileClosed("/file"))).isFalse();
-        assertThat(upgraded.getStatus().getBlockersList())
-                .map(Blocker::getCause)
-                .anyMatch(cause -> cause.contains("upgrade finalize"));
-        upgraded.nodes.startStoppedNodes();
-        upgraded.runSeconds(15);
-        upgraded.assertClosedWithLength("/file", ScriptedCluster.BLOCK_LENGTH);
     }
 
     @Test

@@ -276,7 +276,7 @@ class RepairProgressTest {
 
     @Test
     void drainsNoBlockThatWasCopiedBeforeFinalizationToAnUnreportedNode() throws IOException {
-        ScriptedCluster old = new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "2"));
+        ScriptedCluster old = new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "3"));
         long blockId = old.writeFile("/file", 3, 0, 1, 2);
         old.applyNodeAction(NodeActionRequest.Action.START_DECOMMISSION, old.getStorageNode(0));
         old.runSeconds(10);
@@ -300,16 +300,12 @@ class RepairProgressTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "Restoring a replication that was lowered both before and after finalization copies an unreported replica",
-            withExceptions = AssertionError.class)
     void copiesNothingForATargetThatIsLoweredAgainAfterFinalization() throws IOException {
         assertRestoredTargetCausesNoCopy(/* finalizes= */ true, 1);
     }
 
     private static void assertRestoredTargetCausesNoCopy(boolean finalizes, int lastReplication) throws IOException {
-        ScriptedCluster old = new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "2"));
+        ScriptedCluster old = new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "3"));
         old.writeFile("/file", 3, 0, 1, 2);
         restartServersWithoutNodes(old, 2);
         old.call(new ClientRequest.SetReplication("/file", 2));

@@ -275,26 +275,6 @@ class RestoreAppendedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Before finalization, repair after a restore cannot use the nodes whose replicas Go has extended",
-            withExceptions = AssertionError.class)
-    void restoresReplicationBesideLongerReplicasBeforeFinalization() throws IOException {
-        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "2"));
-
-        assertRepairedBesideLongerReplicas();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Before finalization, replicas that Go extended after a restored backup are deleted as stale",
-            withExceptions = AssertionError.class)
-    void keepsLongerReplicasBeforeFinalization() throws IOException {
-        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "2"));
-
-        assertLongerReplicasOutlastATrim();
-    }
-
-    @Test
     void releasesTheBlockOfAFailedCopyInSafeMode() throws IOException {
         long blockId = cluster.writeFile("/file", 1, 0);
         appendToReplicas(blockId, LATER_STAMP, 0);

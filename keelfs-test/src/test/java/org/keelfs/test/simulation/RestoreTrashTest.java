@@ -183,18 +183,6 @@ class RestoreTrashTest {
         assertMovedJavaAppendIsRecovered();
     }
 
-    @Test
-    @ExpectedToFail(
-            value =
-                    "Before finalization, recovery ignores the moved replicas of a restored Java append without a recorded length",
-            withExceptions = AssertionError.class)
-    void recoveryOfARestoredJavaAppendUsesAReplicaThatHasMovedBeforeFinalization() throws IOException {
-        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "2"));
-        moveReplicaToTrash();
-
-        assertMovedJavaAppendIsRecovered();
-    }
-
     private void assertMovedJavaAppendIsRecovered() throws IOException {
         restoreOldestTrashEntry();
         cluster.runSeconds(1);
@@ -484,17 +472,6 @@ class RestoreTrashTest {
         restoreNamedBlock();
 
         assertThat(store.findReplica(blockId).length()).isEqualTo(BLOCK_LENGTH);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Before finalization, a stale replica keeps restore-trash --block from restoring a newer one",
-            withExceptions = AssertionError.class)
-    void namedBlockReplacesAStaleReplicaBeforeFinalization() throws IOException {
-        cluster = new ScriptedCluster(1, 3, Map.of("upgrade.initial-feature-version", "2"));
-        moveReplicaToTrash();
-
-        assertReplacedOnlyIfStale(true);
     }
 
     @Test

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.server.MetadataServer;
@@ -21,7 +20,7 @@ import org.keelfs.sim.SimulatedNode;
 /** Every journal node returns to an earlier directory, and the servers lose theirs. */
 class RollbackDetectionTest {
     @ParameterizedTest
-    @CsvSource({"2, 0", "2, 1", "2, 2", "3, 0", "3, 1", "3, 2"})
+    @CsvSource({"4, 0", "4, 1", "4, 2", "3, 0", "3, 1", "3, 2"})
     void holdsSafeModeIfAnyTransactionIsLost(String featureVersion, int lostCount) {
         ScriptedCluster cluster = loseTransactions(featureVersion, lostCount);
 
@@ -33,14 +32,9 @@ class RollbackDetectionTest {
         assertThat(staysInSafeModeAfterFailover("3")).isTrue();
     }
 
-    @Test
-    void holdsSafeModeAfterAFailoverWithoutStorageNodesBeforeFinalization() {
-        assertThat(staysInSafeModeAfterFailover("2")).isTrue();
-    }
-
     /** The old journal issues the lost epoch again, and the servers outlast the nodes' silence timeout. */
     @ParameterizedTest
-    @CsvSource({"2, 0", "2, 1", "3, 0", "3, 1"})
+    @CsvSource({"4, 0", "4, 1", "3, 0", "3, 1"})
     void holdsSafeModeAfterAFailoverIfAReissuedEpochLostATransaction(String featureVersion, int lostCount) {
         ScriptedCluster cluster = loseTransactions(featureVersion, lostCount > 0, lostCount);
         startWithoutStorageNodes(cluster);
@@ -68,11 +62,8 @@ class RollbackDetectionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Before finalization, an operator's record in a reissued epoch hides a rollback of equal length",
-            withExceptions = AssertionError.class)
-    void holdsSafeModeAfterAnOperatorRecordInAReissuedEpochBeforeFinalization() {
-        ScriptedCluster cluster = loseTransactions("2", true, 1);
+    void holdsSafeModeAfterAnOperatorRecordInAReissuedEpoch() {
+        ScriptedCluster cluster = loseTransactions("3", true, 1);
         startWithoutStorageNodes(cluster);
         cluster.runSeconds(3);
         cluster.callAdmin(AdminOperation.CHECKPOINT, Empty.getDefaultInstance());
@@ -84,7 +75,7 @@ class RollbackDetectionTest {
 
     /** The first node has seen nothing of the lost history, and the other nodes' absences lengthen the log. */
     @ParameterizedTest
-    @ValueSource(strings = {"2", "3"})
+    @ValueSource(strings = {"3", "4"})
     void holdsSafeModeIfANodeThatMissedTheLostTransactionsConnectsFirst(String featureVersion) throws IOException {
         ScriptedCluster cluster =
                 new ScriptedCluster(1, 7, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), featureVersion));

@@ -203,7 +203,7 @@ class SuccessorRepairTest {
     @Test
     void awaitsTheTargetOfACopyFromBeforeFinalization() throws IOException {
         ScriptedCluster upgraded =
-                new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "2"));
+                new ScriptedCluster(1, 9, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "3"));
         List<SimulatedNode> standbys = new ArrayList<>(upgraded.nodes.serverMachines);
         standbys.remove(upgraded.awaitActiveServer());
         upgraded.writeFile("/file", 2, 0, 1);

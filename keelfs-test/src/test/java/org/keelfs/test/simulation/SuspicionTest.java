@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.report.proto.DataPathStatus;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus;
-import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.NodeLocation;
@@ -180,23 +179,6 @@ class SuspicionTest {
 
         cluster.runSeconds(10);
         assertThat(getCauses()).isEmpty();
-    }
-
-    /** A node of release 0.1.0 sends no data path status, and loses the last ack of a Rust writer, which then drops it. */
-    @Test
-    void ignoresPipelineRecoveriesOnlyForANodeOfTheFirstRelease() {
-        reportStatus(0, DataPathStatus.newBuilder());
-        cluster.runSeconds(3);
-        for (int index = 0; index < 6; index++) {
-            ScriptedCluster.OpenFile file = cluster.createFile("/recovered-" + index, 3, 3 * (index % 2), 1, 2);
-            BlockVersion renewed = cluster.call(
-                            new ClientRequest.UpdateBlockForPipeline(ScriptedCluster.WRITER, file.block()))
-                    .block();
-            cluster.call(new ClientRequest.UpdatePipeline(
-                    ScriptedCluster.WRITER, file.block(), renewed, List.of("storage-1", "storage-2")));
-        }
-        cluster.runSeconds(1);
-        assertThat(getCauses()).isEqualTo(Map.of("storage-3", "CLIENT_FAILURES"));
     }
 
     @Test

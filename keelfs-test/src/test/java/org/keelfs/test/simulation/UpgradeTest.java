@@ -24,10 +24,10 @@ import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
 
-/** {@code admin upgrade}, in a cluster that starts at feature version 1. */
+/** {@code admin upgrade}, in a cluster that starts at feature version 3. */
 class UpgradeTest {
     private final ScriptedCluster cluster =
-            new ScriptedCluster(1, 4, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "1"));
+            new ScriptedCluster(1, 4, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "3"));
 
     @Test
     void newClusterStartsAtTheNewestVersion() {
@@ -42,7 +42,7 @@ class UpgradeTest {
                 .findStorageProcess(cluster.getStorageNode(0))
                 .node()
                 .getFeatureVersion();
-        assertThat(nodeVersion.getNumber()).isEqualTo(FeatureVersion.V1);
+        assertThat(nodeVersion.getNumber()).isEqualTo(FeatureVersion.OLDEST_RUNNING);
 
         finalizeUpgrade();
         finalizeUpgrade();
@@ -71,7 +71,7 @@ class UpgradeTest {
         node.crash();
         assertRefusal(node);
 
-        restartWithVersion(node, FeatureVersion.V1);
+        restartWithVersion(node, FeatureVersion.OLDEST_RUNNING);
         assertRefusal(node);
 
         restartWithVersion(node, FeatureVersion.NEWEST);
@@ -127,7 +127,7 @@ class UpgradeTest {
 
     private void assertRefusal(SimulatedNode node) {
         assertThatThrownBy(this::finalizeUpgrade).hasMessageContaining("[" + node.getName() + "]");
-        assertThat(getFeatureVersion(cluster)).isEqualTo(FeatureVersion.V1);
+        assertThat(getFeatureVersion(cluster)).isEqualTo(FeatureVersion.OLDEST_RUNNING);
     }
 
     private void finalizeUpgrade() {

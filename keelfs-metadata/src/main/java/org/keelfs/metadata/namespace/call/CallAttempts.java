@@ -46,7 +46,7 @@ public final class CallAttempts {
     /** The retry counts of the fences that are journaled after the start-up safe mode. */
     private final SequencedMap<CallIdentity, Integer> deferredFences = new LinkedHashMap<>();
 
-    /** Pairs hedged copies whose router is in no record: refused ones, and all before feature version 3. */
+    /** Pairs hedged copies that were refused, whose router is in no record. */
     private @Nullable RetryCache unrecordedCalls;
 
     public CallAttempts(RetryCache cache, EditWriter edits) {
@@ -58,7 +58,7 @@ public final class CallAttempts {
     public @Nullable CallOutcome findEarlierOutcome(Call call) throws ClientException {
         appendDeferredFences();
         CallContext context = call.getContext();
-        CallIdentity identity = edits.createIdentity(context);
+        CallIdentity identity = context.createIdentity();
         CallOutcome outcome = cache.findOutcome(identity);
         boolean sentBefore = AttemptNumbers.mayHaveDuplicate(context.retryCount());
         if (outcome == null) {
@@ -101,7 +101,7 @@ public final class CallAttempts {
         if (routed.getRouterId() == 0) {
             return;
         }
-        int offset = edits.isVersion3() ? cache.findOriginalOffset(routed) : pairUnrecordedCall(routed);
+        int offset = cache.findOriginalOffset(routed);
         if (offset == 0 && unrecordedCalls != null) {
             offset = unrecordedCalls.findOldestOriginalOffset(routed);
             if (offset != 0) {
@@ -112,8 +112,8 @@ public final class CallAttempts {
             return;
         }
         CallIdentity paired = routed.toBuilder().setOriginalCallIdOffset(offset).build();
-        CallIdentity identity = edits.createIdentity(context);
-        appendFence(call, edits.isVersion3() ? paired : identity, 0);
+        CallIdentity identity = context.createIdentity();
+        appendFence(call, paired, 0);
         CallOutcome original = cache.findOutcome(
                 identity.toBuilder().setCallId(context.callId() + offset).build());
         if (original != null && !isFence(original)) {
@@ -152,7 +152,7 @@ public final class CallAttempts {
 
     /** Returns whether the client may have had an answer to {@code call} that rules out any effect. */
     public boolean isFenced(Call call) {
-        CallOutcome outcome = cache.findOutcome(edits.createIdentity(call.getContext()));
+        CallOutcome outcome = cache.findOutcome(call.getContext().createIdentity());
         if (outcome == null || !isFence(outcome)) {
             return false;
         }
@@ -164,7 +164,7 @@ public final class CallAttempts {
 
     /** Called before a change gets a result, or an error that is not retryable. */
     public void fenceAnswer(Call call) {
-        CallIdentity identity = edits.createRoutedIdentity(call.getContext());
+        CallIdentity identity = call.getContext().createRoutedIdentity();
         appendFence(call, identity, getRetryCount(call));
     }
 
@@ -181,7 +181,7 @@ public final class CallAttempts {
         }
         boolean deferred = !edits.isStartupComplete();
         if (retryCount > 0 || (retryCount == 0 && deferred)) {
-            CallIdentity identity = edits.createIdentity(context);
+            CallIdentity identity = context.createIdentity();
             long sessionId = context.origin().sessionId();
             Refusal previous = refusals.get(identity);
             boolean consecutive = previous != null && previous.isSupersededBy(sessionId, retryCount);
@@ -197,7 +197,7 @@ public final class CallAttempts {
             call.setOutcomeUnknown(deferred && !earlierAttemptsEnded);
         } else if (retryCount < 0 && context.origin().connectionId() == 0) {
             // Another router may have sent its first attempt before it redirected the client.
-            appendFence(call, edits.createIdentity(context), 0);
+            appendFence(call, context.createIdentity(), 0);
             call.setOutcomeUnknown(deferred);
         }
     }

@@ -1,11 +1,7 @@
 package org.keelfs.metadata.namespace.call;
 
 import org.keelfs.core.runtime.EventLoop;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.CallContext;
-import org.keelfs.metadata.api.CallOrigin;
-import org.keelfs.metadata.api.ClientException;
-import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.InodeVersions;
 import org.keelfs.metadata.namespace.NamespaceState;
@@ -34,22 +30,9 @@ public final class EditWriter {
         return versions;
     }
 
-    /** Returns whether edits may have the fields and types of feature version 2. */
-    public boolean isVersion2() {
-        return editLog.getFeatureVersion().isAtLeast(FeatureVersion.V2);
-    }
-
-    /** Returns whether edits may have the fields and types of feature version 3. */
-    public boolean isVersion3() {
-        return editLog.getFeatureVersion().isAtLeast(FeatureVersion.V3);
-    }
-
-    /** Fails unless {@link #isVersion2}. {@code features} names what needs it, in the plural. */
-    public void requireVersion2(String features) throws ClientException {
-        if (!isVersion2()) {
-            throw new ClientException(
-                    ErrorKind.IO, features + " need feature version 2: run keelfs admin upgrade finalize");
-        }
+    /** Returns whether edits may have the fields and types of {@code featureVersion}. */
+    public boolean isAtLeast(int featureVersion) {
+        return editLog.getFeatureVersion().isAtLeast(featureVersion);
     }
 
     /** Appends and applies the one edit that is the effect of {@code call}. */
@@ -57,7 +40,7 @@ public final class EditWriter {
         CallContext context = call.getContext();
         EditRecord.Builder record = EditRecord.newBuilder().setNamespace(edit);
         if (context.hasCallIdentity()) {
-            record.setCall(createRoutedIdentity(context));
+            record.setCall(context.createRoutedIdentity());
         }
         return appendRecord(record, edit);
     }
@@ -70,16 +53,6 @@ public final class EditWriter {
     /** While {@code readOnly} is set, an append throws {@link FencedAttemptException} and changes nothing. */
     public void setReadOnly(boolean readOnly) {
         this.readOnly = readOnly;
-    }
-
-    /** Returns the key of a call in records and in the retry cache. */
-    CallIdentity createIdentity(CallContext context) {
-        return (isVersion3() ? context : context.withOrigin(CallOrigin.UNKNOWN)).createIdentity();
-    }
-
-    /** Returns the identity for the record of a call's effect or answer. */
-    CallIdentity createRoutedIdentity(CallContext context) {
-        return isVersion3() ? context.createRoutedIdentity() : createIdentity(context);
     }
 
     void appendFence(CallIdentity identity, int retryCount) {

@@ -123,7 +123,7 @@ public final class AttributeCalls {
         Quota quota = new Quota(
                 request.nameCount() == SetQuota.UNCHANGED ? current.nameCount() : request.nameCount(),
                 request.spaceBytes() == SetQuota.UNCHANGED ? current.spaceBytes() : request.spaceBytes());
-        edits.requireVersion2("Quotas");
+
         if (current.equals(Quota.NONE)) {
             state.getQuotas().checkCapacity();
         }
@@ -144,7 +144,7 @@ public final class AttributeCalls {
         SetAttributesEdit.Builder edit =
                 SetAttributesEdit.newBuilder().setInode(inode).setPermission(editor.getMode());
         if (!entries.isEmpty() || state.getInodes().hasAcl(inode)) {
-            edits.requireVersion2("ACLs");
+
             state.getAcls().checkStorable(entries, state.getOwnership(inode).owner(), false);
             edit.setAcl(AclTable.encodeAcl(entries));
         }

@@ -14,7 +14,6 @@ import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.ResolvedPath;
 import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.call.CallSupport;
-import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.proto.NewPath;
 import org.keelfs.metadata.namespace.tree.InodeTable;
 
@@ -24,11 +23,9 @@ public final class NewPaths {
 
     private final NamespaceState state;
     private final InodeTable inodes;
-    private final EditWriter edits;
 
     public NewPaths(CallSupport support) {
         this.state = support.state();
-        this.edits = support.edits();
         this.inodes = state.getInodes();
     }
 
@@ -76,8 +73,7 @@ public final class NewPaths {
         List<ByteString> names = path.getInode() == 0
                 ? path.missingNames()
                 : List.of(ByteString.copyFrom(inodes.getName(path.getInode())));
-        // An earlier release knows the user only by its stated name.
-        String owner = edits.isVersion3() ? user.name() : user.statedName();
+        String owner = user.name();
         checkDepth(path);
         PathResolver.checkNewNames(parent, names);
         state.getOwnerships()
@@ -86,7 +82,7 @@ public final class NewPaths {
         state.getQuotas().checkGrowth(parent, path.missingNames().size(), 0, 0);
         state.getAcls().checkInheritable(parent, owner);
         return NewPath.newBuilder()
-                .addAllFileIds(edits.isVersion2() ? inodes.peekFileIds(names.size()) : List.of())
+                .addAllFileIds(inodes.peekFileIds(names.size()))
                 .setParent(parent)
                 .addAllNames(names)
                 .setOwner(owner)

@@ -44,7 +44,7 @@ public final class OwnershipCollector implements AutoCloseable {
     }
 
     private void startPass() {
-        if (support.edits().isVersion3() && ownerships.isHalfFull()) {
+        if (ownerships.isHalfFull()) {
             ownerships.clearMarks();
             markSlice(1);
         } else {

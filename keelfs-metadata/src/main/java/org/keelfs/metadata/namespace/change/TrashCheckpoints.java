@@ -81,7 +81,7 @@ final class TrashCheckpoints {
                         .setSetAttributes(
                                 SetAttributesEdit.newBuilder().setInode(inode).setAccessTime(0)));
             }
-            if (edits.isVersion3() && name.group(2) == null) {
+            if (name.group(2) == null) {
                 renameDirectory(inode, name.group(1));
             }
         }
@@ -89,7 +89,7 @@ final class TrashCheckpoints {
 
     private void renameDirectory(int directory, String timestamp) {
         int trash = inodes.getParent(directory);
-        String baseName = timestamp + (edits.isVersion3() ? SUFFIX : "");
+        String baseName = timestamp + SUFFIX;
         byte[] name = baseName.getBytes(UTF_8);
         for (int number = 1; tree.findChild(trash, name, 0, name.length) != 0; number++) {
             name = (baseName + "-" + number).getBytes(UTF_8);

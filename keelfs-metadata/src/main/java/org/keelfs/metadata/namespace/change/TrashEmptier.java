@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A wall clock can be wrong by days, so age is measured with the monotonic clock, and only while the server accepts
  * changes. Each pass adds that time since the previous one to a checkpoint's access time, which directories do not otherwise
- * use. From feature version 3 on the age is stored negated, because no client can set a negative time. A new active server
+ * use. The age is stored negated, because no client can set a negative time. A new active server
  * continues from those values, so a failover or an outage can only delay an expiry.
  */
 public final class TrashEmptier {
@@ -119,12 +119,9 @@ public final class TrashEmptier {
                         && !TRASH_PATH.matcher(tree.getPath(directory)).matches();
     }
 
-    /**
-     * Does a bounded amount of work. Call it every second outside safe mode. Nothing expires while the cluster can roll back
-     * to a release without expiry.
-     */
+    /** Does a bounded amount of work. Call it every second outside safe mode. */
     public void runSlice() {
-        if (retentionMillis == 0 || !edits.isVersion2() || !quorumReached) {
+        if (retentionMillis == 0 || !quorumReached) {
             return;
         }
         advanceServingTime();
@@ -180,7 +177,7 @@ public final class TrashEmptier {
         entries.removeIf(entry -> !checkpoints.isCheckpoint(entry));
         int deleteCount = 0;
         for (int checkpoint : entries) {
-            long oldAgeMillis = getAgeSign() * inodes.getAccessTime(checkpoint);
+            long oldAgeMillis = -inodes.getAccessTime(checkpoint);
             long ageMillis =
                     oldAgeMillis + (oldAgeMillis == INITIAL_AGE_MILLIS ? firstAgeIncrementMillis : ageIncrementMillis);
             if (oldAgeMillis <= 0 || oldAgeMillis > MAX_AGE_MILLIS) {
@@ -202,11 +199,7 @@ public final class TrashEmptier {
     private void setAge(int checkpoint, long ageMillis) {
         edits.appendServerEdit(NamespaceEdit.newBuilder()
                 .setSetAttributes(
-                        SetAttributesEdit.newBuilder().setInode(checkpoint).setAccessTime(getAgeSign() * ageMillis)));
-    }
-
-    private int getAgeSign() {
-        return edits.isVersion3() ? -1 : 1;
+                        SetAttributesEdit.newBuilder().setInode(checkpoint).setAccessTime(-ageMillis)));
     }
 
     private void createCheckpoint(int trash, long timeMillis) {

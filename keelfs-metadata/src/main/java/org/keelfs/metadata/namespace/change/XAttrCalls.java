@@ -23,12 +23,9 @@ import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
-import org.keelfs.metadata.namespace.proto.SetXAttrsEdit;
 import org.keelfs.metadata.namespace.proto.StoredXAttr;
-import org.keelfs.metadata.namespace.proto.StoredXAttrs;
 import org.keelfs.metadata.namespace.proto.UpdateXAttrEdit;
 import org.keelfs.metadata.namespace.tree.InodeTable;
-import org.keelfs.metadata.namespace.tree.XAttrStore;
 
 /** Extended attributes: the {@code user} namespace for everyone, and {@code trusted} for superusers. */
 public final class XAttrCalls {
@@ -139,23 +136,11 @@ public final class XAttrCalls {
 
     private Done appendEdit(Call call, int inode, StoredXAttr attribute, boolean remove) throws ClientException {
         checkCapacity(inodes, inode);
-        NamespaceEdit.Builder edit = NamespaceEdit.newBuilder();
-        if (edits.isVersion2()) {
-            edit.setUpdateXattr(UpdateXAttrEdit.newBuilder()
-                    .setInode(inode)
-                    .setAttribute(attribute)
-                    .setRemove(remove));
-        } else {
-            List<StoredXAttr> attributes = new ArrayList<>(inodes.getXAttrs(inode));
-            attributes.removeIf(existing -> XAttrStore.hasSameName(existing, attribute));
-            if (!remove) {
-                attributes.addFirst(attribute);
-            }
-            edit.setSetXattrs(SetXAttrsEdit.newBuilder()
-                    .setInode(inode)
-                    .setAttributes(StoredXAttrs.newBuilder().addAllAttributes(attributes)));
-        }
-        edits.appendCallEdit(call, edit);
+        UpdateXAttrEdit.Builder update = UpdateXAttrEdit.newBuilder()
+                .setInode(inode)
+                .setAttribute(attribute)
+                .setRemove(remove);
+        edits.appendCallEdit(call, NamespaceEdit.newBuilder().setUpdateXattr(update));
         return Done.INSTANCE;
     }
 

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.token.BlockTokens;
-import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.BlockTokenSource;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
@@ -40,16 +39,10 @@ public final class BlockLocator {
     private final StorageCluster cluster;
     private final BlockTokens tokens;
     private final ReportProgress reports;
-    private final FeatureVersion featureVersion;
+
     private final TruncateMarkers markers;
 
-    public BlockLocator(
-            NamespaceState state,
-            StorageCluster cluster,
-            BlockTokens tokens,
-            ReportProgress reports,
-            FeatureVersion featureVersion) {
-        this.featureVersion = featureVersion;
+    public BlockLocator(NamespaceState state, StorageCluster cluster, BlockTokens tokens, ReportProgress reports) {
         this.reports = reports;
         this.state = state;
         this.inodes = state.getInodes();
@@ -111,9 +104,9 @@ public final class BlockLocator {
         String lastAddress = members.isEmpty()
                 ? ""
                 : members.getLast().host() + ":" + members.getLast().transferPort();
-        String transferTarget = featureVersion.isAtLeast(FeatureVersion.V3) ? lastAddress : null;
+
         BlockTokenSource writeTokens = version -> UnsafeByteOperations.unsafeWrap(
-                tokens.issueWriteToken(version.blockId(), version.generation(), minReplicaCount, transferTarget));
+                tokens.issueWriteToken(version.blockId(), version.generation(), minReplicaCount, lastAddress));
         return new LocatedBlock(block, offset, members, writeTokens);
     }
 

@@ -172,11 +172,6 @@ public final class LiveStorageCluster implements StorageCluster {
     }
 
     @Override
-    public void recordAppend(long stamp, int[] nodeIndexes) {
-        recovery.getSessions().recordAppend(stamp, nodeIndexes);
-    }
-
-    @Override
     public long findSessionBefore(int nodeIndex, long stamp) {
         return recovery.getSessions().findSessionBefore(nodeIndex, stamp);
     }
@@ -260,11 +255,6 @@ public final class LiveStorageCluster implements StorageCluster {
     public boolean areReportedOrLost(int[] nodeIndexes) {
         return Arrays.stream(nodeIndexes).allMatch(node -> roster.isLost(node) || liveness.isResponsive(node))
                 && Arrays.stream(nodeIndexes).noneMatch(accounting::isPossibleHolder);
-    }
-
-    @Override
-    public boolean verifiesAppends(int nodeIndex) {
-        return liveness.supportsVersion3(nodeIndex);
     }
 
     @Override

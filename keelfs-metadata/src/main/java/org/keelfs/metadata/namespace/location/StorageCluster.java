@@ -56,9 +56,6 @@ public interface StorageCluster {
     /** Records that the processes of {@code nodeIndexes} are older than the next generation stamp. */
     void recordSessions(int[] nodeIndexes);
 
-    /** Makes {@link #findSessionBefore} accept the recorded processes of {@code nodeIndexes} for {@code stamp}, on this server only. */
-    void recordAppend(long stamp, int[] nodeIndexes);
-
     /** Returns the session id of the node's process if that is known to be older than {@code stamp}, or 0. Thread-safe. */
     long findSessionBefore(int nodeIndex, long stamp);
 
@@ -98,13 +95,10 @@ public interface StorageCluster {
     /** Returns whether each of {@code nodeIndexes} is declared lost, or is responsive and has reported all of its replicas. */
     boolean areReportedOrLost(int[] nodeIndexes);
 
-    /** Returns whether the node's release verifies a replica before an append. */
-    boolean verifiesAppends(int nodeIndex);
-
     /** Returns the number of nodes that can take new replicas. */
     int getWritableNodeCount();
 
-    /** Returns the part of an open {@code block}'s length that {@code members} have acknowledged; all of it if those that answer lack the query, and -1 if none gives a length. */
+    /** Returns the part of an open {@code block}'s length that {@code members} have acknowledged, or -1 if none gives a length. */
     void confirmLength(BlockVersion block, int[] members, LongConsumer callback);
 
     /** Starts an attempt to recover an open block. */

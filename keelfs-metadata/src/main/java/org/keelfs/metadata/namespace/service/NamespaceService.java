@@ -160,7 +160,7 @@ public final class NamespaceService implements AutoCloseable {
         edits = new EditWriter(state, editLog, loop);
         attempts = new CallAttempts(state.getRetryCache(), edits);
         reports = new ReportProgress(cluster, clock);
-        locator = new BlockLocator(state, cluster, tokens, reports, editLog.getFeatureVersion());
+        locator = new BlockLocator(state, cluster, tokens, reports);
         Permissions permissions = new Permissions(state);
         PathResolver resolver = new PathResolver(state.getTree(), permissions);
         CallSupport support = new CallSupport(configuration, state, cluster, permissions, resolver, locator, edits);
@@ -170,10 +170,8 @@ public final class NamespaceService implements AutoCloseable {
         state.getTree().clearCachedCounts();
         leaseManager = new LeaseManager(support, clock);
         FeatureVersion featureVersion = editLog.getFeatureVersion();
-        BlockTokenSource readTokens = block -> UnsafeByteOperations.unsafeWrap(
-                featureVersion.isAtLeast(FeatureVersion.V2)
-                        ? tokens.issueShortReadToken(block.blockId())
-                        : tokens.issueReadToken(block.blockId()));
+        BlockTokenSource readTokens =
+                block -> UnsafeByteOperations.unsafeWrap(tokens.issueShortReadToken(block.blockId()));
         queries = new QueryCalls(
                 support,
                 subtreeChecks,
@@ -201,7 +199,7 @@ public final class NamespaceService implements AutoCloseable {
                     .setFormat(FormatEdit.newBuilder()
                             .setOwner(users.getRootOwnership().owner())
                             .setGroup(users.getRootOwnership().group())
-                            .setFeatureVersion(edits.isVersion2() ? featureVersion.getNumber() : 0)
+                            .setFeatureVersion(featureVersion.getNumber())
                             .setRetryCacheCapacity(configuration.get(NamespaceSettings.RETRY_CACHE_CAPACITY))));
         }
         ownershipCollector = new OwnershipCollector(support, loop);
@@ -425,7 +423,7 @@ public final class NamespaceService implements AutoCloseable {
             reclaimScheduled = false;
             if (!closed && cluster.findSafeModeReason() == null) {
                 edits.appendServerEdit(NamespaceEdit.newBuilder()
-                        .setReclaim(ReclaimEdit.newBuilder().setInNameOrder(edits.isVersion3())));
+                        .setReclaim(ReclaimEdit.newBuilder().setInNameOrder(true)));
                 scheduleReclaim();
             }
         });

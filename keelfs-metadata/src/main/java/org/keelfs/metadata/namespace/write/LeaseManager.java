@@ -260,7 +260,7 @@ public final class LeaseManager {
                 CloseEdit.Builder close = CloseEdit.newBuilder()
                         .setInode(file)
                         .setLastLength(request.minimumLength())
-                        .setMayHaveDivergentReplicas(edits.isVersion3());
+                        .setMayHaveDivergentReplicas(true);
                 edits.appendServerEdit(NamespaceEdit.newBuilder().setClose(close));
                 return;
             }

@@ -135,13 +135,9 @@ public final class OpenFileCalls {
                 .setInode(file)
                 .setLeaseUser(leaseUser)
                 .setClientName(request.clientName())
-                .setClientHost(call.getContext().clientHost());
-        if (edits.isVersion3()) {
-            edit.setFileLength(inodes.getLength(file));
-        }
-        if (edits.isVersion3()) {
-            edit.setStreamId(createStreamId(call, inodes.getFileId(file)));
-        }
+                .setClientHost(call.getContext().clientHost())
+                .setFileLength(inodes.getLength(file))
+                .setStreamId(createStreamId(call, inodes.getFileId(file)));
         long lastBlockId = blocks.getLastBlock(file);
         if (lastBlockId != 0 && !request.newBlock() && blocks.getLength(lastBlockId) < inodes.getBlockSize(file)) {
             state.getQuotas()
@@ -159,11 +155,8 @@ public final class OpenFileCalls {
                 return null;
             }
             cluster.recordSessions(members);
-            if (mayReuseStamp && !edits.isVersion3()) {
-                cluster.recordAppend(
-                        blocks.getVersion(blocks.getLastBlock(file)).generation(), members);
-            }
-            edit.addAllMembers(IntList.of(members)).setIssuesStamp(edits.isVersion3() && mayReuseStamp);
+
+            edit.addAllMembers(IntList.of(members)).setIssuesStamp(mayReuseStamp);
         }
         return createReply(
                 call,
@@ -214,14 +207,12 @@ public final class OpenFileCalls {
         return copy.holders();
     }
 
-    /** Go cannot drop a member, so it gets no unreachable holder if the others are enough and verify their replicas. */
+    /** Go cannot drop a member, so it gets no unreachable holder if the others  are enough. */
     private int[] selectAppendMembers(long blockId, int minReplicaCount, String clientName) throws ClientException {
         int[] holders = locator.getHoldersForChange(blockId, minReplicaCount);
         int[] reachable =
                 Arrays.stream(holders).filter(node -> !cluster.isSilent(node)).toArray();
-        return ClientLibrary.of(clientName) == ClientLibrary.GO
-                        && reachable.length >= minReplicaCount
-                        && Arrays.stream(reachable).allMatch(cluster::verifiesAppends)
+        return ClientLibrary.of(clientName) == ClientLibrary.GO && reachable.length >= minReplicaCount
                 ? reachable
                 : holders;
     }
@@ -324,7 +315,7 @@ public final class OpenFileCalls {
     /** Returns the user whom the lease counts towards. */
     private String checkNewLease(User user, String clientName) throws ClientException {
         Limits.checkPrincipal("The length of a client name", clientName);
-        String leaseUser = edits.isVersion2() ? user.getAccountingKey() : "";
+        String leaseUser = user.getAccountingKey();
         Limits.checkOpenFileCount(state.getLeases().getLeaseCount(leaseUser), state.getOpenFileCount());
         return leaseUser;
     }

@@ -87,8 +87,7 @@ public final class PipelineCalls {
         ClientLibrary library = ClientLibrary.of(lease.getClientName());
         // Without a stream id, what looks like a repeat can come from a stream that has lost its lease.
         // After a refused call, Go forgets its finished block.
-        boolean mayBeRepeat = library.mayRetryWithNewCallId()
-                || (library != ClientLibrary.GO && edits.isVersion3() && request.fileId() != 0);
+        boolean mayBeRepeat = library.mayRetryWithNewCallId() || (library != ClientLibrary.GO && request.fileId() != 0);
         if (mayBeRepeat && isRepeatedAddBlock(lease, request.previous())) {
             return locateOpenBlock(lease);
         }
@@ -119,10 +118,8 @@ public final class PipelineCalls {
         AddBlockEdit.Builder edit = AddBlockEdit.newBuilder()
                 .setInode(file)
                 .setPreviousLength(previousLength)
-                .addAllMembers(IntList.of(members));
-        if (edits.isVersion2()) {
-            edit.setBlockId(blocks.peekNextBlockId());
-        }
+                .addAllMembers(IntList.of(members))
+                .setBlockId(blocks.peekNextBlockId());
         edits.appendCallEdit(call, NamespaceEdit.newBuilder().setAddBlock(edit));
         return locateOpenBlock(leaseManager.requireLease(file, request.clientName()));
     }

@@ -49,11 +49,10 @@ public final class PrefixCopies {
      */
     void startCopy(int file, BlockVersion prefix, int[] nodeIndexes, Consumer<Copy> callback) throws ClientException {
         blocks.checkCapacity();
-        ReserveBlockEdit.Builder edit =
-                ReserveBlockEdit.newBuilder().setInode(file).addAllMembers(IntList.of(nodeIndexes));
-        if (edits.isVersion2()) {
-            edit.setBlockId(blocks.peekNextBlockId());
-        }
+        ReserveBlockEdit.Builder edit = ReserveBlockEdit.newBuilder()
+                .setInode(file)
+                .addAllMembers(IntList.of(nodeIndexes))
+                .setBlockId(blocks.peekNextBlockId());
         long reservedBlockId = edits.appendServerEdit(NamespaceEdit.newBuilder().setReserveBlock(edit))
                 .id();
         runningBlockIds.add(reservedBlockId);

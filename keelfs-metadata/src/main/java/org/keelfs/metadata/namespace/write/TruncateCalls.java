@@ -76,7 +76,7 @@ public final class TruncateCalls {
         Prefix prefix = findPrefix(file, newLength);
         if (prefix.length() > 0) {
             // A stream notices a replaced first block without a marker.
-            boolean needsMarker = edits.isVersion3() && prefix.blockId() != blocks.getFirstBlock(file);
+            boolean needsMarker = prefix.blockId() != blocks.getFirstBlock(file);
             if (needsMarker) {
                 XAttrCalls.checkCapacity(inodes, file);
             }
@@ -88,12 +88,7 @@ public final class TruncateCalls {
             if (needsMarker) {
                 edits.appendServerEdit(markers.createEdit(file));
             }
-            if (edits.isVersion3() || prefix.length() < blocks.getLength(prefix.blockId())) {
-                edit.setReservedBlockId(copy.reservedBlockId()).addAllMembers(IntList.of(copy.holders()));
-            } else {
-                // Before feature version 3 the record of a truncate cannot replace a whole block.
-                edits.appendServerEdit(copy.createReplaceEdit(prefix.blockId()));
-            }
+            edit.setReservedBlockId(copy.reservedBlockId()).addAllMembers(IntList.of(copy.holders()));
         }
         edits.appendCallEdit(call, NamespaceEdit.newBuilder().setTruncate(edit));
         return true;
