@@ -1,5 +1,6 @@
 package org.keelfs.hdfs.router;
 
+import org.keelfs.hdfs.rpc.CallerIdentity;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_DESERIALIZING_REQUEST;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_INVALID_RPC_HEADER;
@@ -19,7 +20,6 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.Future;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto;
@@ -43,8 +43,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     private static final ExtensionRegistryLite NO_EXTENSIONS = ExtensionRegistryLite.getEmptyRegistry();
     private static final String STANDBY_EXCEPTION = ExceptionClassNames.getClassName(ErrorKind.STANDBY);
     private static final String RETRIABLE_EXCEPTION = ExceptionClassNames.getClassName(ErrorKind.RETRIABLE);
-    /** No account pays for these frames. */
-    private static final int MAX_HANDSHAKE_FRAME_BYTES = 16 << 10;
     /** Shorter than the time after which a server closes a session that reads nothing. */
     private static final Duration READ_STALL_THRESHOLD = Duration.ofSeconds(1);
 
@@ -54,8 +52,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     private final Channel channel;
     private final RouterThread thread;
     private final RpcLimits limits;
+    private final RpcHandshake handshake;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
-    private boolean preambleDecoded;
     /** Null during the handshake. */
     private @Nullable Session session;
     /** Whether the session's account has paid for the frame at the start of {@code input}. */
@@ -73,13 +71,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
         this.channel = channel;
         this.thread = thread;
         this.limits = limits;
+        handshake = new RpcHandshake(channel, limits);
     }
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        Future<?> timeout = channel.eventLoop()
-                .schedule(this::checkHandshake, limits.handshakeTimeout().toNanos(), NANOSECONDS);
-        channel.closeFuture().addListener(_ -> timeout.cancel(false));
+        handshake.startTimeout(this::abort);
     }
 
     @Override
@@ -215,11 +212,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     void decodeInput() {
         boolean blocked = false;
         try {
-            if (!preambleDecoded && input.isReadable(RpcFrames.PREAMBLE_BYTES)) {
-                RpcHandshake.decodePreamble(input);
-                preambleDecoded = true;
+            if (session == null) {
+                CallerIdentity caller = handshake.decodeInput(input);
+                session = caller == null ? null : openSession(caller);
             }
-            blocked = preambleDecoded && !decodeFrames();
+            blocked = session != null && !decodeFrames(session);
         } catch (FatalRpcException e) {
             abort(e);
         } catch (IOException e) {
@@ -238,19 +235,24 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
         }
     }
 
+    private Session openSession(CallerIdentity caller) {
+        byte[] address = ((InetSocketAddress) channel.remoteAddress()).getAddress().getAddress();
+        return thread.addSession(
+                this,
+                OpenSession.newBuilder()
+                        .setUser(caller.user())
+                        .setClientAddress(ByteString.copyFrom(address))
+                        .build());
+    }
+
     /** Returns false if it stopped for lack of memory. */
-    private boolean decodeFrames() throws IOException {
+    private boolean decodeFrames(Session session) throws IOException {
         if (closing) {
             input.skipBytes(input.readableBytes());
         }
         while (channel.isActive() && input.isReadable(Integer.BYTES)) {
-            int frameBytes = RpcFrames.peekFrameLength(
-                    input,
-                    session == null
-                            ? Math.min(MAX_HANDSHAKE_FRAME_BYTES, limits.maxFrameBytes())
-                            : limits.maxFrameBytes());
-            if (!frameReserved
-                    && (!channel.isWritable() || (session != null && !session.account.tryReserve(frameBytes)))) {
+            int frameBytes = RpcFrames.peekFrameLength(input, limits.maxFrameBytes());
+            if (!frameReserved && (!channel.isWritable() || !session.account.tryReserve(frameBytes))) {
                 return false;
             }
             frameReserved = !input.isReadable(Integer.BYTES + frameBytes);
@@ -259,29 +261,16 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
             }
             byte[] frame = new byte[frameBytes];
             input.skipBytes(Integer.BYTES).readBytes(frame);
-            decodeFrame(frame);
+            decodeFrame(session, frame);
         }
         return true;
     }
 
-    private void decodeFrame(byte[] frame) throws IOException {
+    private void decodeFrame(Session session, byte[] frame) throws IOException {
         CodedInputStream messages = CodedInputStream.newInstance(frame);
         RpcRequestHeaderProto header = messages.readMessage(RpcRequestHeaderProto.parser(), NO_EXTENSIONS);
         int callId = header.getCallId();
-        if (session == null) {
-            String user = RpcHandshake.decodeFrame(channel, callId, messages);
-            if (user != null) {
-                byte[] address = ((InetSocketAddress) channel.remoteAddress())
-                        .getAddress()
-                        .getAddress();
-                session = thread.addSession(
-                        this,
-                        OpenSession.newBuilder()
-                                .setUser(user)
-                                .setClientAddress(ByteString.copyFrom(address))
-                                .build());
-            }
-        } else if (callId >= 0) {
+        if (callId >= 0) {
             int methodBytes = messages.readRawVarint32();
             int methodStart = messages.getTotalBytesRead();
             messages.skipRawBytes(methodBytes);
@@ -332,12 +321,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     /** Only Go needs a reset, and hdfs-native panics at one. */
     private void disableResetOnClose() {
         channel.config().setOption(ChannelOption.SO_LINGER, -1);
-    }
-
-    private void checkHandshake() {
-        if (session == null) {
-            abort(new FatalRpcException(FATAL_INVALID_RPC_HEADER, "no handshake within " + limits.handshakeTimeout()));
-        }
     }
 
     private void abort(FatalRpcException violation) {

@@ -1,6 +1,5 @@
 package org.keelfs.hdfs.rpc;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.ERROR_APPLICATION;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.ERROR_NO_SUCH_METHOD;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.ERROR_NO_SUCH_PROTOCOL;
@@ -68,8 +67,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
     }
 
     private enum State {
-        AWAITING_PREAMBLE,
-        AWAITING_CONTEXT,
+        HANDSHAKE,
         OPEN,
         CLOSED
     }
@@ -84,13 +82,14 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
     private final RpcStatistics.Counters counters;
     private final CallScheduler scheduler;
     private final ResponseWriter responses;
+    private final RpcHandshake handshake;
 
     /** Calls in flight that wait to be computed again. They go before new calls. */
     private final Queue<Runnable> resumedCalls = new ArrayDeque<>(0);
 
     private final List<RpcCall> pendingCalls = new ArrayList<>(2);
 
-    private State state = State.AWAITING_PREAMBLE;
+    private State state = State.HANDSHAKE;
     private String user = "";
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     private CallScheduler.UserAccount account;
@@ -119,6 +118,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
         this.protocols = protocols;
         this.limits = limits;
         this.scheduler = scheduler;
+        handshake = new RpcHandshake(channel, limits);
         responses = new ResponseWriter(channel, this);
         account = scheduler.addConnection(user, this);
     }
@@ -168,15 +168,13 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
-
-        channel.eventLoop()
-                .schedule(this::checkHandshake, limits.handshakeTimeout().toNanos(), NANOSECONDS);
+        handshake.startTimeout(this::abort);
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), input, (ByteBuf) message);
-        if (state != State.OPEN) {
+        if (state == State.HANDSHAKE) {
             decodeInput(this::decodeHandshake);
         }
         updateReading();
@@ -203,12 +201,6 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
             LOG.error("Closing the RPC connection from {}", clientHost, cause);
         }
         closeChannel();
-    }
-
-    private void checkHandshake() {
-        if (state == State.AWAITING_PREAMBLE || state == State.AWAITING_CONTEXT) {
-            abort(FATAL_INVALID_RPC_HEADER, "no handshake within " + limits.handshakeTimeout());
-        }
     }
 
     /** Runs {@code task} in the connection's turn, once there is memory for its response. */
@@ -279,12 +271,12 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
     }
 
     private void decodeHandshake() throws IOException {
-        if (state == State.AWAITING_PREAMBLE && input.isReadable(RpcFrames.PREAMBLE_BYTES)) {
-            RpcHandshake.decodePreamble(input);
-            state = State.AWAITING_CONTEXT;
-        }
-        while (state == State.AWAITING_CONTEXT && hasCompleteFrame()) {
-            decodeFrame();
+        CallerIdentity caller = handshake.decodeInput(input);
+        if (caller != null) {
+            scheduler.removeConnection(this);
+            user = caller.user();
+            account = scheduler.addConnection(user, this);
+            state = State.OPEN;
         }
     }
 
@@ -295,7 +287,7 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
         } catch (FatalRpcException e) {
             abort(e);
         } catch (IOException e) {
-            abort(FATAL_DESERIALIZING_REQUEST, "malformed frame: " + e.getMessage());
+            abort(new FatalRpcException(FATAL_DESERIALIZING_REQUEST, "malformed frame: " + e.getMessage()));
         } catch (RuntimeException | OutOfMemoryError e) {
             // Netty reports exhausted direct memory as an error, which must not stop the scheduler.
             channel.pipeline().fireExceptionCaught(e);
@@ -330,24 +322,11 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
         input.skipBytes(length);
         RpcRequestHeaderProto header = frame.readMessage(RpcRequestHeaderProto.parser(), NO_EXTENSIONS);
         int callId = header.getCallId();
-        if (state == State.OPEN && callId >= 0) {
+        if (callId >= 0) {
             dispatchCall(header, frame, length);
-        } else if (state == State.AWAITING_CONTEXT) {
-            String statedUser = RpcHandshake.decodeFrame(channel, callId, frame);
-            if (statedUser != null) {
-                acceptUser(statedUser);
-            }
         } else if (callId != RpcFrames.PING_CALL_ID) {
-            throw new FatalRpcException(
-                    FATAL_INVALID_RPC_HEADER, "unexpected call id " + callId + " in state " + state);
+            throw new FatalRpcException(FATAL_INVALID_RPC_HEADER, "unexpected call id " + callId);
         }
-    }
-
-    private void acceptUser(String statedUser) {
-        scheduler.removeConnection(this);
-        user = statedUser;
-        account = scheduler.addConnection(user, this);
-        state = State.OPEN;
     }
 
     private void dispatchCall(RpcRequestHeaderProto header, CodedInputStream frame, int length) throws IOException {
@@ -470,10 +449,6 @@ final class RpcConnection extends ChannelInboundHandlerAdapter implements Execut
                     RpcSettings.BUFFER_MEMORY.name());
             closeChannel();
         }
-    }
-
-    private void abort(RpcErrorCodeProto errorCode, String message) {
-        abort(new FatalRpcException(errorCode, message));
     }
 
     private void abort(FatalRpcException violation) {

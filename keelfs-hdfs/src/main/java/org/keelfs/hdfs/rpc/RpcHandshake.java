@@ -1,5 +1,9 @@
 package org.keelfs.hdfs.rpc;
 
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
+import java.util.function.Consumer;
+import java.util.concurrent.Future;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_INVALID_RPC_HEADER;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_UNAUTHORIZED;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_VERSION_MISMATCH;
@@ -18,14 +22,66 @@ import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
 import org.apache.hadoop.thirdparty.protobuf.ExtensionRegistryLite;
 import org.jspecify.annotations.Nullable;
 
-/** The start and the abnormal end of a Hadoop RPC connection. */
+/**
+ * The server's side of the start of one Hadoop RPC connection, at a router, a metadata server or a storage node: the preamble,
+ * an offer of SASL, and the connection context. It establishes who the caller is. Used on the channel's event loop.
+ */
 public final class RpcHandshake {
     private static final int INVALID_CALL_ID = -1;
 
-    private RpcHandshake() {}
+    /** No user's memory account pays for these frames. */
+    private static final int MAX_FRAME_BYTES = RpcConnection.READ_AHEAD_BYTES - Integer.BYTES;
 
-    /** Consumes and validates the {@link RpcFrames#PREAMBLE_BYTES} first bytes of a connection. */
-    public static void decodePreamble(ByteBuf input) throws FatalRpcException {
+    private final Channel channel;
+    private final RpcLimits limits;
+    private boolean preambleDecoded;
+    private boolean saslDeclined;
+    private @Nullable CallerIdentity caller;
+
+    public RpcHandshake(Channel channel, RpcLimits limits) {
+        this.channel = channel;
+        this.limits = limits;
+    }
+
+    /** Calls {@code onTimeout} if the channel is open and has no caller after the handshake timeout. */
+    public void startTimeout(Consumer<FatalRpcException> onTimeout) {
+        Runnable check = () -> {
+            if (caller == null) {
+                onTimeout.accept(new FatalRpcException(
+                        FATAL_INVALID_RPC_HEADER, "no handshake within " + limits.handshakeTimeout()));
+            }
+        };
+        Future<?> timeout =
+                channel.eventLoop().schedule(check, limits.handshakeTimeout().toNanos(), NANOSECONDS);
+        channel.closeFuture().addListener(_ -> timeout.cancel(false));
+    }
+
+    /**
+     * Consumes the complete parts of the handshake at the start of {@code input}, and no byte after it.
+     *
+     * @return the caller, or null if more input is needed
+     * @throws IOException if the client violates the protocol, after which the connection must be closed
+     */
+    public @Nullable CallerIdentity decodeInput(ByteBuf input) throws IOException {
+        if (!preambleDecoded) {
+            if (!input.isReadable(RpcFrames.PREAMBLE_BYTES)) {
+                return null;
+            }
+            decodePreamble(input);
+            preambleDecoded = true;
+        }
+        while (caller == null && input.isReadable(Integer.BYTES)) {
+            int frameBytes = RpcFrames.peekFrameLength(input, Math.min(MAX_FRAME_BYTES, limits.maxFrameBytes()));
+            if (!input.isReadable(Integer.BYTES + frameBytes)) {
+                break;
+            }
+            decodeFrame(CodedInputStream.newInstance(
+                    input.skipBytes(Integer.BYTES).readSlice(frameBytes).nioBuffer()));
+        }
+        return caller;
+    }
+
+    private static void decodePreamble(ByteBuf input) throws FatalRpcException {
         int magic = input.readInt();
         int version = input.readByte();
         int authentication = input.skipBytes(1).readByte();
@@ -43,22 +99,18 @@ public final class RpcHandshake {
         }
     }
 
-    /**
-     * Handles a frame that precedes the first call, after its header. Returns the user name once the client has stated it,
-     * which ends the handshake.
-     */
-    public static @Nullable String decodeFrame(Channel channel, int callId, CodedInputStream frame) throws IOException {
+    private void decodeFrame(CodedInputStream frame) throws IOException {
+        ExtensionRegistryLite noExtensions = ExtensionRegistryLite.getEmptyRegistry();
+        int callId = frame.readMessage(RpcRequestHeaderProto.parser(), noExtensions).getCallId();
         if (callId == RpcFrames.CONNECTION_CONTEXT_CALL_ID) {
-            return parseUser(
-                    frame.readMessage(IpcConnectionContextProto.parser(), ExtensionRegistryLite.getEmptyRegistry()));
-        }
-        if (callId == RpcFrames.SASL) {
-            declineSasl(channel);
+            caller = new CallerIdentity(parseUser(frame.readMessage(IpcConnectionContextProto.parser(), noExtensions)));
+        } else if (callId == RpcFrames.SASL && !saslDeclined) {
+            saslDeclined = true;
+            declineSasl();
         } else if (callId != RpcFrames.PING_CALL_ID) {
             throw new FatalRpcException(
                     FATAL_INVALID_RPC_HEADER, "unexpected call id " + callId + " before the connection context");
         }
-        return null;
     }
 
     /** Returns what a client sends before its first call. The caller owns the buffer. */
@@ -94,7 +146,7 @@ public final class RpcHandshake {
     }
 
     /** A client that holds any token offers SASL. Immediate success tells it to use simple authentication. */
-    private static void declineSasl(Channel channel) {
+    private void declineSasl() {
         RpcResponseHeaderProto header = RpcResponseHeaderProto.newBuilder()
                 .setCallId(RpcFrames.SASL)
                 .setStatus(RpcStatusProto.SUCCESS)
