@@ -12,7 +12,6 @@ import java.util.SequencedSet;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.hdfs.rpc.RpcCall;
 import org.keelfs.metadata.api.AttemptNumbers;
@@ -21,7 +20,8 @@ import org.keelfs.metadata.api.proto.ServiceState;
 import org.keelfs.metadata.api.proto.ServiceState.SafeModePhase;
 
 /**
- * Decides when each call is sent, held, repeated or refused. It does no I/O, and belongs to one thread.
+ * Decides when each call is sent, held, repeated or refused. It does no I/O, and belongs to one thread. {@link RedirectPolicy} and
+ * {@link SessionDrainer} decide when a client moves to another router.
  *
  * <p>A repeat keeps the call's client id and call id, so the retry cache makes it take effect once (I4). Only the response
  * to the last attempt reaches the client, and the server has fenced all earlier attempts before it sends that response.
@@ -44,36 +44,18 @@ final class CallForwarder {
     static final Duration MAX_HOLD = Duration.ofSeconds(30);
     /** The limit for a call that the server refuses outside safe mode, such as the open of an absent node's block. */
     static final Duration MAX_REFUSED_HOLD = Duration.ofSeconds(5);
-    /** Longer than a standby takes to notice a failure, and than a link takes to be replaced by a relayed one. */
-    static final Duration REDIRECT_DELAY = Duration.ofMillis(1250);
-    /** The Go client skips an address for 5 s after a refusal, and fails a call if that leaves it none. */
-    static final Duration GO_REDIRECT_DELAY = Duration.ofMillis(5500);
-    /** The Rust client tries each address once, so two routers together hold its call for {@link #MAX_HOLD}. */
-    static final Duration FIRST_ATTEMPT_REDIRECT_DELAY = MAX_HOLD.dividedBy(2);
     /** How long a response waits for the retry of a detached call. */
     static final Duration STORED_RESPONSE_LIFETIME = Duration.ofSeconds(2);
-    /** How long a stopping router waits for a client to stop sending. */
-    private static final Duration MAX_DRAIN_HOLD = Duration.ofMillis(200);
-    /** How long a stopping router waits for a pause in a Rust client's calls. */
-    private static final Duration MAX_IDLE_WAIT = Duration.ofMillis(700);
-
-    /**
-     * The calls of a Rust client that are refused in advance, relative to its next call id. The likeliest are repeated, because a
-     * refused thread can make further calls before the client has read the rest.
-     */
-    private static final int[] CROSSING_CALL_OFFSETS = IntStream.concat(
-                    IntStream.of(32, 8, 8).flatMap(count -> IntStream.range(0, count)), IntStream.of(3, 2, 1, 0))
-            .toArray();
 
     /** Bounds the load that refused calls put on a server whose state does not change. */
     private static final int MAX_REPEATS_PER_CHECK = 64;
-
-    private static final String STOPPING_MESSAGE = "This router is stopping";
 
     private final LongSupplier nanoClock;
     private final Servers servers;
     private final ServerSelector selector;
     private final int ownServerIndex;
+    private final RedirectPolicy redirects;
+    private final SessionDrainer drainer = new SessionDrainer(this::refuseWhileStopping);
     private final Long2ObjectMap<Session> sessionsById = new Long2ObjectLinkedOpenHashMap<>();
     /** The calls that are not in flight, in the order of {@link RoutedCall#holdStartNanos}. */
     private final SequencedSet<RoutedCall> heldCalls = new LinkedHashSet<>();
@@ -81,11 +63,7 @@ final class CallForwarder {
     private int activeIndex = NONE;
     private @Nullable ServiceState activeState;
     private long activeStateStartNanos;
-    private long cutOffCheckCount;
-    private long cutOffNumber;
     private int callCount;
-    private boolean draining;
-    private long drainStartNanos;
 
     /** {@code ownServerIndex} is the server at whose address the router listens, or {@link ServerSelector#NONE}. */
     CallForwarder(LongSupplier nanoClock, Servers servers, ServerSelector selector, int ownServerIndex) {
@@ -93,6 +71,7 @@ final class CallForwarder {
         this.servers = servers;
         this.selector = selector;
         this.ownServerIndex = ownServerIndex;
+        redirects = new RedirectPolicy(selector, ownServerIndex);
     }
 
     boolean hasSessionWithoutCall() {
@@ -145,9 +124,9 @@ final class CallForwarder {
         call.arrivalNanos = nanoClock.getAsLong();
         call.session.callsById.put(call.callId, call);
         callCount++;
-        if (isAwaitingIdleClient(call.session)) {
-            refuseCall(call, ErrorKind.STANDBY, STOPPING_MESSAGE);
-        } else if (draining) {
+        if (drainer.isAwaitingIdleClient(call.session, call.arrivalNanos)) {
+            refuseWhileStopping(call);
+        } else if (drainer.isDraining()) {
             holdCall(call);
         } else {
             sendOrHold(call);
@@ -240,32 +219,27 @@ final class CallForwarder {
 
     /** From now on, sends clients to another router as soon as that is safe. */
     void startDraining() {
-        draining = true;
-        drainStartNanos = nanoClock.getAsLong();
-        sessionsById.values().forEach(session -> session.lastAnswerNanos = drainStartNanos);
+        drainer.startDraining(sessionsById.values(), nanoClock.getAsLong());
     }
 
     /** Ends the connections of a stopping router. */
     void closeSessions() {
-        List.copyOf(sessionsById.values()).forEach(this::closeSession);
+        List.copyOf(sessionsById.values()).forEach(drainer::closeSession);
     }
 
     /** Refuses the calls that have waited too long, and repeats some that were refused. */
     void checkCalls() {
-        cutOffCheckCount = selector.isCutOff() ? cutOffCheckCount + 1 : 0;
-        if (cutOffCheckCount == 1) {
-            cutOffNumber++;
+        long nowNanos = nanoClock.getAsLong();
+        redirects.updateCutOffTime();
+        if (redirects.isRedirecting()) {
+            redirectCalls(nowNanos);
         }
-        if (CHECK_INTERVAL.multipliedBy(cutOffCheckCount).compareTo(REDIRECT_DELAY) >= 0) {
-            redirectCalls();
-        }
-        if (draining) {
-            sessionsById.values().forEach(this::drainSession);
+        if (drainer.isDraining()) {
+            sessionsById.values().forEach(session -> drainer.drainSession(session, nowNanos));
         }
         if (heldCalls.isEmpty()) {
             return;
         }
-        long nowNanos = nanoClock.getAsLong();
         int repeatCount = 0;
         for (RoutedCall call : heldCalls.toArray(RoutedCall[]::new)) {
             if (call.detached) {
@@ -280,57 +254,6 @@ final class CallForwarder {
                 repeatCall(call);
             }
         }
-    }
-
-    /**
-     * The Rust client keeps sending reads to an address that refuses them, and loses a call that it starts just before it reads
-     * the end of the connection. So the connection is closed while none of the client's threads is active. If that moment does
-     * not come, it is closed together with the refusals, once all of the threads wait for them.
-     */
-    private void drainSession(Session session) {
-        List<RoutedCall> calls = findRedirectableCalls(session);
-        long nowNanos = nanoClock.getAsLong();
-        if (session.callsById.isEmpty()) {
-            if (session.isRustClient() && nowNanos - session.lastAnswerNanos >= CHECK_INTERVAL.toNanos()) {
-                closeSession(session);
-            }
-        } else if (!calls.isEmpty()
-                && (nowNanos - calls.getLast().arrivalNanos >= CHECK_INTERVAL.toNanos()
-                        || nowNanos - calls.getFirst().arrivalNanos >= MAX_DRAIN_HOLD.toNanos())) {
-            if (calls.size() == session.callsById.size()) {
-                closeSession(session);
-            } else {
-                calls.forEach(call -> refuseCall(call, ErrorKind.STANDBY, STOPPING_MESSAGE));
-            }
-        }
-    }
-
-    private boolean isAwaitingIdleClient(Session session) {
-        return draining && session.isRustClient() && nanoClock.getAsLong() - drainStartNanos < MAX_IDLE_WAIT.toNanos();
-    }
-
-    /**
-     * The Rust client's call ids are consecutive, and it ignores a response to an unknown one. So the calls that may be on their
-     * way are refused in advance.
-     */
-    private void closeSession(Session session) {
-        if (session.isRustClient()) {
-            for (int offset : CROSSING_CALL_OFFSETS) {
-                sendError(
-                        new RoutedCall(session, session.nextRustCallId + offset, 0, RoutedCall.Kind.QUERY, new byte[0]),
-                        ErrorKind.STANDBY,
-                        STOPPING_MESSAGE);
-            }
-        }
-        findRedirectableCalls(session).forEach(call -> refuseCall(call, ErrorKind.STANDBY, STOPPING_MESSAGE));
-        session.client.closeWhenWritten();
-        session.nextRustCallId = -1;
-    }
-
-    private static List<RoutedCall> findRedirectableCalls(Session session) {
-        return session.callsById.values().stream()
-                .filter(call -> !call.isInFlight() && call.canRedirect())
-                .toList();
     }
 
     private void followActiveServer() {
@@ -384,7 +307,7 @@ final class CallForwarder {
 
     private void sendOrHold(RoutedCall call) {
         int serverIndex = chooseServer(call);
-        if (serverIndex == NONE || (draining && call.canRedirect())) {
+        if (serverIndex == NONE || (drainer.isDraining() && call.canRedirect())) {
             holdCall(call);
         } else if (selector.findState(serverIndex) == null) {
             refuseCall(call, ErrorKind.IO, "The metadata server at this address does not answer");
@@ -431,59 +354,29 @@ final class CallForwarder {
         if (activeIndex != NONE && call.refusalMessage != null) {
             refuseCall(call, ErrorKind.RETRIABLE, call.refusalMessage);
         } else {
-            redirectCall(call, "No metadata server has served the call within " + MAX_HOLD.toSeconds() + " s");
+            refuseCall(
+                    call,
+                    redirects.chooseErrorKind(call),
+                    "No metadata server has served the call within " + MAX_HOLD.toSeconds() + " s");
         }
     }
 
-    private void redirectCalls() {
+    private void redirectCalls(long nowNanos) {
         for (Session session : sessionsById.values()) {
             for (RoutedCall call : List.copyOf(session.callsById.values())) {
-                if (call.kind != RoutedCall.Kind.SERVER_STATUS && call.canRedirect() && isRedirectDue(call)) {
-                    session.redirectedCutOffNumber = cutOffNumber;
-                    redirectCall(call, "This router cannot reach the active metadata server");
+                if (redirects.isRedirectDue(call, nowNanos)) {
+                    redirects.recordRedirect(session);
+                    refuseCall(
+                            call,
+                            redirects.chooseErrorKind(call),
+                            "This router cannot reach the active metadata server");
                 }
             }
         }
     }
 
-    /**
-     * A router cannot tell whether the others are cut off too. It therefore refuses a call only when the client would survive
-     * the same refusal at each of its addresses.
-     */
-    private boolean isRedirectDue(RoutedCall call) {
-        if (call.retryCount > 0) {
-            // Only the Java client counts retries, and it cycles through its addresses for minutes.
-            return true;
-        }
-        if (ownServerIndex == NONE) {
-            // The clients of a client machine's router may have no other address.
-            return false;
-        }
-        long ageNanos = nanoClock.getAsLong() - call.arrivalNanos;
-        if (call.retryCountOmitted) {
-            return ageNanos >= GO_REDIRECT_DELAY.toNanos() || redirectsGoAtOnce();
-        }
-        // The Rust client returns with every read until a change has succeeded elsewhere, so it waits only once.
-        return call.session.redirectedCutOffNumber == cutOffNumber
-                || ageNanos >= FIRST_ATTEMPT_REDIRECT_DELAY.toNanos();
-    }
-
-    /**
-     * The Go client returns to its first address after 5 s, so it reaches a third only if the routers in between refuse it
-     * sooner. Its call fails if the later addresses are down. So unless a standby knows of an active server, that is risked only
-     * after {@link #MAX_HOLD}.
-     */
-    private boolean redirectsGoAtOnce() {
-        return ownServerIndex > 0
-                && ownServerIndex < selector.getServerCount() - 1
-                && (selector.findRelay() != NONE
-                        || CHECK_INTERVAL.multipliedBy(cutOffCheckCount).compareTo(MAX_HOLD) >= 0);
-    }
-
-    private void redirectCall(RoutedCall call, String reason) {
-        // After a StandbyException from its only address, the Go client would fail every call for 5 s.
-        boolean skipsOnlyAddress = call.retryCountOmitted && (ownServerIndex == NONE || selector.getServerCount() == 1);
-        refuseCall(call, call.canRedirect() && !skipsOnlyAddress ? ErrorKind.STANDBY : ErrorKind.RETRIABLE, reason);
+    private void refuseWhileStopping(RoutedCall call) {
+        refuseCall(call, ErrorKind.STANDBY, SessionDrainer.STOPPING_MESSAGE);
     }
 
     private void refuseCall(RoutedCall call, ErrorKind kind, String message) {
@@ -502,7 +395,7 @@ final class CallForwarder {
         if (!call.isInFlight()) {
             heldCalls.remove(call);
         }
-        if (draining) {
+        if (drainer.isDraining()) {
             call.session.lastAnswerNanos = nanoClock.getAsLong();
         }
         callCount--;

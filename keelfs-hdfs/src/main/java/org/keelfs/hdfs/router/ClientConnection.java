@@ -1,6 +1,5 @@
 package org.keelfs.hdfs.router;
 
-import org.keelfs.hdfs.rpc.CallerIdentity;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_DESERIALIZING_REQUEST;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_INVALID_RPC_HEADER;
@@ -28,6 +27,7 @@ import org.apache.hadoop.thirdparty.protobuf.CodedInputStream;
 import org.apache.hadoop.thirdparty.protobuf.ExtensionRegistryLite;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.hdfs.namenode.ExceptionClassNames;
+import org.keelfs.hdfs.rpc.CallerIdentity;
 import org.keelfs.hdfs.rpc.FatalRpcException;
 import org.keelfs.hdfs.rpc.RpcFrames;
 import org.keelfs.hdfs.rpc.RpcHandshake;
@@ -236,7 +236,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     }
 
     private Session openSession(CallerIdentity caller) {
-        byte[] address = ((InetSocketAddress) channel.remoteAddress()).getAddress().getAddress();
+        byte[] address =
+                ((InetSocketAddress) channel.remoteAddress()).getAddress().getAddress();
         return thread.addSession(
                 this,
                 OpenSession.newBuilder()

@@ -90,7 +90,7 @@ public final class Router implements AutoCloseable {
                 && matchesAnyThread(thread -> thread.hadClientWithoutRetryCount()
                         || thread.getForwarder().hasSessionWithoutCall())) {
             // The other router may have just started. A Go client that could not connect to it still skips its address.
-            Thread.sleep(CallForwarder.GO_REDIRECT_DELAY);
+            Thread.sleep(RedirectPolicy.GO_REDIRECT_DELAY);
         }
         listener.close().awaitUninterruptibly();
         if (gate.getConnections().isEmpty()) {

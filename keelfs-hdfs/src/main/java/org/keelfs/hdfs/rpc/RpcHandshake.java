@@ -1,8 +1,5 @@
 package org.keelfs.hdfs.rpc;
 
-import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
-import java.util.function.Consumer;
-import java.util.concurrent.Future;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_INVALID_RPC_HEADER;
 import static org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcErrorCodeProto.FATAL_UNAUTHORIZED;
@@ -12,8 +9,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.IpcConnectionContextProto;
 import org.apache.hadoop.ipc.protobuf.IpcConnectionContextProtos.UserInformationProto;
+import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcRequestHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcResponseHeaderProto.RpcStatusProto;
 import org.apache.hadoop.ipc.protobuf.RpcHeaderProtos.RpcSaslProto;
@@ -101,7 +101,8 @@ public final class RpcHandshake {
 
     private void decodeFrame(CodedInputStream frame) throws IOException {
         ExtensionRegistryLite noExtensions = ExtensionRegistryLite.getEmptyRegistry();
-        int callId = frame.readMessage(RpcRequestHeaderProto.parser(), noExtensions).getCallId();
+        int callId =
+                frame.readMessage(RpcRequestHeaderProto.parser(), noExtensions).getCallId();
         if (callId == RpcFrames.CONNECTION_CONTEXT_CALL_ID) {
             caller = new CallerIdentity(parseUser(frame.readMessage(IpcConnectionContextProto.parser(), noExtensions)));
         } else if (callId == RpcFrames.SASL && !saslDeclined) {

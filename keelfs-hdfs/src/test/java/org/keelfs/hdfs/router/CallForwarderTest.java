@@ -142,7 +142,7 @@ class CallForwarderTest {
         forwarder.updateServer(0, null);
         addCall(1, 1, Kind.CHANGE);
 
-        advanceTime(CallForwarder.REDIRECT_DELAY);
+        advanceTime(RedirectPolicy.REDIRECT_DELAY);
 
         assertThat(refusals).extracting(Refusal::kind).containsExactly(ErrorKind.STANDBY);
     }

@@ -32,7 +32,9 @@ class RpcHandshakeTest {
     @Test
     void answersOnlyOneOfferOfSasl() throws IOException {
         byte[] offer = RawRpcClient.encodeFrame(RawRpcClient.createHeader(RpcFrames.SASL));
-        input.writeBytes(clientBytes, RpcFrames.PREAMBLE_BYTES).writeBytes(offer).writeBytes(offer);
+        input.writeBytes(clientBytes, RpcFrames.PREAMBLE_BYTES)
+                .writeBytes(offer)
+                .writeBytes(offer);
 
         assertThatThrownBy(() -> handshake.decodeInput(input)).hasMessageContaining("unexpected call id -33");
         assertThat(channel.outboundMessages()).hasSize(1);
