@@ -13,6 +13,7 @@ import org.apache.hadoop.thirdparty.protobuf.Empty;
 import org.apache.hadoop.thirdparty.protobuf.MessageLite;
 import org.apache.hadoop.thirdparty.protobuf.Parser;
 import org.keelfs.hdfs.rpc.MessageWriter;
+import org.keelfs.hdfs.rpc.ProfileDeclarations;
 import org.keelfs.hdfs.rpc.RpcCall;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.metadata.api.CallContext;
@@ -20,6 +21,7 @@ import org.keelfs.metadata.api.CallOrigin;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.Done;
+import org.keelfs.metadata.api.proto.OpenSession.ClientPort;
 
 /** Adds methods to an RPC protocol that decode a call into a {@link ClientRequest} and encode its result. */
 record CallRouter(RpcProtocol protocol, ClientService service) {
@@ -81,6 +83,7 @@ record CallRouter(RpcProtocol protocol, ClientService service) {
                 header.getRetryCount(),
                 call.getClientHost(),
                 Set.of(),
-                new CallOrigin(requestHash, connectionId, call.getSessionId(), routerId));
+                new CallOrigin(requestHash, connectionId, call.getSessionId(), routerId),
+                ProfileDeclarations.identifyCaller(ClientPort.SHARED, header));
     }
 }

@@ -22,10 +22,21 @@ public record CallContext(
         int retryCount,
         String clientHost,
         Set<String> groups,
-        CallOrigin origin) {
+        CallOrigin origin,
+        ClientProfile profile) {
+    /** Creates the context of a client that declares no profile. */
     public CallContext(
             String user, long clientIdHigh, long clientIdLow, int callId, int retryCount, String clientHost) {
-        this(user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, Set.of(), CallOrigin.UNKNOWN);
+        this(
+                user,
+                clientIdHigh,
+                clientIdLow,
+                callId,
+                retryCount,
+                clientHost,
+                Set.of(),
+                CallOrigin.UNKNOWN,
+                ClientProfile.identifyCaller(null, clientIdHigh, clientIdLow, retryCount));
     }
 
     /** Returns whether a retry of this call can be told from a new call. */
@@ -34,15 +45,23 @@ public record CallContext(
     }
 
     public CallContext withClientHost(String newClientHost) {
-        return new CallContext(user, clientIdHigh, clientIdLow, callId, retryCount, newClientHost, groups, origin);
+        return new CallContext(
+                user, clientIdHigh, clientIdLow, callId, retryCount, newClientHost, groups, origin, profile);
     }
 
     public CallContext withGroups(Set<String> newGroups) {
-        return new CallContext(user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, newGroups, origin);
+        return new CallContext(
+                user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, newGroups, origin, profile);
     }
 
     public CallContext withOrigin(CallOrigin newOrigin) {
-        return new CallContext(user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, groups, newOrigin);
+        return new CallContext(
+                user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, groups, newOrigin, profile);
+    }
+
+    public CallContext withProfile(ClientProfile newProfile) {
+        return new CallContext(
+                user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, groups, origin, newProfile);
     }
 
     /** Adds the router of a first attempt, by which a hedged copy of the call is recognized. */
