@@ -20,18 +20,6 @@ import org.keelfs.metadata.table.RowTable;
 
 /** Maps the components of one server's state to a checkpoint's manifest and sections, and back. */
 public final class CheckpointLayout {
-    /** Release 0.1.0 loads only checkpoints with exactly these tables, in this order. */
-    private static final List<String> V1_TABLE_NAMES = List.of(
-            "blocks",
-            "inodes",
-            "inode-blobs",
-            "inode-xattrs",
-            "inodes-index",
-            "retry-outcomes",
-            "retry-outcomes-index",
-            "retry-marks",
-            "retry-marks-index");
-
     private final List<DurableState> components;
     private final int chunkBytes;
 
@@ -41,7 +29,9 @@ public final class CheckpointLayout {
     /** Creates the layout of {@code components}, of which at least one has a table, in dependency order. */
     public CheckpointLayout(List<DurableState> components) {
         this.components = components;
-        tables = sortTables(components.stream().flatMap(component -> component.getTables().stream()), V1_TABLE_NAMES);
+        tables = components.stream()
+                .flatMap(component -> component.getTables().stream())
+                .toList();
         chunkBytes = tables.getFirst().getChunkBytes();
     }
 
@@ -125,12 +115,23 @@ public final class CheckpointLayout {
                 .toList();
     }
 
-    /** Leaves out the empty tables that were added after version 1, which release 0.1.0 would refuse. */
+    /**
+     * Gives the next indexes to the tables that have had their first rows since {@code previous}. So a table that is still empty
+     * is in no checkpoint, and the previous release, which would refuse its name, can load them.
+     */
+    void indexNewTables(CheckpointImage previous) {
+        int storedCount = countStoredTables(previous);
+        tables = Stream.concat(
+                        tables.stream().limit(storedCount),
+                        tables.stream()
+                                .skip(storedCount)
+                                .sorted(Comparator.comparing(table -> table.getChunkCount() == 0)))
+                .toList();
+    }
+
     private int countStoredTables(CheckpointImage image) {
         int count = tables.size();
-        while (count > 0
-                && image.getBaseChunks(count - 1).isEmpty()
-                && !V1_TABLE_NAMES.contains(tables.get(count - 1).getName())) {
+        while (count > 0 && image.getBaseChunks(count - 1).isEmpty()) {
             count--;
         }
         return count;

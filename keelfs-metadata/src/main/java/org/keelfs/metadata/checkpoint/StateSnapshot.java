@@ -49,6 +49,7 @@ final class StateSnapshot {
         this.layout = layout;
         this.cache = cache;
         this.previous = previous;
+        layout.indexNewTables(previous);
         sections = layout.captureSections();
         tableSnapshots = layout.getTables().stream().map(RowTable::openSnapshot).toList();
         chunkContents = new byte[layout.getChunkBytes()];

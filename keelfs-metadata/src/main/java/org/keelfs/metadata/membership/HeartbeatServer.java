@@ -175,7 +175,7 @@ public final class HeartbeatServer implements AutoCloseable {
             return "node " + heartbeat.getNodeName() + " holds data of namespace " + heartbeat.getNamespaceId()
                     + ", but this cluster's namespace is " + roster.getNamespaceId();
         }
-        int supportedVersion = heartbeat.getSupportedVersion();
+        int supportedVersion = FeatureVersion.decodeField(heartbeat.getSupportedVersion());
         return supportedVersion >= featureVersion.getNumber()
                 ? null
                 : "node " + heartbeat.getNodeName() + " supports only feature version " + supportedVersion

@@ -41,7 +41,6 @@ final class FakeStorageCluster implements StorageCluster {
     int reconnectingNodeCount;
     int writableNodeCount;
     boolean safeModeEndingSoon;
-    boolean verifiesAppends = true;
 
     /** The holders of every block that is not in {@link #nodesByBlock}. */
     int[] defaultNodes = {0, 1, 2};

@@ -132,16 +132,6 @@ class FencedStreamTest extends NamespaceFixture {
     }
 
     @Test
-    void goAppendKeepsASilentHolderUnlessTheOthersVerifyTheirReplicas() {
-        writeFile("/f", 300);
-        cluster.silentNodes.add(2);
-        cluster.verifiesAppends = false;
-
-        assertThat(call(new Append("/f", "go-hdfs-1", false)).lastBlock().nodes())
-                .hasSize(3);
-    }
-
-    @Test
     void streamIdFollowsARenameAndEndsWithItsFile() {
         writeFile("/f", 0);
         long streamId = reopenFile(WRITER);

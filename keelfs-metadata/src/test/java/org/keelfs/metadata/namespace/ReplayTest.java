@@ -84,9 +84,12 @@ class ReplayTest extends NamespaceFixture {
         assertThat(records.stream()
                         .map(record -> record.getNamespace().getChangeCase())
                         .distinct())
-                .as("kinds of edit, of which only two need a larger tree or more owners")
-                .doesNotContain(NamespaceEdit.ChangeCase.RECLAIM, NamespaceEdit.ChangeCase.RELEASE_OWNERSHIPS)
-                .hasSize(NamespaceEdit.getDescriptor().getFields().size() - 2);
+                .as("kinds of edit, except two that need a larger tree or more owners, and one of version 1")
+                .doesNotContain(
+                        NamespaceEdit.ChangeCase.RECLAIM,
+                        NamespaceEdit.ChangeCase.RELEASE_OWNERSHIPS,
+                        NamespaceEdit.ChangeCase.SET_XATTRS)
+                .hasSize(NamespaceEdit.getDescriptor().getFields().size() - 3);
         listDirectory("/").forEach(entry -> call(new Delete("/" + entry.name().toStringUtf8(), true)));
         simulation.runUntil(() -> image.blocks().getBlockCount() == 0);
         assertThat(image.namespace().getInodes().getInodeCount()).isEqualTo(1);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
@@ -17,11 +16,7 @@ import org.keelfs.sim.Simulation;
 
 class LengthConfirmationTest {
     @Test
-    @ExpectedToFail(
-            value =
-                    "An hsync that races with a block boundary records the previous block's length on nodes of an earlier release",
-            withExceptions = AssertionError.class)
-    void confirmsNoLengthIfTheMembersLackTheQuery() {
+    void confirmsNoLengthIfEveryQueryFails() {
         EventLoop loop = new Simulation(1).getNode("metadata-0").start().getEventLoop("apply");
         AtomicLong confirmedLength = new AtomicLong();
 
