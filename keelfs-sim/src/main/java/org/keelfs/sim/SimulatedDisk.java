@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -24,6 +25,7 @@ import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.Disk.OpenMode;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.core.disk.DiskTimeoutException;
+import org.keelfs.core.disk.HeldDirectory;
 import org.keelfs.sim.DirectoryLog.Entry;
 import org.keelfs.sim.Inode.Directory;
 
@@ -198,6 +200,12 @@ public final class SimulatedDisk implements Disk {
                 lockedDirectories.remove(inode);
             }
         };
+    }
+
+    @Override
+    public HeldDirectory holdDirectory(Path directory) throws IOException {
+        checkAccess(directory);
+        return new SimulatedHeldDirectory(this, directory, getDirectory(directory));
     }
 
     /** Loses or tears a random part of what was not synced, closes all files and releases all locks. */
@@ -401,7 +409,24 @@ public final class SimulatedDisk implements Disk {
         return null;
     }
 
-    private @Nullable Inode findInode(Path path) {
+    /** Returns the current path of {@code target}, unless it has been removed. */
+    Optional<Path> findPath(Directory target) {
+        return findPath(target, ROOT, root);
+    }
+
+    private static Optional<Path> findPath(Directory target, Path path, Inode inode) {
+        if (inode == target) {
+            return Optional.of(path);
+        }
+        return inode instanceof Directory directory
+                ? directory.entries.entrySet().stream()
+                        .flatMap(entry -> findPath(target, path.resolve(entry.getKey()), entry.getValue()).stream())
+                        .findFirst()
+                : Optional.empty();
+    }
+
+    @Nullable
+    Inode findInode(Path path) {
         Inode inode = root;
         for (String name : splitPath(path)) {
             inode = inode instanceof Directory directory ? directory.entries.get(name) : null;

@@ -2,6 +2,7 @@ package org.keelfs.cli.node;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.keelfs.cli.config.NodeKind;
@@ -10,9 +11,14 @@ import org.keelfs.cli.http.MonitoringServer;
 import org.keelfs.cli.http.NodeMonitor;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.SignalLogger;
+import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
+import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.HeldDirectory;
+import org.keelfs.core.disk.LocalDisk;
+import org.keelfs.core.disk.LocalHeldDirectory;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.net.Port;
 import org.keelfs.core.netty.ProcessRuntime;
@@ -57,9 +63,31 @@ abstract class NodeCommand implements Callable<Integer> {
                 MonitoringServer _ = new MonitoringServer(
                         httpAddress,
                         configuration,
-                        startNode(new ProcessRuntime(configuration), configuration, node.getName()))) {
+                        startNode(createRuntime(configuration), configuration, node.getName()))) {
             new CountDownLatch(1).await();
         }
         return ExitCode.SUCCESS;
+    }
+
+    /** Returns a path that names the held directory of a journal node or metadata server, whatever is mounted over it. */
+    static Path getHeldDirectoryPath(ProcessRuntime runtime) {
+        return ((LocalHeldDirectory) runtime.getDisk()).getDescriptorPath();
+    }
+
+    /** A storage node holds each volume by itself. Any other node's runtime reaches nothing but its held directory. */
+    private ProcessRuntime createRuntime(Configuration configuration) throws IOException {
+        if (getKind() == NodeKind.STORAGE_NODE) {
+            return new ProcessRuntime(configuration);
+        }
+        // A start that is refused for its name or its secret creates no directory.
+        getKind().parseIndex(node.getName(), configuration);
+        ClusterSecret.load(configuration);
+        Path path = NodeSettings.getDirectory(configuration, node.getName());
+        Disk disk = new LocalDisk();
+        disk.createDirectories(path);
+        HeldDirectory directory = disk.holdDirectory(path);
+        ProcessRuntime runtime = new ProcessRuntime(configuration, directory);
+        DirectoryWatcher.startWatching(runtime, directory, path);
+        return runtime;
     }
 }

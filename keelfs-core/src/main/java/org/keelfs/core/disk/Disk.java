@@ -58,6 +58,9 @@ public interface Disk {
      */
     Closeable lockDirectory(Path directory) throws IOException;
 
+    /** Opens the existing {@code directory} until the result is closed or the process ends. It changes nothing. */
+    HeldDirectory holdDirectory(Path directory) throws IOException;
+
     String LOCK_FILE_NAME = "lock";
 
     default byte[] readAllBytes(Path file) throws IOException {

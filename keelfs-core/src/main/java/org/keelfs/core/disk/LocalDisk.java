@@ -16,20 +16,24 @@ import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import org.keelfs.core.libc.Descriptors;
 
 /** The operating system's file system. */
 public final class LocalDisk implements Disk {
-    /** Closing any descriptor of a file drops the process's POSIX lock on it, so a second one is never opened. */
-    private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+    private static final Set<OpenOption> READ_OPTIONS = Set.of(READ);
+    private static final Set<OpenOption> WRITE_OPTIONS = Set.of(READ, WRITE);
+    private static final Set<OpenOption> CREATE_NEW_OPTIONS = Set.of(READ, WRITE, CREATE_NEW);
+    private static final Set<OpenOption> OVERWRITE_OPTIONS = Set.of(READ, WRITE, CREATE, TRUNCATE_EXISTING);
 
-    /** An open file. Its channel is exposed for {@code sendfile}. */
-    public record LocalFile(Path path, FileChannel channel) implements DiskFile {
+    /** An open file, which was found at {@code relativePath} from {@code directoryDescriptor}. */
+    record LocalFile(Path path, FileChannel channel, int directoryDescriptor, Path relativePath) implements DiskFile {
         @Override
         public void readFully(ByteBuffer target, long position) throws IOException {
             long nextPosition = position;
@@ -67,7 +71,7 @@ public final class LocalDisk implements Disk {
 
         @Override
         public void startWriteback(long position, long byteCount) {
-            Writeback.startRange(path, position, byteCount);
+            Writeback.startRange(directoryDescriptor, relativePath, position, byteCount);
         }
 
         @Override
@@ -82,14 +86,8 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public LocalFile open(Path file, OpenMode mode) throws IOException {
-        FileChannel channel = switch (mode) {
-            case READ -> FileChannel.open(file, READ);
-            case WRITE -> FileChannel.open(file, READ, WRITE);
-            case CREATE_NEW -> FileChannel.open(file, READ, WRITE, CREATE_NEW);
-            case OVERWRITE -> FileChannel.open(file, READ, WRITE, CREATE, TRUNCATE_EXISTING);
-        };
-        return new LocalFile(file, channel);
+    public DiskFile open(Path file, OpenMode mode) throws IOException {
+        return new LocalFile(file, FileChannel.open(file, getOptions(mode)), Descriptors.AT_FDCWD, file);
     }
 
     @Override
@@ -110,14 +108,7 @@ public final class LocalDisk implements Disk {
 
     @Override
     public List<String> list(Path directory) throws IOException {
-        List<String> names = new ArrayList<>();
-        try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
-            entries.forEach(entry -> names.add(entry.getFileName().toString()));
-        } catch (DirectoryIteratorException e) {
-            throw new IOException("cannot list " + directory, e);
-        }
-        names.sort(null);
-        return names;
+        return readNames(directory, Files.newDirectoryStream(directory));
     }
 
     @Override
@@ -154,23 +145,40 @@ public final class LocalDisk implements Disk {
 
     @Override
     public Closeable lockDirectory(Path directory) throws IOException {
-        Path realDirectory = directory.toRealPath();
-        if (!LOCKED_DIRECTORIES.add(realDirectory)) {
-            throw new IOException("directory " + directory + " is already in use by this process");
+        return DirectoryLocks.lockDirectory(
+                directory,
+                readFileKey(directory),
+                () -> FileChannel.open(directory.resolve(LOCK_FILE_NAME), WRITE, CREATE));
+    }
+
+    @Override
+    public LocalHeldDirectory holdDirectory(Path directory) throws IOException {
+        return new LocalHeldDirectory(directory, directory);
+    }
+
+    static Set<OpenOption> getOptions(OpenMode mode) {
+        return switch (mode) {
+            case READ -> READ_OPTIONS;
+            case WRITE -> WRITE_OPTIONS;
+            case CREATE_NEW -> CREATE_NEW_OPTIONS;
+            case OVERWRITE -> OVERWRITE_OPTIONS;
+        };
+    }
+
+    /** Returns the device and inode of {@code path}. */
+    static Object readFileKey(Path path) throws IOException {
+        return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    }
+
+    /** Returns the sorted names of the {@code entries} of {@code directory}, and closes the stream. */
+    static List<String> readNames(Path directory, DirectoryStream<Path> entries) throws IOException {
+        List<String> names = new ArrayList<>();
+        try (entries) {
+            entries.forEach(entry -> names.add(entry.getFileName().toString()));
+        } catch (DirectoryIteratorException e) {
+            throw new IOException("cannot list " + directory, e);
         }
-        try {
-            FileChannel channel = FileChannel.open(realDirectory.resolve(LOCK_FILE_NAME), WRITE, CREATE);
-            if (channel.tryLock() == null) {
-                channel.close();
-                throw new IOException("directory " + directory + " is in use by another process");
-            }
-            return () -> {
-                channel.close();
-                LOCKED_DIRECTORIES.remove(realDirectory);
-            };
-        } catch (IOException e) {
-            LOCKED_DIRECTORIES.remove(realDirectory);
-            throw e;
-        }
+        names.sort(null);
+        return names;
     }
 }

@@ -40,17 +40,27 @@ public final class ProcessRuntime implements NodeRuntime, Clock, AutoCloseable {
 
     private final Map<String, NettyEventLoop> eventLoops = new ConcurrentHashMap<>();
     private final Map<String, ThreadPoolExecutor> workerPools = new ConcurrentHashMap<>();
-    private final Disk disk = new LocalDisk();
+    private final Disk disk;
     private final Handshake handshake;
     private final Network network;
     private volatile boolean closed;
 
     /** Creates a runtime for the cluster id and secret file that {@code configuration} names. */
     public ProcessRuntime(Configuration configuration) {
-        this(configuration.get(ClusterSettings.CLUSTER_ID), ClusterSecret.load(configuration));
+        this(configuration, new LocalDisk());
+    }
+
+    /** Creates a runtime whose nodes reach files only through {@code disk}. */
+    public ProcessRuntime(Configuration configuration, Disk disk) {
+        this(configuration.get(ClusterSettings.CLUSTER_ID), ClusterSecret.load(configuration), disk);
     }
 
     public ProcessRuntime(String clusterId, ClusterSecret secret) {
+        this(clusterId, secret, new LocalDisk());
+    }
+
+    private ProcessRuntime(String clusterId, ClusterSecret secret, Disk disk) {
+        this.disk = disk;
         handshake = new Handshake(clusterId, secret);
         network = new NettyNetwork(this, handshake);
     }

@@ -115,11 +115,12 @@ final class Volume {
         heldFiles.add(monitor.openProbeFile());
     }
 
-    /** Releases the lock and the files that nobody uses, so that the disk can be unmounted. */
+    /** Releases the lock, the directory and the files that nobody uses, so that the disk can be unmounted. */
     void releaseFiles() throws IOException {
         for (Closeable file = heldFiles.poll(); file != null; file = heldFiles.poll()) {
             file.close();
         }
+        disk.close();
         disk.closeRemainingFiles();
     }
 

@@ -24,9 +24,10 @@ record VolumeContext(
         return new Volume(volumeIndex, layout, runtime, configuration, inventory);
     }
 
-    /** Returns the id in the identity file, or 0 after retiring a volume that has no readable one. */
+    /** Holds the directory, and returns the id in its identity file, or 0 after retiring a volume that has no readable one. */
     long readVolumeId(Volume volume) {
         try {
+            volume.getDisk().holdRoot();
             return VolumeFormatter.readIdentity(
                             volume.getDisk(), volume.getLayout(), configuration.get(ClusterSettings.CLUSTER_ID))
                     .getVolumeId();

@@ -17,16 +17,17 @@ import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.Disk.OpenMode;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.core.disk.DiskTimeoutException;
+import org.keelfs.core.disk.HeldDirectory;
 import org.keelfs.core.runtime.StallScope;
 import org.keelfs.storage.replica.ReplicaException;
 
 /**
- * One volume's access to the disk. It records the calls in progress, for the watchdog. Once access is revoked, every call
+ * One volume's access to its directory, which it holds from {@link #holdRoot} until {@link #close}. It records the calls in progress, for the watchdog. Once access is revoked, every call
  * fails, including one in progress that later succeeds, so timed-out I/O is never acknowledged.
  *
  * <p>Time is counted in watchdog ticks, so that a pause of this process is not taken for a slow disk. Thread-safe.
  */
-final class VolumeDisk implements Disk {
+final class VolumeDisk implements HeldDirectory {
     private interface Action {
         void run() throws IOException;
     }
@@ -36,7 +37,8 @@ final class VolumeDisk implements Disk {
         final @Nullable StallScope scope = StallScope.findInnermost();
     }
 
-    private final Disk disk;
+    private final Disk fileSystem;
+    private final Path root;
     private final Runnable timeoutHandler;
     private final SequencedSet<Call> timedCalls = new LinkedHashSet<>();
 
@@ -46,13 +48,20 @@ final class VolumeDisk implements Disk {
     /** What was given up after the revocation, when closing it could have blocked. */
     private final Queue<Closeable> unclosedFiles = new ConcurrentLinkedQueue<>();
 
+    private volatile @Nullable HeldDirectory heldRoot;
     private long currentTick;
     private volatile @Nullable String revocationReason;
 
-    /** {@code timeoutHandler} runs when {@code disk} itself reports a timeout. */
-    VolumeDisk(Disk disk, Runnable timeoutHandler) {
-        this.disk = disk;
+    /** {@code timeoutHandler} runs when {@code fileSystem} itself reports a timeout. */
+    VolumeDisk(Disk fileSystem, Path root, Runnable timeoutHandler) {
+        this.fileSystem = fileSystem;
+        this.root = root;
         this.timeoutHandler = timeoutHandler;
+    }
+
+    /** Opens the directory that the volume's path names now. Every later call reaches that one. */
+    void holdRoot() throws IOException {
+        heldRoot = runCall(timedCalls, () -> fileSystem.holdDirectory(root));
     }
 
     /** Counts a tick, and returns the age in ticks of the oldest call that has a deadline, or 0. */
@@ -97,53 +106,75 @@ final class VolumeDisk implements Disk {
 
     @Override
     public DiskFile open(Path file, OpenMode mode) throws IOException {
-        return new VolumeFile(runCall(timedCalls, () -> disk.open(file, mode)));
+        return new VolumeFile(runCall(timedCalls, () -> getHeldRoot().open(file, mode)));
     }
 
     @Override
     public Closeable lockDirectory(Path directory) throws IOException {
-        Closeable lock = runCall(timedCalls, () -> disk.lockDirectory(directory));
+        Closeable lock = runCall(timedCalls, () -> getHeldRoot().lockDirectory(directory));
         return () -> closeFile(lock);
     }
 
     @Override
     public boolean exists(Path path) throws IOException {
-        return runCall(timedCalls, () -> disk.exists(path));
+        return runCall(timedCalls, () -> getHeldRoot().exists(path));
     }
 
     @Override
     public long getSize(Path file) throws IOException {
-        return runCall(timedCalls, () -> disk.getSize(file));
+        return runCall(timedCalls, () -> getHeldRoot().getSize(file));
     }
 
     @Override
     public List<String> list(Path directory) throws IOException {
-        return runCall(untimedCalls, () -> disk.list(directory));
+        return runCall(untimedCalls, () -> getHeldRoot().list(directory));
     }
 
     @Override
     public void createDirectories(Path directory) throws IOException {
-        runAction(() -> disk.createDirectories(directory));
+        runAction(() -> getHeldRoot().createDirectories(directory));
     }
 
     @Override
     public void syncDirectory(Path directory) throws IOException {
-        runAction(() -> disk.syncDirectory(directory));
+        runAction(() -> getHeldRoot().syncDirectory(directory));
     }
 
     @Override
     public void rename(Path source, Path target) throws IOException {
-        runAction(() -> disk.rename(source, target));
+        runAction(() -> getHeldRoot().rename(source, target));
     }
 
     @Override
     public boolean delete(Path path) throws IOException {
-        return runCall(timedCalls, () -> disk.delete(path));
+        return runCall(timedCalls, () -> getHeldRoot().delete(path));
     }
 
     @Override
     public Space getSpace(Path directory) throws IOException {
-        return runCall(timedCalls, () -> disk.getSpace(directory));
+        return runCall(timedCalls, () -> getHeldRoot().getSpace(directory));
+    }
+
+    @Override
+    public HeldDirectory holdDirectory(Path directory) throws IOException {
+        return runCall(timedCalls, () -> getHeldRoot().holdDirectory(directory));
+    }
+
+    @Override
+    public boolean isReplaced() throws IOException {
+        return runCall(timedCalls, () -> getHeldRoot().isReplaced());
+    }
+
+    @Override
+    public void close() throws IOException {
+        HeldDirectory directory = heldRoot;
+        if (directory != null) {
+            closeFile(directory);
+        }
+    }
+
+    private HeldDirectory getHeldRoot() {
+        return Objects.requireNonNull(heldRoot, "holdRoot has not succeeded");
     }
 
     private void closeFile(Closeable file) throws IOException {

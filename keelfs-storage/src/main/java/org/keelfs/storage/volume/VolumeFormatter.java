@@ -10,6 +10,7 @@ import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.HeldDirectory;
 import org.keelfs.core.disk.RecordFile;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.storage.proto.VolumeIdentity;
@@ -46,19 +47,28 @@ public final class VolumeFormatter {
         }
         RandomGenerator random = runtime.createRandom();
         for (Path directory : emptyDirectories) {
-            VolumeLayout layout = new VolumeLayout(directory);
-            disk.createDirectories(layout.getTrashDirectory());
-            for (Path blockDirectory : layout.blockDirectories()) {
-                disk.createDirectories(blockDirectory);
-            }
             VolumeIdentity identity = VolumeIdentity.newBuilder()
                     .setFormatVersion(VolumeLayout.FORMAT_VERSION)
                     .setClusterId(clusterId)
                     .setVolumeId(random.nextLong(1, Long.MAX_VALUE))
                     .build();
-            RecordFile.PLAIN.writeRecord(disk, layout.getIdentityFile(), identity);
+            disk.createDirectories(directory);
+            try (HeldDirectory heldDirectory = disk.holdDirectory(directory)) {
+                formatVolume(heldDirectory, new VolumeLayout(directory), identity);
+            }
         }
         return emptyDirectories;
+    }
+
+    private static void formatVolume(HeldDirectory directory, VolumeLayout layout, VolumeIdentity identity)
+            throws IOException {
+        // A disk can have been mounted since the first check.
+        requireEmpty(directory, layout);
+        directory.createDirectories(layout.getTrashDirectory());
+        for (Path blockDirectory : layout.blockDirectories()) {
+            directory.createDirectories(blockDirectory);
+        }
+        RecordFile.PLAIN.writeRecord(directory, layout.getIdentityFile(), identity);
     }
 
     /** Reads a volume's identity, and throws {@link ConfigurationException} if this node must not use it. */

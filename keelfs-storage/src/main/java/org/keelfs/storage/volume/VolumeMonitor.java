@@ -48,7 +48,7 @@ final class VolumeMonitor {
         this.inventory = inventory;
         maxReservedBytes = configuration.get(VolumeSettings.RESERVED_BYTES);
         diskTimeout = configuration.get(VolumeSettings.DISK_TIMEOUT);
-        disk = new VolumeDisk(runtime.getDisk(), this::handleTimeout);
+        disk = new VolumeDisk(runtime.getDisk(), layout.root(), this::handleTimeout);
         trash = new Trash(
                 disk,
                 runtime.getClock(),
@@ -132,6 +132,10 @@ final class VolumeMonitor {
 
     void runPeriodicCheck() {
         try {
+            if (disk.isReplaced()) {
+                retireVolume(VolumeState.FAILED, "a mount, an unmount or a rename has replaced its directory");
+                return;
+            }
             refreshSpace(0);
             if (!Arrays.equals(identityBytes, disk.readAllBytes(layout.getIdentityFile()))) {
                 retireVolume(VolumeState.FAILED, "its identity file has changed");

@@ -2,12 +2,15 @@ package org.keelfs.storage.volume;
 
 import java.io.IOException;
 import org.keelfs.core.config.ConfigurationException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Returns one retired volume, or the disk that has replaced it, to service. An attempt starts only when all earlier I/O
  * has ended, and needs a test write and a full scan to succeed. Thread-safe.
  */
 final class VolumeReopener {
+    private static final Logger LOG = LoggerFactory.getLogger(VolumeReopener.class);
     private static final int MAX_DELAY_SECONDS = 64;
 
     /** A volume that has served for this long gets the shortest delay again. */
@@ -74,6 +77,20 @@ final class VolumeReopener {
         } catch (ConfigurationException e) {
             volume.failVolume(String.valueOf(e.getMessage()));
         }
+        if (volume.getMonitor().isRetired()) {
+            releaseRefusedVolume(volume);
+        }
         return scanned;
+    }
+
+    /** A disk that stayed held until the next attempt could never be unmounted. */
+    private static void releaseRefusedVolume(Volume volume) {
+        try {
+            if (volume.getDisk().isIdle()) {
+                volume.releaseFiles();
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot release volume '{}': {}", volume.getLayout().root(), e.toString());
+        }
     }
 }

@@ -27,6 +27,7 @@ import org.keelfs.core.config.ClusterSecret;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
+import org.keelfs.core.disk.HeldDirectory;
 import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.sim.SimulatedDisk;
@@ -341,9 +342,11 @@ final class HungVolumeTest {
                     try {
                         synchronized (files) {
                             Object result = method.invoke(target, arguments);
-                            return result instanceof DiskFile file
-                                    ? createBlockingProxy(DiskFile.class, file, path)
-                                    : result;
+                            return switch (result) {
+                                case DiskFile file -> createBlockingProxy(DiskFile.class, file, path);
+                                case HeldDirectory held -> createBlockingProxy(HeldDirectory.class, held, path);
+                                case null, default -> result;
+                            };
                         }
                     } catch (InvocationTargetException e) {
                         if (String.valueOf(e.getCause().getMessage()).endsWith("Input/output error")) {

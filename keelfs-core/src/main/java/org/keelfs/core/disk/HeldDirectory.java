@@ -1,0 +1,18 @@
+package org.keelfs.core.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+
+/**
+ * A {@link Disk} that is confined to one directory, which it holds by descriptor. Its methods take paths below the one that
+ * {@link Disk#holdDirectory} received. They reach the same directory after a mount, an unmount or a rename has given that
+ * path another meaning, so a node never writes to a directory that it has not identified (invariant I10).
+ */
+public interface HeldDirectory extends Disk, Closeable {
+    /**
+     * Returns whether the path has stopped naming this directory. A subdirectory that is held through it counts too.
+     *
+     * @throws IOException if the held directory itself cannot be examined
+     */
+    boolean isReplaced() throws IOException;
+}
