@@ -30,15 +30,20 @@ public final class AuditedClientService implements ClientService {
         this.auditsReads = auditsReads;
     }
 
-    /** Returns {@code service} with a log in {@code nodeDirectory}, unless the configuration turns it off. */
-    public static ClientService addAuditLog(ClientService service, Configuration configuration, Path nodeDirectory) {
+    /**
+     * Returns {@code service} with a log in {@code nodeDirectory}, unless the configuration turns it off.
+     *
+     * @param heldDirectory the path through which the files in {@code nodeDirectory} are written
+     */
+    public static ClientService addAuditLog(
+            ClientService service, Configuration configuration, Path nodeDirectory, Path heldDirectory) {
         long maxBytes = configuration.get(AuditSettings.MAX_SIZE);
         if (maxBytes == 0) {
             return service;
         }
         AuditQueueFile queueFile = new AuditQueueFile(nodeDirectory);
         AuditWriter writer =
-                new AuditWriter(nodeDirectory.resolve("audit", "hdfs-audit.log"), maxBytes, queueFile.openQueue());
+                new AuditWriter(heldDirectory.resolve("audit", "hdfs-audit.log"), maxBytes, queueFile.openQueue());
         Thread.ofPlatform().name("audit-cleanup").daemon().start(queueFile::deleteOrphanedFiles);
         var _ = Executors.newSingleThreadScheduledExecutor(
                         Thread.ofPlatform().name("audit").daemon().factory())

@@ -92,7 +92,8 @@ public final class MetadataServerCommand extends NodeCommand {
                         new ReaderTracker(new OpenBlockLocator(
                                 new FirstMemberSelector(server.getClientService()), context.tokens())),
                         configuration,
-                        NodeSettings.getDirectory(configuration, name)),
+                        NodeSettings.getDirectory(configuration, name),
+                        getHeldDirectoryPath(runtime)),
                 server.getAdminService(),
                 new ClusterAdminService(
                         runtime,

@@ -108,7 +108,9 @@ public final class LocalDisk implements Disk {
 
     @Override
     public List<String> list(Path directory) throws IOException {
-        return readNames(directory, Files.newDirectoryStream(directory));
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+            return readNames(directory, entries);
+        }
     }
 
     @Override
@@ -170,10 +172,10 @@ public final class LocalDisk implements Disk {
         return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
     }
 
-    /** Returns the sorted names of the {@code entries} of {@code directory}, and closes the stream. */
+    /** Returns the sorted names of the {@code entries} of {@code directory}. */
     static List<String> readNames(Path directory, DirectoryStream<Path> entries) throws IOException {
         List<String> names = new ArrayList<>();
-        try (entries) {
+        try {
             entries.forEach(entry -> names.add(entry.getFileName().toString()));
         } catch (DirectoryIteratorException e) {
             throw new IOException("cannot list " + directory, e);

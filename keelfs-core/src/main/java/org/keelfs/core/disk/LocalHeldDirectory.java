@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.ClosedDirectoryStreamException;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -45,6 +46,7 @@ public final class LocalHeldDirectory implements HeldDirectory {
     private volatile boolean closed;
 
     /** Holds the directory at {@code location} under the name {@code root}. */
+    @SuppressWarnings("StreamResourceLeak") // close() closes the stream.
     LocalHeldDirectory(Path root, Path location) throws IOException {
         this.root = root;
         descriptor = Descriptors.openPath(Descriptors.AT_FDCWD, location, Descriptors.O_PATH);
@@ -116,7 +118,11 @@ public final class LocalHeldDirectory implements HeldDirectory {
 
     @Override
     public List<String> list(Path directory) throws IOException {
-        return runOperation(directory, path -> LocalDisk.readNames(directory, stream.newDirectoryStream(path)));
+        return runOperation(directory, path -> {
+            try (DirectoryStream<Path> entries = stream.newDirectoryStream(path)) {
+                return LocalDisk.readNames(directory, entries);
+            }
+        });
     }
 
     /** It excludes {@link #close}, after which the descriptor's number can name another directory. */

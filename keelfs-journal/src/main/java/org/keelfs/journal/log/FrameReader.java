@@ -53,6 +53,21 @@ final class FrameReader {
         return null;
     }
 
+    /**
+     * Returns whether the file has contents, and none that a crash can leave. A torn first write leaves the padding or an
+     * intact header in the first sector.
+     */
+    boolean isUnrecognizable() throws IOException {
+        if (size < FrameCodec.HEADER_BYTES) {
+            return false;
+        }
+        ByteBuffer header = ByteBuffer.allocate(FrameCodec.HEADER_BYTES);
+        source.readFully(header, 0);
+        return header.get(0) != FrameCodec.PADDING_BYTE
+                && codec.decodePayloadBytes(header, 0) < 0
+                && findFrame(0) == null;
+    }
+
     /** Returns whether the file continues at {@code fromOffset} with padding, and with nothing else. */
     boolean isPaddedFrom(long fromOffset) throws IOException {
         for (long offset = fromOffset; offset < size; offset++) {

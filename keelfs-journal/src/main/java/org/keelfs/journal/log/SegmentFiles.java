@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.disk.DamagedFileException;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
 import org.keelfs.journal.disk.FileReads;
@@ -114,10 +115,35 @@ final class SegmentFiles implements Closeable {
             throws IOException {
         Path path = getPath(base);
         try (DiskFile file = disk.open(path, Disk.OpenMode.READ)) {
-            FrameReader reader = new FrameReader(
-                    codec, (target, position) -> FileReads.readFully(file, path, target, position), file.getSize());
-            return SegmentScanner.scan(reader, base, nextBase, committedTransactionId);
+            return SegmentScanner.scan(createReader(file, path), base, nextBase, committedTransactionId);
         }
+    }
+
+    /** Calls {@link FrameReader#isUnrecognizable}. A file with a bad sector is left to {@link SegmentSalvager}. */
+    boolean isUnrecognizable(Position base) throws IOException {
+        Path path = getPath(base);
+        try (DiskFile file = disk.open(path, Disk.OpenMode.READ)) {
+            return createReader(file, path).isUnrecognizable();
+        } catch (DamagedFileException e) {
+            return false;
+        }
+    }
+
+    /** Durably takes a file out of the log under an unused name, which it returns (invariant I10). */
+    Path keepAsDamaged(Position base) throws IOException {
+        Path path = getPath(base);
+        Path keptPath = path.resolveSibling(path.getFileName() + ".damaged");
+        for (int number = 1; disk.exists(keptPath); number++) {
+            keptPath = path.resolveSibling(path.getFileName() + "." + number + ".damaged");
+        }
+        disk.rename(path, keptPath);
+        disk.syncDirectory(directory);
+        return keptPath;
+    }
+
+    private FrameReader createReader(DiskFile file, Path path) throws IOException {
+        return new FrameReader(
+                codec, (target, position) -> FileReads.readFully(file, path, target, position), file.getSize());
     }
 
     void append(Batch batch) throws IOException {

@@ -32,6 +32,12 @@ public final class SegmentedLog {
     private static final long MAX_SEGMENT_BYTES = 1 << 30;
     private static final int PREALLOCATIONS_PER_SEGMENT = 64;
 
+    /** Durably records what {@link #open} is about to remove from the end of the log. */
+    public interface TailListener {
+        /** {@code isDamaged} says that no crash explains it, so that it may have held acknowledged batches. */
+        void onTailRemoval(boolean isDamaged) throws IOException;
+    }
+
     private final EventLoop eventLoop;
     private final Executor readerPool;
     private final long segmentBytes;
@@ -49,38 +55,36 @@ public final class SegmentedLog {
 
     private Consumer<DamagedRange> damageListener = _ -> {};
 
-    private SegmentedLog(NodeRuntime runtime, EventLoop eventLoop, Path directory, long frameSalt, long segmentBytes) {
+    private SegmentedLog(
+            NodeRuntime runtime, EventLoop eventLoop, Disk disk, Path directory, long frameSalt, long segmentBytes) {
         this.eventLoop = eventLoop;
         this.readerPool = runtime.getWorkerPool("journal-read", 2);
         this.segmentBytes = Math.min(segmentBytes, MAX_SEGMENT_BYTES);
         this.codec = new FrameCodec(frameSalt);
-        this.files = new SegmentFiles(
-                runtime.getDisk(), directory, codec, (int) (this.segmentBytes / PREALLOCATIONS_PER_SEGMENT));
+        this.files = new SegmentFiles(disk, directory, codec, (int) (this.segmentBytes / PREALLOCATIONS_PER_SEGMENT));
         this.writeQueue = new WriteQueue(runtime, eventLoop, files::sync);
     }
 
     /**
      * Verifies and indexes the log in {@code directory}, removes a torn tail, and syncs the rest. It blocks.
-     *
-     * @param tailRemovalListener runs before a broken end of the log is replaced
      */
     public static SegmentedLog open(
             NodeRuntime runtime,
             EventLoop eventLoop,
+            Disk disk,
             Path directory,
             StoredNodeState state,
             long segmentBytes,
-            WriteQueue.Operation tailRemovalListener)
+            TailListener tailListener)
             throws IOException {
-        runtime.getDisk().createDirectories(directory);
-        runtime.getDisk().syncDirectory(directory);
-        SegmentedLog log = new SegmentedLog(runtime, eventLoop, directory, state.getFrameSalt(), segmentBytes);
-        List<Position> bases = log.prepareFiles(state, tailRemovalListener);
+        disk.syncDirectory(directory);
+        SegmentedLog log = new SegmentedLog(runtime, eventLoop, disk, directory, state.getFrameSalt(), segmentBytes);
+        List<Position> bases = log.prepareFiles(state, tailListener);
         for (int index = 0; index < bases.size(); index++) {
             Path file = log.files.getPath(bases.get(index));
             try {
                 log.loadSegment(
-                        runtime.getDisk(),
+                        disk,
                         bases.get(index),
                         index + 1 < bases.size() ? bases.get(index + 1) : null,
                         state.getCommitted().getTransactionId());
@@ -89,18 +93,13 @@ public final class SegmentedLog {
             }
         }
         if (log.tailRemoved) {
-            tailRemovalListener.run();
+            tailListener.onTailRemoval(log.tailUnreadable);
         }
         Segment current = log.getCurrentSegment();
         log.files.resume(current.getBase(), current.getEndOffset());
         log.last = current.getEnd();
         log.durable = log.last;
         return log;
-    }
-
-    /** Returns whether {@link #open} could not read the end of the log, which may have held acknowledged batches. */
-    public boolean hadUnreadableTail() {
-        return tailUnreadable;
     }
 
     /** Returns whether {@link #open} found a broken end of the log. Damage to the last synced frames looks like a torn write. */
@@ -282,9 +281,8 @@ public final class SegmentedLog {
         writeQueue.add(files::close);
     }
 
-    /** Completes an interrupted {@link #advanceBase}, and returns the bases of the remaining files. */
-    private List<Position> prepareFiles(StoredNodeState state, WriteQueue.Operation tailRemovalListener)
-            throws IOException {
+    /** Completes an interrupted {@link #advanceBase}, takes out the last files in which no frame verifies, and returns the bases of the remaining files. */
+    private List<Position> prepareFiles(StoredNodeState state, TailListener tailListener) throws IOException {
         Position logBase = state.getLogBase();
         List<Position> bases = new ArrayList<>();
         for (Position base : files.listBases()) {
@@ -294,9 +292,15 @@ public final class SegmentedLog {
                 bases.add(base);
             }
         }
+        while (!bases.isEmpty() && files.isUnrecognizable(bases.getLast())) {
+            tailRemoved = true;
+            tailListener.onTailRemoval(true);
+            Path keptPath = files.keepAsDamaged(bases.removeLast());
+            LOG.error("No frame of a segment verifies. It is kept as {}, and the log is fetched again.", keptPath);
+        }
         if (bases.isEmpty() && state.getPromisedEpoch() > 0) {
             tailRemoved = true;
-            tailRemovalListener.run();
+            tailListener.onTailRemoval(false);
         }
         if (bases.isEmpty() || !bases.getFirst().equals(logBase)) {
             files.create(logBase);

@@ -7,6 +7,7 @@ import java.util.List;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.HeldDirectory;
 import org.keelfs.core.net.Listener;
 import org.keelfs.core.net.NodeAddress;
 import org.keelfs.core.runtime.Cancellable;
@@ -35,6 +36,8 @@ public final class JournalNode implements AutoCloseable {
     private final NodeRuntime runtime;
     private final EventLoop eventLoop;
     private final Closeable directoryLock;
+    private final HeldDirectory logDisk;
+    private final HeldDirectory checkpointDisk;
     private final CheckpointDirectory checkpoints;
     private final LogReplica replica;
     private final ReadService reads;
@@ -57,33 +60,34 @@ public final class JournalNode implements AutoCloseable {
                         .setRecovering(true)
                         .build());
         // The id is durable before any server hears of it.
-        StoredNodeState state =
-                LogReplica.addProcessId(runtime, loadedState.toBuilder()).build();
+        StoredNodeState.Builder storedState = LogReplica.addProcessId(runtime, loadedState.toBuilder());
         // The next step needs free space.
         if (runtime.getDisk().exists(directory.getCheckpointDirectory())) {
-            CheckpointDirectory.open(runtime.getDisk(), directory.getCheckpointDirectory())
+            checkpointDisk = holdSubdirectory(runtime.getDisk(), directory.getCheckpointDirectory());
+            CheckpointDirectory.open(checkpointDisk, directory.getCheckpointDirectory())
                     .removeAbandonedChunks();
+            directory.getStateFile().initialize(storedState.build());
+        } else {
+            directory.getStateFile().initialize(storedState.build());
+            checkpointDisk = holdSubdirectory(runtime.getDisk(), directory.getCheckpointDirectory());
         }
-        directory.getStateFile().initialize(state);
+        logDisk = holdSubdirectory(runtime.getDisk(), directory.getLogDirectory());
         List<NodeAddress> addresses = configuration.get(ClusterSettings.JOURNAL_NODES);
-        NodeAddress address = addresses.get(state.getNodeIndex());
+        NodeAddress address = addresses.get(storedState.getNodeIndex());
         MarkTable marks = new MarkTable(addresses.size());
         this.runtime = runtime;
         eventLoop = runtime.getEventLoop("journal");
         directoryLock = lock;
-        checkpoints = CheckpointDirectory.open(runtime.getDisk(), directory.getCheckpointDirectory());
+        checkpoints = CheckpointDirectory.open(checkpointDisk, directory.getCheckpointDirectory());
         SegmentedLog log = SegmentedLog.open(
                 runtime,
                 eventLoop,
+                logDisk,
                 directory.getLogDirectory(),
-                state,
+                storedState.build(),
                 configuration.get(JournalSettings.SEGMENT_SIZE),
-                // Only a node at feature version 3 has a namespace id.
-                () -> directory
-                        .getStateFile()
-                        .save(state.toBuilder()
-                                .setTailRemoved(state.getNamespaceId() != 0)
-                                .build()));
+                isDamaged -> saveTailRemoval(directory, storedState, isDamaged));
+        StoredNodeState state = storedState.build();
         replica = new LogReplica(
                 runtime,
                 log,
@@ -125,14 +129,16 @@ public final class JournalNode implements AutoCloseable {
      */
     public static void format(NodeRuntime runtime, Configuration configuration, int nodeIndex, Path path)
             throws IOException {
-        Disk disk = runtime.getDisk();
-        NodeDirectory directory = new NodeDirectory(disk, configuration, nodeIndex, path);
-        directory.requireEmpty();
-        disk.createDirectories(path);
-        directory
-                .getStateFile()
-                .initialize(
-                        directory.createState(runtime.createRandom().nextLong()).build());
+        runtime.getDisk().createDirectories(path);
+        try (HeldDirectory disk = runtime.getDisk().holdDirectory(path)) {
+            NodeDirectory directory = new NodeDirectory(disk, configuration, nodeIndex, path);
+            directory.requireEmpty();
+            directory
+                    .getStateFile()
+                    .initialize(directory
+                            .createState(runtime.createRandom().nextLong())
+                            .build());
+        }
     }
 
     /**
@@ -174,10 +180,32 @@ public final class JournalNode implements AutoCloseable {
             replica.saveState();
             replica.flush(() -> {
                 replica.getLog().close();
-                replica.getLog().getWriteQueue().add(directoryLock::close);
+                replica.getLog().getWriteQueue().add(() -> {
+                    logDisk.close();
+                    checkpointDisk.close();
+                    directoryLock.close();
+                });
                 replica.flush(() -> {});
             });
         });
+    }
+
+    /** Either subdirectory can be the mount point of a disk of its own. */
+    private static HeldDirectory holdSubdirectory(Disk disk, Path path) throws IOException {
+        disk.createDirectories(path);
+        return disk.holdDirectory(path);
+    }
+
+    private static void saveTailRemoval(NodeDirectory directory, StoredNodeState.Builder state, boolean isDamaged)
+            throws IOException {
+        if (isDamaged && !state.getRecovering()) {
+            LOG.warn("This node does not vote until it has caught up, because the end of its log is damaged");
+            state.setRecovering(true);
+        }
+        // Only a node at feature version 3 has a namespace id.
+        directory
+                .getStateFile()
+                .save(state.setTailRemoved(state.getNamespaceId() != 0).build());
     }
 
     private void tick() {

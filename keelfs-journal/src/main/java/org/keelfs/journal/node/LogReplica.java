@@ -97,8 +97,6 @@ final class LogReplica {
         if (log.getLast().getTransactionId() < clusterCommitted.getTransactionId()) {
             state.setCommitted(log.getLast());
             markRecovering("its log ends before the committed " + Positions.format(clusterCommitted));
-        } else if (log.hadUnreadableTail()) {
-            markRecovering("the end of its log was unreadable");
         }
     }
 

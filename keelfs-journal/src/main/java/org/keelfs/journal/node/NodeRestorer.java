@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.disk.Disk;
+import org.keelfs.core.disk.HeldDirectory;
 import org.keelfs.core.runtime.NodeRuntime;
 import org.keelfs.journal.backup.BackupDirectory;
 import org.keelfs.journal.checkpoint.CheckpointDirectory;
@@ -77,18 +78,23 @@ public final class NodeRestorer {
      * @param record what follows the backup's last record; it must be the same on every node
      */
     public void restore(int nodeIndex, Path path, ByteString record) throws IOException {
-        NodeDirectory directory = new NodeDirectory(disk, configuration, nodeIndex, path);
-        directory.requireEmpty();
         disk.createDirectories(path);
-        try (var _ = disk.lockDirectory(path)) {
+        try (HeldDirectory target = disk.holdDirectory(path)) {
+            restore(target, new NodeDirectory(target, configuration, nodeIndex, path), record);
+        }
+    }
+
+    private void restore(Disk target, NodeDirectory directory, ByteString record) throws IOException {
+        directory.requireEmpty();
+        try (var _ = target.lockDirectory(directory.getPath())) {
             if (manifest.getCheckpointTransactionId() > 0) {
                 backup.openCheckpoints()
                         .copyTo(
-                                CheckpointDirectory.open(disk, directory.getCheckpointDirectory()),
+                                CheckpointDirectory.open(target, directory.getCheckpointDirectory()),
                                 manifest.getCheckpointTransactionId());
             }
             StoredNodeState.Builder state = directory.createState(random.nextLong());
-            Position end = importLog(directory.getLogDirectory(), state.getFrameSalt(), record);
+            Position end = importLog(target, directory.getLogDirectory(), state.getFrameSalt(), record);
             directory
                     .getStateFile()
                     .initialize(state.setLogBase(manifest.getLogBase())
@@ -100,8 +106,8 @@ public final class NodeRestorer {
         }
     }
 
-    private Position importLog(Path logDirectory, long frameSalt, ByteString record) throws IOException {
-        try (LogImporter log = new LogImporter(disk, logDirectory, frameSalt, manifest.getLogBase())) {
+    private Position importLog(Disk target, Path logDirectory, long frameSalt, ByteString record) throws IOException {
+        try (LogImporter log = new LogImporter(target, logDirectory, frameSalt, manifest.getLogBase())) {
             for (int fileIndex = 0; fileIndex < manifest.getLogFileCount(); fileIndex++) {
                 log.writeSegment(backup.readLogFile(fileIndex));
             }

@@ -69,10 +69,11 @@ final class JournalSegmentTarget implements FuzzTarget {
             log = SegmentedLog.open(
                     runtime,
                     runtime.getEventLoop("journal"),
+                    disk,
                     DIRECTORY,
                     StoredNodeState.getDefaultInstance(),
                     1024,
-                    () -> {});
+                    _ -> {});
         } catch (IOException e) {
             return;
         }

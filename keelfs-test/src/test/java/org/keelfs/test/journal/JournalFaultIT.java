@@ -7,6 +7,7 @@ import static org.keelfs.test.journal.JournalCluster.TIMEOUT;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -24,6 +25,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.cli.cluster.NodeProcess;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.core.config.ClusterSettings;
@@ -64,6 +68,38 @@ class JournalFaultIT {
         cluster.nodes.startAll();
 
         assertThat(cluster.fileSystem.exists(lastFile)).isTrue();
+    }
+
+    /** A rename replaces a path as a mount does. The node starts on an empty mount point, and its disk follows. */
+    @ParameterizedTest
+    @ValueSource(strings = {"journal-0", "metadata-1"})
+    void restartsByItselfOnADiskThatAppearsAfterItsStart(String name) throws IOException {
+        NodeProcess node = cluster.nodes.getNode(name);
+        java.nio.file.Path disk = node.getDirectory().resolve("disk");
+        cluster.writeFiles(1);
+        cluster.nodes.kill(name);
+        Files.move(node.getDataDirectory(), disk);
+        cluster.nodes.restart(name);
+        cluster.runSuccessfully("admin", "wait-healthy");
+        long pid = node.findPid().orElseThrow();
+        long startCount = countStarts(node);
+
+        cluster.nodes.pause(name);
+        Files.move(node.getDataDirectory(), node.getDirectory().resolve("covered"));
+        Files.move(disk, node.getDataDirectory());
+        cluster.nodes.resume(name);
+        cluster.writeFiles(5);
+
+        await().atMost(TIMEOUT).until(() -> countStarts(node) == startCount + 1);
+        cluster.runSuccessfully("admin", "wait-healthy");
+        assertThat(node.findPid()).hasValue(pid);
+        assertThat(node.getLogFile()).content().doesNotContain("No frame of a segment verifies");
+    }
+
+    private static long countStarts(NodeProcess node) throws IOException {
+        return Files.readAllLines(node.getLogFile()).stream()
+                .filter(line -> line.contains("Starting " + node.getName() + " of cluster"))
+                .count();
     }
 
     @Test
