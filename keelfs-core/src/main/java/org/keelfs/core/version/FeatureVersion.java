@@ -31,6 +31,9 @@ public final class FeatureVersion {
     /** Sealed blocks, with which a truncate or a restore needs no storage node. */
     public static final int SEALED_BLOCKS = V4;
 
+    /** The retry cache binds a request to a router, and routers state when a call arrived and on which connection. */
+    public static final int ROUTER_BINDINGS = V4;
+
     private final AtomicInteger number = new AtomicInteger(V1);
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
 
