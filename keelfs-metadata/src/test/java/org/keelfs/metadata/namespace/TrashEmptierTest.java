@@ -2,7 +2,7 @@ package org.keelfs.metadata.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.text.ParseException;
+import java.text.ParsePosition;
 import java.text.SimpleDateFormat;
 import java.time.Duration;
 import java.util.List;
@@ -10,6 +10,7 @@ import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest.Mkdirs;
 import org.keelfs.metadata.api.ClientRequest.Rename;
 import org.keelfs.metadata.api.ClientRequest.Rename2;
@@ -91,18 +92,41 @@ class TrashEmptierTest extends NamespaceFixture {
         assertExpiresAfterTenToFourteenMinutes();
     }
 
-    /** Hadoop's shell parses the name in this way. */
     @Test
-    @SuppressWarnings("JavaUtilDate")
-    void namesACheckpointSoThatAPlainExpungeKeepsIt() throws ParseException {
+    void namesACheckpointSoThatAPlainExpungeKeepsIt() {
         writeFile("/user/alice/.Trash/Current/f", 1);
-        long removalMillis = getStatus("/user/alice/.Trash/Current/f").modificationTime();
         simulation.runFor(Duration.ofMinutes(2));
 
-        String name = listDirectory("/user/alice/.Trash").getFirst().name().toStringUtf8();
+        assertPlainExpungeKeepsCheckpoints(1);
+        assertExpiresAfterTenToFourteenMinutes();
+    }
 
-        assertThat(new SimpleDateFormat("yyMMddHHmmss", Locale.ROOT).parse(name).getTime())
-                .isGreaterThan(removalMillis + Duration.ofDays(60 * 365).toMillis());
+    @Test
+    void protectsTheCheckpointOfAnExpungeInTheRecordOfItsCall() {
+        Rename2 rename = new Rename2("/user/alice/.Trash/Current", "/user/alice/.Trash/200101000000", false, false);
+        makeDirectory(rename.sourcePath(), 0700);
+        call(rename);
+        writeFile(rename.sourcePath() + "/f", 1);
+        int recordCount = records.size();
+        CallContext context = createContext();
+
+        call(context, rename);
+
+        assertThat(records).hasSize(recordCount + 1);
+        failOver();
+        call(createRetry(context), rename);
+        assertPlainExpungeKeepsCheckpoints(2);
+    }
+
+    @Test
+    void protectsTheCheckpointsOfAnEarlierReleaseAfterItsStart() {
+        makeDirectory("/user/alice/.Trash/200101000000", 0700);
+        writeFile("/user/alice/.Trash/200101000000-1/f", 1);
+
+        failOver();
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertPlainExpungeKeepsCheckpoints(2);
         assertExpiresAfterTenToFourteenMinutes();
     }
 
@@ -183,6 +207,18 @@ class TrashEmptierTest extends NamespaceFixture {
         assertThat(getStatus("/user/ben/.Trash").permission()).isEqualTo(0700);
         assertThat(getStatus("/user/ben/.Trash2").permission()).isEqualTo(0755);
         assertThat(getStatus("/user/ana").permission()).isEqualTo(0755);
+    }
+
+    /** Hadoop's shell parses a name in this way, and deletes the checkpoint if that time has passed. */
+    @SuppressWarnings("JavaUtilDate")
+    private void assertPlainExpungeKeepsCheckpoints(int expectedCount) {
+        assertThat(listDirectory("/user/alice/.Trash"))
+                .hasSize(expectedCount)
+                .allSatisfy(status -> assertThat(new SimpleDateFormat("yyMMddHHmmss", Locale.ROOT)
+                                .parse(status.name().toStringUtf8(), new ParsePosition(0))
+                                .getTime())
+                        .isGreaterThan(status.modificationTime()
+                                + Duration.ofDays(60 * 365).toMillis()));
     }
 
     private void assertExpiresAfterTenToFourteenMinutes() {

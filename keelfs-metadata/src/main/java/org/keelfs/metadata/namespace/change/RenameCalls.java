@@ -76,7 +76,7 @@ public final class RenameCalls {
         if (!subtreeChecks.checkSubtree(call, getPurpose(inode, target), inode, getMaxHeight(inode, target))) {
             return null;
         }
-        moveInode(call, inode, target);
+        edits.appendCallEdit(call, NamespaceEdit.newBuilder().setRename(createEdit(inode, target)));
         return true;
     }
 
@@ -108,8 +108,13 @@ public final class RenameCalls {
             checkReplaceable(user, request, inode, target);
         }
         NewPaths.checkParentExists(target);
-        moveInode(call, inode, target);
-        trashCheckpoints.protectClientCheckpoint(request, inode);
+        RenameEdit.Builder edit = createEdit(inode, target);
+        ByteString checkpointName = trashCheckpoints.findCheckpointName(request, inode);
+        if (checkpointName != null) {
+            trashCheckpoints.clearAge(inode);
+            edit.setNewName(checkpointName);
+        }
+        edits.appendCallEdit(call, NamespaceEdit.newBuilder().setRename(edit));
         return Done.INSTANCE;
     }
 
@@ -152,7 +157,8 @@ public final class RenameCalls {
                 : Limits.MAX_PATH_DEPTH - targetDepth;
     }
 
-    private void moveInode(Call call, int inode, ResolvedPath target) throws ClientException {
+    /** Checks the new name and the quotas, and returns the edit that moves {@code inode} to {@code target}. */
+    private RenameEdit.Builder createEdit(int inode, ResolvedPath target) throws ClientException {
         ByteString name = getLastName(target);
         PathResolver.checkNewNames(target.getParent(), List.of(name));
         newPaths.checkInodeCapacity(target, 1);
@@ -161,12 +167,11 @@ public final class RenameCalls {
             added = added.plus(state.getFileBlocks().getUsage(target.getInode()).negate());
         }
         state.getQuotas().checkGrowth(target.getParent(), added.getNameCount(), added.replicatedBytes(), inode);
-        RenameEdit.Builder edit = RenameEdit.newBuilder()
+        return RenameEdit.newBuilder()
                 .setInode(inode)
                 .setNewParent(target.getParent())
                 .setNewName(name)
                 .setReplacedInode(target.getInode());
-        edits.appendCallEdit(call, NamespaceEdit.newBuilder().setRename(edit));
     }
 
     private ByteString getLastName(ResolvedPath path) {

@@ -10,6 +10,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.ClientRequest.Rename2;
 import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.namespace.call.CallSupport;
@@ -50,54 +51,85 @@ final class TrashCheckpoints {
     }
 
     boolean isCheckpoint(int inode) {
-        Matcher matcher = CHECKPOINT_NAME.matcher(new String(inodes.getName(inode), UTF_8));
-        if (!inodes.isDirectory(inode) || !matcher.matches()) {
-            return false;
-        }
-        try {
-            var _ = CHECKPOINT_FORMAT.parse(matcher.group(1));
-            return true;
-        } catch (DateTimeException notADate) {
-            return false;
-        }
+        return inodes.isDirectory(inode) && parseName(new String(inodes.getName(inode), UTF_8)) != null;
     }
 
     void createCheckpoint(int current, long timeMillis) {
+        clearAge(current);
         // Rounds up to a second, so that the name is no earlier than any removal.
         renameDirectory(current, CHECKPOINT_FORMAT.format(Instant.ofEpochMilli(timeMillis + 999)));
     }
 
-    /** Clears the age of {@code inode}, and adds the suffix, if {@code request}, which has just moved it, is how {@code -expunge} makes a checkpoint. */
-    void protectClientCheckpoint(Rename2 request, int inode) {
+    /** Adds the suffix to the name of {@code checkpoint}, and returns whether the name lacked it. */
+    boolean protectCheckpoint(int checkpoint) {
+        Matcher name = parseName(new String(inodes.getName(checkpoint), UTF_8));
+        if (name == null || name.group(2) != null) {
+            return false;
+        }
+        renameDirectory(checkpoint, name.group(1));
+        return true;
+    }
+
+    /** Returns the name that {@code inode} gets if {@code request} is how {@code -expunge} makes a checkpoint, or null. */
+    @Nullable
+    ByteString findCheckpointName(Rename2 request, int inode) {
         Matcher source = CURRENT_PATH.matcher(request.sourcePath());
-        if (expiryEnabled && source.matches() && request.targetPath().startsWith(source.group(1))) {
-            Matcher name = CHECKPOINT_NAME.matcher(request.targetPath().substring(source.end(1)));
-            if (!name.matches() || !isCheckpoint(inode)) {
-                return;
-            }
-            // A checkpoint that was renamed back to Current has an age, which does not apply to the later removals.
-            if (inodes.getAccessTime(inode) != 0) {
-                edits.appendServerEdit(NamespaceEdit.newBuilder()
-                        .setSetAttributes(
-                                SetAttributesEdit.newBuilder().setInode(inode).setAccessTime(0)));
-            }
-            if (name.group(2) == null) {
-                renameDirectory(inode, name.group(1));
-            }
+        if (!expiryEnabled
+                || !source.matches()
+                || !request.targetPath().startsWith(source.group(1))
+                || !inodes.isDirectory(inode)) {
+            return null;
+        }
+        Matcher name = parseName(request.targetPath().substring(source.end(1)));
+        if (name == null) {
+            return null;
+        }
+        return name.group(2) == null
+                ? findFreeName(inodes.getParent(inode), name.group(1))
+                : ByteString.copyFromUtf8(name.group());
+    }
+
+    /**
+     * A checkpoint that was renamed back to {@code Current} has an age, which does not apply to the later removals. Call this
+     * before the record that makes {@code current} a checkpoint, so that no failover can come between.
+     */
+    void clearAge(int current) {
+        if (inodes.getAccessTime(current) != 0) {
+            edits.appendServerEdit(NamespaceEdit.newBuilder()
+                    .setSetAttributes(
+                            SetAttributesEdit.newBuilder().setInode(current).setAccessTime(0)));
         }
     }
 
-    private void renameDirectory(int directory, String timestamp) {
-        int trash = inodes.getParent(directory);
+    /** Returns the groups of {@link #CHECKPOINT_NAME}, or null if {@code name} is not that of a checkpoint. */
+    private static @Nullable Matcher parseName(String name) {
+        Matcher matcher = CHECKPOINT_NAME.matcher(name);
+        if (!matcher.matches()) {
+            return null;
+        }
+        try {
+            var _ = CHECKPOINT_FORMAT.parse(matcher.group(1));
+            return matcher;
+        } catch (DateTimeException notADate) {
+            return null;
+        }
+    }
+
+    private ByteString findFreeName(int trash, String timestamp) {
         String baseName = timestamp + SUFFIX;
         byte[] name = baseName.getBytes(UTF_8);
         for (int number = 1; tree.findChild(trash, name, 0, name.length) != 0; number++) {
             name = (baseName + "-" + number).getBytes(UTF_8);
         }
+        return ByteString.copyFrom(name);
+    }
+
+    private void renameDirectory(int directory, String timestamp) {
+        int trash = inodes.getParent(directory);
         edits.appendServerEdit(NamespaceEdit.newBuilder()
                 .setRename(RenameEdit.newBuilder()
                         .setInode(directory)
                         .setNewParent(trash)
-                        .setNewName(ByteString.copyFrom(name))));
+                        .setNewName(findFreeName(trash, timestamp))));
     }
 }

@@ -83,8 +83,11 @@ public final class TrashEmptier {
     /** The same from the end of the previous pass, for a checkpoint that it created or first saw. */
     private long firstAgeIncrementMillis;
 
-    /** The name of the last home directory that the running pass has visited, or null between passes. */
-    private byte @Nullable [] lastHomeName;
+    /**
+     * The name of the last home directory that the running pass has visited, or null between passes. The first pass
+     * starts at once and adds no age, so that the checkpoints of an earlier release get their protected names.
+     */
+    private byte @Nullable [] lastHomeName = new byte[0];
 
     /** The name after which the pass continues in the trash of the next home directory. */
     private byte[] lastEntryName = BEFORE_FIRST_CHECKPOINT;
@@ -177,6 +180,10 @@ public final class TrashEmptier {
         entries.removeIf(entry -> !checkpoints.isCheckpoint(entry));
         int deleteCount = 0;
         for (int checkpoint : entries) {
+            if (checkpoints.protectCheckpoint(checkpoint)) {
+                // The new name can be on a later page, and one pass must not age a checkpoint twice.
+                continue;
+            }
             long oldAgeMillis = -inodes.getAccessTime(checkpoint);
             long ageMillis =
                     oldAgeMillis + (oldAgeMillis == INITIAL_AGE_MILLIS ? firstAgeIncrementMillis : ageIncrementMillis);
@@ -197,6 +204,9 @@ public final class TrashEmptier {
     }
 
     private void setAge(int checkpoint, long ageMillis) {
+        if (inodes.getAccessTime(checkpoint) == -ageMillis) {
+            return;
+        }
         edits.appendServerEdit(NamespaceEdit.newBuilder()
                 .setSetAttributes(
                         SetAttributesEdit.newBuilder().setInode(checkpoint).setAccessTime(-ageMillis)));
