@@ -215,7 +215,10 @@ public final class ClusterStatus {
 
     private StorageNodeStatus.State classifyNode(Roster roster, RosterNode node, boolean live) {
         if (node.serviceState() == ServiceState.DECOMMISSIONED) {
-            return StorageNodeStatus.State.DECOMMISSIONED;
+            // The node drains again as soon as such a volume has reported.
+            return roster.hasVolume(node, volume -> volume.isLost() && liveness.hasWorkingVolume(volume))
+                    ? StorageNodeStatus.State.DRAINING
+                    : StorageNodeStatus.State.DECOMMISSIONED;
         }
         NodeHeartbeat heartbeat = liveness.findHeartbeat(node.index());
         if (roster.isLost(node.index())) {

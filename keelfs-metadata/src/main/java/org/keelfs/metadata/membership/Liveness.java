@@ -75,7 +75,7 @@ public final class Liveness {
     }
 
     /** Returns whether the volume's node is not silent, and has the volume scanning or ready. */
-    boolean hasWorkingVolume(RosterVolume volume) {
+    public boolean hasWorkingVolume(RosterVolume volume) {
         NodeHeartbeat heartbeat = findHeartbeat(volume.nodeIndex());
         return heartbeat != null && !isOverdue(heartbeat) && heartbeat.hasWorkingVolume(volume.id());
     }

@@ -307,8 +307,29 @@ public final class RosterMonitor implements AutoCloseable {
                 affectedNodes.add(nodeIndex);
             }
         }
+        restartDraining(returned);
         appendVolumeEdit("have returned", returned, RosterEdit.Builder::setReturned);
         appendVolumeEdit("are absent", absent, RosterEdit.Builder::setAbsent);
+    }
+
+    /**
+     * A drain ends without regard to the replicas of lost volumes, so it starts again when one returns. This record precedes
+     * that of the return, so no prefix of the log has the return without it.
+     */
+    private void restartDraining(IntList returnedVolumeIndexes) {
+        List<RosterNode> nodes = returnedVolumeIndexes
+                .intStream()
+                .mapToObj(roster::getVolume)
+                .filter(RosterVolume::isLost)
+                .map(volume -> roster.getNode(volume.nodeIndex()))
+                .filter(node -> node.serviceState() == ServiceState.DECOMMISSIONED)
+                .distinct()
+                .toList();
+        if (!nodes.isEmpty()) {
+            nodes.forEach(
+                    node -> LOGGER.warn("Storage node {} is draining again, because it has returned", node.name()));
+            appendEdit(roster.createServiceStateEdit(nodes, ServiceState.DRAINING, 0).toBuilder());
+        }
     }
 
     private void enforceTimeouts(List<RosterNode> affectedNodes) {

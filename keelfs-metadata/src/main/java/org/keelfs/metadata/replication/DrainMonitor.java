@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
 final class DrainMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DrainMonitor.class);
 
+    /** A draining node at the start of a scan. If one of its volumes returns during the scan, the scan misses replicas. */
+    private record Candidate(RosterNode node, List<RosterVolume> volumes) {}
+
     private final ClusterView cluster;
     private final RepairEvidence evidence;
     private final EditLog editLog;
@@ -29,22 +32,15 @@ final class DrainMonitor {
      * The draining nodes whose replicas were all known when the running scan began, and that have been in no pipeline
      * change since. A scan is no snapshot, so it says nothing about the others.
      */
-    private final Int2ObjectMap<RosterNode> candidatesByIndex = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<Candidate> candidatesByIndex = new Int2ObjectLinkedOpenHashMap<>();
 
     /** The nodes that have joined a pipeline, or closed its block, while decommissioned. */
     private final BitSet reusedNodes = new BitSet();
-
-    /** The volumes that were lost while their node was decommissioned, until a scan has seen their replicas. */
-    private final BitSet unverifiedVolumes = new BitSet();
-
-    /** Those of {@link #unverifiedVolumes} that had returned when the running scan began. */
-    private final BitSet scannedVolumes = new BitSet();
 
     DrainMonitor(ClusterView cluster, RepairEvidence evidence, EditLog editLog) {
         this.cluster = cluster;
         this.evidence = evidence;
         this.editLog = editLog;
-        updateUnverifiedVolumes();
     }
 
     boolean hasDrainingNode() {
@@ -69,12 +65,10 @@ final class DrainMonitor {
     }
 
     void beginScan() {
-        scannedVolumes.clear();
-        unverifiedVolumes.stream().filter(cluster::isVolumeStreaming).forEach(scannedVolumes::set);
         candidatesByIndex.clear();
         for (RosterNode node : cluster.roster().getNodes()) {
             if (isDrainingAndAccounted(node) && !evidence.isAwaited(node.index())) {
-                candidatesByIndex.put(node.index(), node);
+                candidatesByIndex.put(node.index(), createCandidate(node.index()));
             }
         }
     }
@@ -83,38 +77,22 @@ final class DrainMonitor {
         if (cluster.safeMode().isOn()) {
             return;
         }
-        restartDraining(nodeIndex -> scan.isIndispensable(nodeIndex) || hasReturnedUndrained(scan, nodeIndex));
+        restartDraining(scan::isIndispensable);
         if (!candidatesByIndex.isEmpty() && hasUnreportedBlock(scan)) {
             candidatesByIndex.clear();
         }
         List<RosterNode> drainedNodes = candidatesByIndex.values().stream()
-                .filter(node -> !mayBeNeeded(scan, node)
-                        && cluster.roster().getNode(node.index()).equals(node))
+                .filter(candidate -> candidate.equals(createCandidate(candidate.node().index())))
+                .map(Candidate::node)
+                .filter(node -> !mayBeNeeded(scan, node))
                 .toList();
         drainedNodes.forEach(node -> LOG.info("Storage node {} is decommissioned and can be stopped", node.name()));
         setServiceState(drainedNodes, ServiceState.DECOMMISSIONED);
-        updateUnverifiedVolumes();
     }
 
-    private void updateUnverifiedVolumes() {
-        unverifiedVolumes.andNot(scannedVolumes);
-        for (RosterNode node : cluster.roster().getNodes()) {
-            if (node.serviceState() == ServiceState.DECOMMISSIONED) {
-                cluster.roster()
-                        .streamVolumes(node)
-                        .filter(RosterVolume::isLost)
-                        .forEach(volume -> unverifiedVolumes.set(volume.index()));
-            }
-        }
-    }
-
-    private boolean hasReturnedUndrained(ReplicationScan scan, int nodeIndex) {
-        return cluster.roster()
-                        .hasVolume(
-                                cluster.roster().getNode(nodeIndex),
-                                volume -> unverifiedVolumes.get(volume.index())
-                                        && cluster.isVolumeStreaming(volume.index()))
-                && scan.findDependentBlock(nodeIndex) != BlockTable.NO_BLOCK;
+    private Candidate createCandidate(int nodeIndex) {
+        RosterNode node = cluster.roster().getNode(nodeIndex);
+        return new Candidate(node, cluster.roster().streamVolumes(node).toList());
     }
 
     private void restartDraining(IntPredicate isIndispensable) {

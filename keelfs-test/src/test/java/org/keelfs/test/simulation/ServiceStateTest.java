@@ -1,5 +1,7 @@
 package org.keelfs.test.simulation;
 
+import java.time.Duration;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.metadata.admin.proto.NodeActionRequest.Action.START_DECOMMISSION;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
@@ -14,7 +16,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.admin.RepairOperations;
 import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
@@ -174,10 +175,6 @@ class ServiceStateTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A node that was lost while draining stays DECOMMISSIONED if a failover follows its return before the next scan",
-            withExceptions = AssertionError.class)
     void nodeThatWasLostWhileDrainingDrainsAgainIfAFailoverFollowsItsReturn() throws IOException {
         returnLostDrainingNodeInSafeMode();
 
@@ -196,6 +193,42 @@ class ServiceStateTest {
         cluster.runSeconds(120);
 
         assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DRAINING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 30, 60, 100, 200})
+    void returnedNodeNeverShowsAsDecommissionedWhileABlockDependsOnIt(int failoverStep) throws IOException {
+        cluster.writeFile("/file", 5);
+        cluster.applyNodeAction(START_DECOMMISSION, firstNode);
+        cluster.killAndDeclareLost(firstNode);
+        cluster.runSeconds(15);
+
+        cluster.nodes.startNode(firstNode);
+
+        for (int step = 0; step < 400; step++) {
+            if (step == failoverStep) {
+                cluster.failOver();
+            }
+            assertThat(cluster.getStatus().getNodesList())
+                    .filteredOn(StorageNodeStatus::getLive)
+                    .noneMatch(node -> node.getState() == State.DECOMMISSIONED);
+            cluster.simulation.runFor(Duration.ofMillis(10));
+        }
+        cluster.runSeconds(120);
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DRAINING);
+    }
+
+    @Test
+    void returnedNodeOnWhichNoBlockDependsIsDecommissionedAgain() throws IOException {
+        cluster.writeFile("/file", 3, 0, 1, 2);
+        cluster.applyNodeAction(START_DECOMMISSION, firstNode);
+        cluster.killAndDeclareLost(firstNode);
+        cluster.runSeconds(30);
+
+        cluster.nodes.startNode(firstNode);
+        cluster.runSeconds(30);
+
+        assertThat(cluster.getNodeState(firstNode)).isEqualTo(State.DECOMMISSIONED);
     }
 
     /** No scan runs in safe mode. */
