@@ -1,5 +1,6 @@
 package org.keelfs.core.config;
 
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -44,12 +45,14 @@ public record ConfigKey<T>(
             "gib",
             1L << 30);
 
-    /** One user or group name. Quotes or a list would otherwise become part of a name that matches nobody. */
-    public static ConfigKey<String> ofName(String name, @Nullable String defaultText, String description) {
-        return new ConfigKey<>(name, defaultText, description, "one name, without quotes", text -> {
-            requireValid(text.matches("[^,;\"']{1,255}"));
-            return text;
-        });
+    public static ConfigKey<String> ofUserName(String name, @Nullable String defaultText, String description) {
+        return new ConfigKey<>(
+                name, defaultText, description, "one name, without quotes or spaces", AccountNames::parseUserName);
+    }
+
+    public static ConfigKey<String> ofGroupName(String name, @Nullable String defaultText, String description) {
+        return new ConfigKey<>(
+                name, defaultText, description, "one name, without quotes", AccountNames::parseGroupName);
     }
 
     public static ConfigKey<Boolean> ofBoolean(String name, boolean defaultValue, String description) {
@@ -69,7 +72,8 @@ public record ConfigKey<T>(
 
     public static ConfigKey<Double> ofDouble(
             String name, double defaultValue, double min, double max, String description) {
-        return ofRange(name, defaultValue, min, max, description, "a number", Double::valueOf);
+        return ofRange(
+                name, defaultValue, min, max, description, "a number", text -> new BigDecimal(text).doubleValue());
     }
 
     /** A duration such as {@code 500ms}, {@code 2s}, {@code 10m} or {@code 24h}; zero is allowed. */
@@ -94,6 +98,15 @@ public record ConfigKey<T>(
             long value = parseQuantity(text, BYTES_BY_UNIT);
             requireValid(value >= minBytes);
             return value;
+        });
+    }
+
+    /** Bytes per second. A unit with a lower-case b is refused, because {@code 800Mb} usually means megabits. */
+    public static ConfigKey<Long> ofBandwidth(String name, String defaultText, long minBytes, String description) {
+        ConfigKey<Long> size = ofBytes(name, defaultText, minBytes, description);
+        return new ConfigKey<>(name, defaultText, description, size.allowedValues() + "; not bits", text -> {
+            requireValid(!text.endsWith("b"));
+            return size.parser().apply(text);
         });
     }
 

@@ -13,7 +13,6 @@ import org.apache.hadoop.thirdparty.com.google.common.cache.Cache;
 import org.apache.hadoop.thirdparty.com.google.common.cache.CacheBuilder;
 import org.apache.hadoop.thirdparty.com.google.common.cache.CacheLoader;
 import org.apache.hadoop.thirdparty.com.google.common.cache.LoadingCache;
-import org.jspecify.annotations.Nullable;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.config.ConfigurationException;
 import org.keelfs.hdfs.rpc.RpcCall;
@@ -39,12 +38,11 @@ public final class GroupResolver {
     private static final int MAX_AGE_INTERVAL_COUNT = 5;
 
     /** A failed lookup is repeated at most this often in one interval, so that its user's retries delay no other user. */
-    static final int MAX_FAILURES_PER_INTERVAL = 12;
+    private static final int MAX_FAILURES_PER_INTERVAL = 12;
 
     private final UserDirectory users;
     private final boolean enabled;
     private final GroupSource source;
-    private final @Nullable MembershipVerifier verifier;
     private final Executor lookupThreads = Executors.newFixedThreadPool(
             LOOKUP_THREAD_COUNT,
             Thread.ofPlatform().daemon().name("group-lookup-", 0).factory());
@@ -58,9 +56,6 @@ public final class GroupResolver {
         enabled = !configuration.get(NamespaceSettings.GROUP_SOURCE).equals("none");
         source = createSource(configuration);
         Duration interval = configuration.get(NamespaceSettings.GROUP_REFRESH_INTERVAL);
-        verifier = source instanceof VerifyingGroupSource verifying
-                ? new MembershipVerifier(verifying, users, lookupThreads, interval)
-                : null;
         CacheLoader<String, Set<String>> loader = new CacheLoader<>() {
             @Override
             public Set<String> load(String user) throws IOException, InterruptedException {
@@ -90,20 +85,19 @@ public final class GroupResolver {
         if (!enabled) {
             return service;
         }
-        ClientService delegate = verifier == null ? service : verifier.wrapService(service);
         return new ClientService() {
             @Override
             public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
                 Set<String> groups = groupsByUser.getIfPresent(context.user());
                 if (groups != null) {
-                    delegate.submit(context.withGroups(groups), request, reply);
+                    service.submit(context.withGroups(groups), request, reply);
                     return;
                 }
                 resolveUser(
                         context.user(),
                         error -> reply.fail(markUnknownOutcome(context, request, error)),
                         user -> reply.runWhenWritable(
-                                () -> delegate.submit(context.withGroups(user.groups()), request, reply)));
+                                () -> service.submit(context.withGroups(user.groups()), request, reply)));
             }
         };
     }
@@ -143,16 +137,13 @@ public final class GroupResolver {
         // A running lookup would store its result in the old cache even after invalidateAll.
         groupsByUser = cacheFactory.get();
         errorsByUser.invalidateAll();
-        if (verifier != null) {
-            verifier.invalidateMemberships();
-        }
     }
 
     private static GroupSource createSource(Configuration configuration) {
         String text = configuration.get(NamespaceSettings.GROUP_SOURCE);
         GroupSource source = switch (text) {
             case "none" -> _ -> Set.of();
-            case "system" -> new VerifyingGroupSource(GroupSource::readSystemGroups, GroupSource::isSystemGroup);
+            case "system" -> GroupSource::readSystemGroups;
             default -> new GroupFile(Path.of(text));
         };
         try {
@@ -167,7 +158,8 @@ public final class GroupResolver {
     }
 
     /** The retry cache never sees this attempt, so an earlier one may have taken effect, and is not fenced. */
-    static ClientException markUnknownOutcome(CallContext context, ClientRequest<?> request, ClientException error) {
+    private static ClientException markUnknownOutcome(
+            CallContext context, ClientRequest<?> request, ClientException error) {
         boolean mayBeRetry = AttemptNumbers.getClientRetryCount(context.retryCount()) != 0
                 && context.origin().connectionId() == 0;
         return mayBeRetry && request instanceof ClientRequest.Change

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Set;
@@ -23,7 +22,7 @@ interface GroupSource {
 
     /**
      * Asks the name service, so that LDAP and SSSD work without enumeration. An outage looks like an unknown user or a group
-     * without a name, so both are errors: a missing group would disable the ACL entries that deny it access.
+     * without a name, so both are errors, which clients retry. Even a result can lack groups, so it proves only memberships.
      */
     static Set<String> readSystemGroups(String user) throws IOException, InterruptedException {
         if (user.indexOf(0) >= 0) {
@@ -42,15 +41,6 @@ interface GroupSource {
             return Arrays.stream(names.split("\0"))
                     .filter(name -> !name.isEmpty())
                     .collect(Collectors.toUnmodifiableSet());
-        }
-    }
-
-    /** Returns whether the name service returns {@code group} now. */
-    static boolean isSystemGroup(String group) throws IOException, InterruptedException {
-        Process process = startCommand("getent", "--", "group", group);
-        try (InputStream output = process.getInputStream()) {
-            output.transferTo(OutputStream.nullOutputStream());
-            return process.waitFor() == 0;
         }
     }
 

@@ -4,24 +4,25 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.keelfs.core.config.AccountNames;
 import org.keelfs.core.config.ConfigKey;
 import org.keelfs.metadata.retry.RetryCache;
 
 /** The settings of the namespace, its leases and its permission checks. */
 public final class NamespaceSettings {
-    public static final ConfigKey<String> SUPERUSER = ConfigKey.ofName(
+    public static final ConfigKey<String> SUPERUSER = ConfigKey.ofUserName(
             "security.superuser",
             null,
             "The user who passes every permission check. If unset, the user who runs the metadata server.");
 
-    public static final ConfigKey<String> SUPERGROUP = ConfigKey.ofName(
+    public static final ConfigKey<String> SUPERGROUP = ConfigKey.ofGroupName(
             "security.supergroup", "supergroup", "The group whose members are superusers, and the root's first group.");
 
     public static final ConfigKey<List<Map.Entry<String, String>>> GROUP_MEMBERSHIPS = ConfigKey.ofList(
             "security.group-memberships",
             "",
             "The groups that users belong to, such as alice:lab, alice:admins, bob:lab.",
-            "user:group",
+            "user:group, without quotes",
             NamespaceSettings::parseMembership);
 
     public static final ConfigKey<String> GROUP_SOURCE = new ConfigKey<>(
@@ -31,6 +32,13 @@ public final class NamespaceSettings {
                     + " /etc/group.",
             "none, system or an absolute path",
             NamespaceSettings::parseGroupSource);
+    public static final ConfigKey<List<String>> COMPLETE_GROUPS = ConfigKey.ofList(
+            "security.complete-groups",
+            "",
+            "The groups whose only members are those in security.group-memberships. With security.group-source = system,"
+                    + " any other group that has less access to a path than other users limits them too.",
+            "group names, without quotes",
+            AccountNames::parseGroupName);
     public static final ConfigKey<Duration> GROUP_REFRESH_INTERVAL = ConfigKey.ofPositiveDuration(
             "security.group-refresh-interval",
             "1m",
@@ -76,6 +84,7 @@ public final class NamespaceSettings {
             SUPERGROUP,
             GROUP_MEMBERSHIPS,
             GROUP_SOURCE,
+            COMPLETE_GROUPS,
             GROUP_REFRESH_INTERVAL,
             MAX_BLOCKS_PER_FILE,
             LISTING_PAGE_SIZE,
@@ -102,6 +111,6 @@ public final class NamespaceSettings {
         if (names.length != 2 || names[0].isBlank() || names[1].isBlank()) {
             throw new IllegalArgumentException("expected user:group, got '" + text + "'");
         }
-        return Map.entry(names[0].strip(), names[1].strip());
+        return Map.entry(AccountNames.parseUserName(names[0].strip()), AccountNames.parseGroupName(names[1].strip()));
     }
 }

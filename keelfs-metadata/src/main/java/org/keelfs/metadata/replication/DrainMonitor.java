@@ -82,7 +82,8 @@ final class DrainMonitor {
             candidatesByIndex.clear();
         }
         List<RosterNode> drainedNodes = candidatesByIndex.values().stream()
-                .filter(candidate -> candidate.equals(createCandidate(candidate.node().index())))
+                .filter(candidate ->
+                        candidate.equals(createCandidate(candidate.node().index())))
                 .map(Candidate::node)
                 .filter(node -> !mayBeNeeded(scan, node))
                 .toList();

@@ -1,7 +1,5 @@
 package org.keelfs.test.simulation;
 
-import java.time.Duration;
-import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelfs.metadata.admin.proto.NodeActionRequest.Action.START_DECOMMISSION;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
@@ -10,6 +8,7 @@ import static org.keelfs.test.simulation.ScriptedCluster.WRITER;
 import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import org.keelfs.metadata.admin.proto.FsckReport;
 import org.keelfs.metadata.admin.proto.FsckRequest;
 import org.keelfs.metadata.admin.proto.NodeActionRequest;
 import org.keelfs.metadata.admin.proto.SafeModeRequest;
+import org.keelfs.metadata.admin.proto.StorageNodeStatus;
 import org.keelfs.metadata.admin.proto.StorageNodeStatus.State;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.BlockVersion;

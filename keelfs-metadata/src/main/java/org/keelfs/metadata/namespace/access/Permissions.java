@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
-import org.keelfs.metadata.api.GroupLookupRequiredException;
+import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.Ownership;
 import org.keelfs.metadata.namespace.tree.InodeTable;
@@ -30,7 +30,7 @@ public final class Permissions {
     }
 
     boolean hasAccess(User user, int inode, int access) {
-        return hasAccess(user, inode, access, user::mayHaveHiddenGroup);
+        return hasAccess(user, inode, access, user.incompleteGroups());
     }
 
     /** {@code mayBeMember} is asked about each group that the user is not known to have, and that lacks {@code access}. */
@@ -61,16 +61,11 @@ public final class Permissions {
         }
         String problem = "needs " + formatAccess(access) + " access to";
         String group = findDecidingHiddenGroup(user, inode, access);
-        if (group == null) {
-            throw createDenial(user, problem, inode);
+        if (group != null) {
+            problem = "may belong to group " + group + ", which is not in " + NamespaceSettings.COMPLETE_GROUPS.name()
+                    + ", and " + problem;
         }
-        if (!user.hasUnconfirmedGroup(group)) {
-            throw new GroupLookupRequiredException(group);
-        }
-        throw createDenial(
-                user,
-                "may belong to group " + group + ", which the name service does not return, and " + problem,
-                inode);
+        throw createDenial(user, problem, inode);
     }
 
     public void checkOwner(User user, int inode) throws ClientException {
@@ -105,7 +100,7 @@ public final class Permissions {
         });
         return granted
                 ? denyingGroups.stream()
-                        .filter(user::mayHaveHiddenGroup)
+                        .filter(user.incompleteGroups())
                         .findFirst()
                         .orElse(null)
                 : null;
