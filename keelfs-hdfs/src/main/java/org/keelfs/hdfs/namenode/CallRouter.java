@@ -16,8 +16,9 @@ import org.keelfs.hdfs.rpc.MessageWriter;
 import org.keelfs.hdfs.rpc.ProfileDeclarations;
 import org.keelfs.hdfs.rpc.RpcCall;
 import org.keelfs.hdfs.rpc.RpcProtocol;
+import org.keelfs.hdfs.rpc.StateIds;
 import org.keelfs.metadata.api.CallContext;
-import org.keelfs.metadata.api.CallOrigin;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientService;
 import org.keelfs.metadata.api.Done;
@@ -72,9 +73,7 @@ record CallRouter(RpcProtocol protocol, ClientService service) {
         RpcRequestHeaderProto header = call.getHeader();
         ByteString clientId = header.getClientId();
         ByteBuffer clientIdBuffer = clientId.asReadOnlyByteBuffer();
-        // A router overwrites the state id, which KeelFS does not otherwise use.
-        int connectionId = header.getRetryCount() < 0 ? (int) header.getStateId() : 0;
-        int routerId = header.getRetryCount() < 0 ? 0 : (int) header.getStateId();
+        ClientProfile profile = ProfileDeclarations.identifyCaller(ClientPort.SHARED, header);
         return new CallContext(
                 call.getUser(),
                 clientIdBuffer.getLong(),
@@ -83,7 +82,7 @@ record CallRouter(RpcProtocol protocol, ClientService service) {
                 header.getRetryCount(),
                 call.getClientHost(),
                 Set.of(),
-                new CallOrigin(requestHash, connectionId, call.getSessionId(), routerId),
-                ProfileDeclarations.identifyCaller(ClientPort.SHARED, header));
+                StateIds.decodeOrigin(call, requestHash, profile),
+                profile);
     }
 }

@@ -64,20 +64,29 @@ public record CallContext(
                 user, clientIdHigh, clientIdLow, callId, retryCount, clientHost, groups, origin, newProfile);
     }
 
-    /** Adds the router of a first attempt, by which a hedged copy of the call is recognized. */
-    public CallIdentity createRoutedIdentity() {
-        return AttemptNumbers.getClientRetryCount(retryCount) == 0
-                ? createIdentity().toBuilder().setRouterId(origin.routerId()).build()
-                : createIdentity();
+    /** Returns the key of the call in the retry cache. */
+    public CallIdentity createIdentity() {
+        return buildIdentity().build();
     }
 
-    public CallIdentity createIdentity() {
+    /** Returns the identity of a record that binds the client's equal requests to this attempt's router. */
+    public CallIdentity createBindingIdentity() {
+        return buildIdentity().setBoundRouterId(origin.routerId()).build();
+    }
+
+    /** Returns the identity of a record of feature version 3, which names the router only for retry count 0. */
+    public CallIdentity createVersion3Identity() {
+        return buildIdentity()
+                .setRouterId(AttemptNumbers.getClientRetryCount(retryCount) == 0 ? origin.routerId() : 0)
+                .build();
+    }
+
+    private CallIdentity.Builder buildIdentity() {
         return CallIdentity.newBuilder()
                 .setClientIdHigh(clientIdHigh)
                 .setClientIdLow(clientIdLow)
                 .setCallId(callId)
                 .setRequestHash(origin.requestHash())
-                .setConnectionId(origin.connectionId())
-                .build();
+                .setConnectionId(origin.connectionId());
     }
 }

@@ -71,6 +71,11 @@ public enum ClientProfile {
         return !usesHadoopLibrary() && this != GO;
     }
 
+    /** Returns whether the client may send a call to another router while an attempt of it waits at the first. */
+    public boolean mayDuplicateCallsAcrossRouters() {
+        return usesHadoopLibrary() || this == JAVA_OR_RUST;
+    }
+
     /** Returns whether two processes may have the same client id, so that only the connection tells their calls apart. */
     public boolean mayShareClientId() {
         return this == GO;

@@ -58,9 +58,13 @@ final class CallRing {
                 && rows.getLong(row, CLIENT_ID_LOW) == call.getClientIdLow();
     }
 
+    long getAddedCount() {
+        return rows.getLong(0, 0);
+    }
+
     /** Returns how many rows have been added after {@code row}. */
     int getAge(int capacity, int row) {
-        return Math.floorMod(rows.getLong(0, 0) - row, capacity);
+        return Math.floorMod(getAddedCount() - row, capacity);
     }
 
     int getRequestHash(int row) {
@@ -90,13 +94,13 @@ final class CallRing {
 
     /** Returns the row that the next addition overwrites, or 0 while the ring is not full. */
     int getEvictionCandidate(int capacity) {
-        long addedCount = rows.getLong(0, 0);
+        long addedCount = getAddedCount();
         return addedCount < capacity ? 0 : (int) (addedCount % capacity) + 1;
     }
 
     /** Adds a key, evicting the oldest one if the ring is full, and returns its row. */
     int addRow(int capacity, long clientIdHigh, long clientIdLow, int callId) {
-        long addedCount = rows.getLong(0, 0);
+        long addedCount = getAddedCount();
         int row = (int) (addedCount % capacity) + 1;
         if (addedCount >= capacity) {
             index.removeRow(row);
@@ -112,7 +116,7 @@ final class CallRing {
     /** Brings what adding {@code calls} reads into the processor's cache. */
     void prefetchAdditions(int capacity, List<CallIdentity> calls) {
         IntArrayList hashes = new IntArrayList(2 * calls.size());
-        long addedCount = rows.getLong(0, 0);
+        long addedCount = getAddedCount();
         for (CallIdentity call : calls) {
             hashes.add(hashKey(call.getClientIdHigh(), call.getClientIdLow(), call.getCallId()));
             hashes.add(hashRow((int) (addedCount++ % capacity) + 1));

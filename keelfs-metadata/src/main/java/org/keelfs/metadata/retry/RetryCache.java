@@ -57,16 +57,18 @@ public final class RetryCache {
     private final CallRing markRing;
     private final RowTable outcomes;
     private final RowTable marks;
-    private final HedgedCopies hedgedCopies;
+    private final Version3HedgedCopies hedgedCopies;
     private final EvictedClients evictedClients;
+    private final RouterBindings routerBindings;
 
     public RetryCache(TableMemory memory) {
         outcomeRing = new CallRing(memory, "retry-outcomes", OUTCOME_BYTES);
         markRing = new CallRing(memory, "retry-marks", Long.BYTES);
         outcomes = outcomeRing.getRows();
         marks = markRing.getRows();
-        hedgedCopies = new HedgedCopies(memory, outcomeRing);
+        hedgedCopies = new Version3HedgedCopies(memory, outcomeRing);
         evictedClients = new EvictedClients(memory);
+        routerBindings = new RouterBindings(memory, outcomeRing);
     }
 
     /** Returns a cache that belongs to no checkpoint. */
@@ -82,7 +84,8 @@ public final class RetryCache {
                         outcomeRing.getTables(),
                         markRing.getTables(),
                         hedgedCopies.getTables(),
-                        List.of(evictedClients.getTable()))
+                        List.of(evictedClients.getTable()),
+                        routerBindings.getTables())
                 .flatMap(List::stream)
                 .toList();
     }
@@ -100,11 +103,15 @@ public final class RetryCache {
             int evictedRow = outcomeRing.getEvictionCandidate(capacity);
             if (evictedRow != 0) {
                 raiseMark(evictedRow, isVersion3(call));
+                routerBindings.removeBinding(evictedRow);
             }
             row = outcomeRing.addRow(capacity, call.getClientIdHigh(), call.getClientIdLow(), call.getCallId());
         }
         outcomeRing.setOrigin(row, call.getRequestHash(), call.getConnectionId());
         hedgedCopies.replaceRow(row, call);
+        if (call.getBoundRouterId() != 0) {
+            routerBindings.bindRequest(row, call);
+        }
         outcomes.putLong(row, OUTCOME_ID, outcome.id());
         outcomes.putLong(row, OUTCOME_VALUE, outcome.value());
         outcomes.putInt(row, OUTCOME_EDIT_TYPE, recordNewestChange(call) << EDIT_TYPE_BITS | outcome.editType());
@@ -152,7 +159,36 @@ public final class RetryCache {
         return getMark(findMarkRow(call)) == NO_MARK && evictedClients.mayContainClient(getCapacity(), call);
     }
 
-    /** Returns the {@code original_call_id_offset} of a call that has a {@code router_id}. See {@link HedgedCopies}. */
+    /** Returns whether any outcome of the client of {@code call} has been evicted, and its mark has not. */
+    public boolean hasMark(CallIdentity call) {
+        return getMark(findMarkRow(call)) != NO_MARK;
+    }
+
+    /** Returns the number of outcomes that were ever added. A record raises it by at most 1. */
+    public long getPosition() {
+        return outcomeRing.getAddedCount();
+    }
+
+    /**
+     * Returns whether an outcome from around {@code position} may have been evicted. Half of the capacity is the margin for an
+     * attempt that has arrived after its duplicate ran.
+     */
+    public boolean mayHaveEvictedSince(long position) {
+        return getPosition() - position > getCapacity() / 2;
+    }
+
+    /** Returns the last outcome of the client's equal requests if that came through another router than {@code routerId}, or null. */
+    public @Nullable CallOutcome findOutcomeOfOtherRouter(CallIdentity call, int routerId) {
+        int row = routerBindings.findRowOfOtherRouter(call, routerId);
+        return row == 0 ? null : readOutcome(row);
+    }
+
+    /** Returns whether {@link #findOriginalOffset} can find anything. */
+    public boolean hasVersion3Originals() {
+        return !hedgedCopies.isEmpty();
+    }
+
+    /** Returns the {@code original_call_id_offset} of a call that has a {@code router_id}. See {@link Version3HedgedCopies}. */
     public int findOriginalOffset(CallIdentity call) {
         int row = findOutcomeRow(call);
         return row == 0 ? hedgedCopies.findOriginalOffset(call) : hedgedCopies.getOriginalOffset(row);

@@ -38,6 +38,10 @@ public final class HashIndex {
         return buckets;
     }
 
+    public boolean isEmpty() {
+        return buckets.getInt(ENTRY_COUNT_ROW, 0) == 0;
+    }
+
     /** Returns the first row that may have a key with {@code hash}, or 0. */
     public int getFirstCandidate(int hash) {
         return buckets.getInt(getBucketRow(hash), 0);

@@ -1,6 +1,7 @@
 package org.keelfs.metadata.namespace;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
 import static org.keelfs.metadata.api.ErrorKind.IO;
 import static org.keelfs.metadata.api.ErrorKind.RETRIABLE;
 
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.AppendResult;
 import org.keelfs.metadata.api.AttemptNumbers;
@@ -34,6 +36,7 @@ import org.keelfs.metadata.api.ClientRequest.Change;
 import org.keelfs.metadata.api.ClientRequest.ChangeAcl;
 import org.keelfs.metadata.api.ClientRequest.Complete;
 import org.keelfs.metadata.api.ClientRequest.Concat;
+import org.keelfs.metadata.api.ClientRequest.Create;
 import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.Fsync;
 import org.keelfs.metadata.api.ClientRequest.GetAdditionalNodes;
@@ -252,12 +255,10 @@ class RetriedCallsTest extends NamespaceFixture {
         assertThat(call(createAttempt(-1, 1, new CallOrigin(7, 0, 1)), delete)).isTrue();
     }
 
-    @Test
-    void runsOneOfTheCopiesThatAHedgingClientSendsUnderDifferentCallIds() {
-        assertOneHedgedCopyRuns();
-    }
-
-    private void assertOneHedgedCopyRuns() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureVersion.V3, FeatureVersion.V4})
+    void runsOneOfTheCopiesThatAHedgingClientSendsUnderDifferentCallIds(int version) {
+        setFeatureVersion(version);
         Rename rename = new Rename("/f", "/g");
         FileStatus status = call(createRoutedContext(7, 1), createRequest("/f", true));
         assertFails(RETRIABLE, submit(createRoutedContext(7, 2), createRequest("/f", true)));
@@ -266,15 +267,89 @@ class RetriedCallsTest extends NamespaceFixture {
         assertFails(RETRIABLE, submit(copy, rename));
         assertThat(getStatus("/g").fileId()).isEqualTo(status.fileId());
 
-        // If it was a separate call, its retry runs, under the same call id or a new one.
+        // If it was a separate call, its retry runs.
         call(new Rename("/g", "/f"));
         assertThat(call(createRetry(copy).withOrigin(copy.origin()), rename)).isTrue();
-        call(createRoutedContext(7, 2), createRequest("/f", true));
+    }
+
+    @Test
+    void movesTheBindingOfARequestOnlyWithARetryCount() {
+        Create create = createRequest("/f", true);
+        call(createRoutedContext(7, 1), create);
+        call(createRoutedContext(8, 2), new Mkdirs("/d", 0755, true));
+        assertFails(RETRIABLE, submit(createRoutedContext(7, 2), create));
+        CallContext refused = createRoutedContext(7, 2);
+        assertFails(RETRIABLE, submit(refused, create));
+        failOver(StateImage.replay(records).copyThroughCheckpoint());
+        call(createRoutedContext(7, 1), create);
+
+        call(createRetry(refused).withOrigin(refused.origin()), create);
+
+        call(createRoutedContext(7, 2), create);
+        assertFails(RETRIABLE, submit(createRoutedContext(7, 1), create));
+    }
+
+    @Test
+    void answersAnEqualCallThroughAnotherRouterIfThatNeedsNoChange() {
+        Mkdirs mkdirs = new Mkdirs("/d", 0755, true);
+        Delete delete = new Delete("/absent", false);
+        call(createRoutedContext(7, 1), mkdirs);
+        call(createRoutedContext(8, 1), delete);
+
+        assertThat(call(createRoutedContext(7, 2), mkdirs)).isTrue();
+        assertThat(call(createRoutedContext(8, 2), delete)).isFalse();
+
+        call(new Delete("/d", true));
+        assertFails(RETRIABLE, submit(createRoutedContext(7, 2), mkdirs));
+    }
+
+    @Test
+    void pairsACopyWithAnOriginalFromBeforeFinalization() {
+        setFeatureVersion(FeatureVersion.V3);
+        call(createRoutedContext(7, 1), createRequest("/f", true));
+        assertThat(image.getContents()).containsEntry("retry-routers", ByteString.EMPTY);
+        featureVersion.raiseTo(FeatureVersion.V4);
+
+        assertFails(RETRIABLE, submit(createRoutedContext(7, 2), createRequest("/f", true)));
+    }
+
+    /** The first count evicts the outcome, and the second the client's mark too. */
+    @ParameterizedTest
+    @CsvSource({"1, 0, IO", "3, 0, IO", "1, 1, RETRIABLE", "3, 1, IO"})
+    void refusesAnAttemptThatWaitedAtItsRouterUntilItsDuplicateWasEvicted(
+            int capacityMultiple, int callIdOffset, ErrorKind expectedKind) {
+        Delete delete = new Delete("/f", false);
+        long arrivalPosition = image.namespace().getRetryCache().getPosition();
+        call(new CallContext(user, 3, 4, 1, 0, "host-1").withOrigin(new CallOrigin(7, 0, 1, 1, NO_POSITION)), delete);
+        writeFile("/f", 1);
+        callAsOtherClients(capacityMultiple * RETRY_CACHE_CAPACITY);
+        failOver(StateImage.replay(records).copyThroughCheckpoint());
+        CallOrigin pausedRouter = new CallOrigin(7, 0, 2, 2, arrivalPosition);
+
+        CallContext delayed = new CallContext(user, 3, 4, 1 + callIdOffset, 0, "host-1").withOrigin(pausedRouter);
+        assertFails(expectedKind, submit(delayed, delete));
+        assertFails(expectedKind, submit(delayed, delete));
+
+        assertThat(call(new CallContext(user, 3, 5, 1, 0, "host-1").withOrigin(pausedRouter), delete))
+                .as("the delayed call of a client of which nothing was evicted")
+                .isTrue();
+    }
+
+    @Test
+    void runsTheRetryOfACallThatWasRefusedForItsDelay() {
+        call(createRoutedContext(8, 1), new Mkdirs("/d", 0755, true));
+        callAsOtherClients(RETRY_CACHE_CAPACITY);
+        CallContext delayed = createContext().withOrigin(new CallOrigin(7, 0, 1, 1, 0));
+        assertFails(RETRIABLE, submit(delayed, new Delete("/d", false)));
+
+        assertThat(call(createRetry(delayed).withOrigin(delayed.origin()), new Delete("/d", false)))
+                .isTrue();
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 100})
-    void fencesEveryHedgedCopyOfARepeatedDelete(int callIdGap) {
+    @CsvSource({"3, 0", "3, 100", "4, 0", "4, 100"})
+    void fencesEveryHedgedCopyOfARepeatedDelete(int version, int callIdGap) {
+        setFeatureVersion(version);
         Delete delete = new Delete("/f", false);
         CallContext firstCopy = createRoutedContext(7, 1);
         call(createRoutedContext(7, 2), delete);
@@ -289,11 +364,14 @@ class RetriedCallsTest extends NamespaceFixture {
             assertFails(RETRIABLE, submit(copy, delete));
         }
 
-        assertThat(call(createRoutedContext(7, 1), delete)).isTrue();
+        assertThat(call(createRoutedContext(7, version == FeatureVersion.V3 ? 1 : 2), delete))
+                .isTrue();
     }
 
-    @Test
-    void runsOneOfTheHedgedCopiesAcrossAFailover() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureVersion.V3, FeatureVersion.V4})
+    void runsOneOfTheHedgedCopiesAcrossAFailover(int version) {
+        setFeatureVersion(version);
         Object first = simulation.awaitResult(submit(createRoutedContext(7, 1), createRequest("/f", true)));
         failOver();
         simulation.awaitResult(submit(createRoutedContext(7, 2), createRequest("/f", true)));
@@ -308,15 +386,12 @@ class RetriedCallsTest extends NamespaceFixture {
     void recognizesHedgedRetryUnderANewCallId() {
         Object first = simulation.awaitResult(submit(createRoutedContext(7, 1), createRequest("/f", true)));
         simulation.awaitResult(
-                submit(createContext().withOrigin(new CallOrigin(7, 0, 2, 1)), createRequest("/f", true)));
+                submit(createContext().withOrigin(new CallOrigin(7, 0, 2, 1, NO_POSITION)), createRequest("/f", true)));
 
         assertThat(getStatus("/f").fileId()).isEqualTo(((FileStatus) first).fileId());
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Both copies of a hedged change run if their call ids are more than 64 apart",
-            withExceptions = AssertionError.class)
     void runsOneOfTheHedgedCopiesWithDistantCallIds() {
         FileStatus first = call(createRoutedContext(7, 1), createRequest("/f", true));
         for (int index = 0; index < 100; index++) {
@@ -327,8 +402,10 @@ class RetriedCallsTest extends NamespaceFixture {
         assertThat(getStatus("/f").fileId()).isEqualTo(first.fileId());
     }
 
-    @Test
-    void fencesTheHedgedCopyOfACallThatSafeModeRefused() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureVersion.V3, FeatureVersion.V4})
+    void fencesTheHedgedCopyOfACallThatSafeModeRefused(int version) {
+        setFeatureVersion(version);
         Delete delete = new Delete("/f", false);
         CallContext copy = createRoutedContext(7, 1);
         cluster.safeMode = true;
@@ -344,18 +421,20 @@ class RetriedCallsTest extends NamespaceFixture {
     }
 
     /** The provider's threads take the two call ids of an attempt in either order. */
-    @Test
-    void fencesTheHedgedCopyOfEveryRefusedAttempt() {
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureVersion.V3, FeatureVersion.V4})
+    void fencesTheHedgedCopyOfEveryRefusedAttempt(int version) {
+        setFeatureVersion(version);
         Delete delete = new Delete("/f", false);
         List<CallContext> copies = new ArrayList<>();
         for (int index = 0; index <= 150; index++) {
             CallContext first = createContext();
             CallContext second = createContext();
             boolean copyIsFirst = index % 3 != 0;
-            copies.add((copyIsFirst ? first : second).withOrigin(new CallOrigin(7, 0, 1, 1)));
+            copies.add((copyIsFirst ? first : second).withOrigin(new CallOrigin(7, 0, 1, 1, NO_POSITION)));
             cluster.safeMode = index < 150;
             simulation.awaitResult(
-                    submit((copyIsFirst ? second : first).withOrigin(new CallOrigin(7, 0, 2, 2)), delete));
+                    submit((copyIsFirst ? second : first).withOrigin(new CallOrigin(7, 0, 2, 2, NO_POSITION)), delete));
         }
         writeFile("/f", 1);
 
@@ -365,7 +444,8 @@ class RetriedCallsTest extends NamespaceFixture {
     }
 
     @Test
-    void fencesAtMostOneCallForEachRefusedCall() {
+    void fencesAtMostOneCallForEachRefusedCallBeforeFinalization() {
+        setFeatureVersion(FeatureVersion.V3);
         Delete delete = new Delete("/f", false);
         writeFile("/f", 1);
         cluster.safeMode = true;
@@ -379,7 +459,8 @@ class RetriedCallsTest extends NamespaceFixture {
     }
 
     @Test
-    void keepsThePairingOfHedgedCopiesInACheckpoint() {
+    void keepsThePairingOfVersion3InACheckpoint() {
+        setFeatureVersion(FeatureVersion.V3);
         Rename rename = new Rename("/f", "/g");
         writeFile("/f", 1);
         call(createRoutedContext(7, 1), rename);
@@ -397,11 +478,7 @@ class RetriedCallsTest extends NamespaceFixture {
     void failsEveryRetryAfterItsClientsMarkWasEvicted() {
         CallContext context = createRoutedContext(7, 1);
         FileStatus status = call(context, createRequest("/f", true));
-        for (int clientId = 1; clientId <= 2 * RETRY_CACHE_CAPACITY; clientId++) {
-            call(
-                    new CallContext(user, 9, clientId, 0, 0, "host-1").withOrigin(context.origin()),
-                    new Delete("/g", false));
-        }
+        callAsOtherClients(2 * RETRY_CACHE_CAPACITY);
         failOver(StateImage.replay(records).copyThroughCheckpoint());
 
         assertFails(IO, submit(createRetry(context), createRequest("/f", true)));
@@ -517,22 +594,6 @@ class RetriedCallsTest extends NamespaceFixture {
                 .isEqualTo(secondStatus);
     }
 
-    /** The first call on a Go client's later connection has no connection id, because it can be a retry. */
-    @Test
-    @ExpectedToFail(
-            value =
-                    "After a reconnect, a Go change passes for the retry of an equal change by another client with the same id",
-            withExceptions = AssertionError.class)
-    void runsTheFirstCallAfterAReconnectIfTwoClientsHaveTheSameId() {
-        Mkdirs mkdirs = new Mkdirs("/d", 0755, true);
-        call(createAttempt(-1, 0, new CallOrigin(7, 11, 1)), mkdirs);
-        call(new Delete("/d", true));
-
-        call(createAttempt(-1, 0, new CallOrigin(7, 0, 2)), mkdirs);
-
-        assertThat(exists("/d")).isTrue();
-    }
-
     @Test
     void evictedCallFailsOnlyItsOwnRetries() {
         Mkdirs mkdirs = new Mkdirs("/d", 0755, true);
@@ -575,8 +636,21 @@ class RetriedCallsTest extends NamespaceFixture {
         startupCompletion.complete(true);
     }
 
+    private void setFeatureVersion(int version) {
+        featureVersion = new FeatureVersion();
+        featureVersion.raiseTo(version);
+    }
+
+    private void callAsOtherClients(int clientCount) {
+        for (int clientId = 1; clientId <= clientCount; clientId++) {
+            call(
+                    new CallContext(user, 9, clientId, 0, 0, "host-1").withOrigin(new CallOrigin(9, 0, 1)),
+                    new Delete("/g", false));
+        }
+    }
+
     private CallContext createRoutedContext(int requestHash, int routerId) {
-        return createContext().withOrigin(new CallOrigin(requestHash, 0, routerId, routerId));
+        return createContext().withOrigin(new CallOrigin(requestHash, 0, routerId, routerId, NO_POSITION));
     }
 
     /** Returns a routed attempt of one call, whose client id is not that of the fixture. */

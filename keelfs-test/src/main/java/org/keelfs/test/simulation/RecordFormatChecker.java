@@ -18,6 +18,7 @@ final class RecordFormatChecker {
     }
 
     private static boolean hasVersion4Field(EditRecord record) {
-        return record.getFeatureVersion() >= FeatureVersion.V4;
+        return record.getFeatureVersion() >= FeatureVersion.V4
+                || record.getCall().getBoundRouterId() != 0;
     }
 }

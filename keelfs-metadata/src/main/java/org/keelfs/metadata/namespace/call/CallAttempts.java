@@ -4,8 +4,10 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AttemptNumbers;
 import org.keelfs.metadata.api.CallContext;
+import org.keelfs.metadata.api.CallOrigin;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ErrorKind;
@@ -25,7 +27,6 @@ import org.keelfs.metadata.retry.RetryCache;
  */
 public final class CallAttempts {
     private static final int MAX_REFUSAL_COUNT = 1 << 15;
-    private static final int UNRECORDED_CALL_CAPACITY = 1 << 15;
 
     /**
      * The last attempt of a call that got a retryable error. All earlier ones are fenced or have ended.
@@ -46,12 +47,12 @@ public final class CallAttempts {
     /** The retry counts of the fences that are journaled after the start-up safe mode. */
     private final SequencedMap<CallIdentity, Integer> deferredFences = new LinkedHashMap<>();
 
-    /** Pairs hedged copies that were refused, whose router is in no record. */
-    private @Nullable RetryCache unrecordedCalls;
+    private final Version3CopyPairing version3Pairing;
 
     public CallAttempts(RetryCache cache, EditWriter edits) {
         this.cache = cache;
         this.edits = edits;
+        version3Pairing = new Version3CopyPairing(cache);
     }
 
     /** Returns the outcome of an earlier attempt that took effect, or null if the call may be evaluated. */
@@ -78,8 +79,7 @@ public final class CallAttempts {
             return null;
         }
         if (!sentBefore && context.origin().connectionId() != 0) {
-            // The outcome is another client's, from before feature version 3, or the router has superseded this
-            // attempt.
+            // The outcome is another client's and has no connection id, or the router has superseded this attempt.
             throw new ClientException(
                     ErrorKind.IO,
                     "Another client with the same client id has used call id " + context.callId()
@@ -91,54 +91,61 @@ public final class CallAttempts {
     private boolean mayHaveLostOutcome(CallContext context, CallIdentity identity) {
         return cache.mayBeEvicted(identity)
                 || (AttemptNumbers.mayHaveDuplicate(context.retryCount())
-                        && (cache.hasOutcomeBeforeWrap(identity) || cache.mayHaveEvictedMark(identity)));
+                        && (cache.hasOutcomeBeforeWrap(identity) || cache.mayHaveEvictedMark(identity)))
+                || (isDelayed(context) && cache.mayHaveEvictedMark(identity));
     }
 
-    /** Fences a presumed copy of a hedged call, and refuses it if its answer could contradict the original's. */
+    /** Returns whether the attempt has waited at its router for so long that the outcome of a duplicate may have been evicted. */
+    private boolean isDelayed(CallContext context) {
+        long position = context.origin().arrivalPosition();
+        return position != CallOrigin.NO_POSITION && cache.mayHaveEvictedSince(position);
+    }
+
+    /**
+     * Hadoop 3.3's hedging provider sends a call to every router, each time under another call id and with retry count 0. So a
+     * client's equal requests are bound to one router, and an attempt with that count has no effect through any other. It is
+     * refused if its answer could contradict the original's. A client that counts its retries moves the binding with the next one.
+     */
     public void fenceHedgedCopy(Call call) throws ClientException {
         CallContext context = call.getContext();
-        CallIdentity routed = context.createRoutedIdentity();
-        if (routed.getRouterId() == 0) {
+        if (context.origin().routerId() == 0 || getRetryCount(call) != 0) {
             return;
         }
-        int offset = cache.findOriginalOffset(routed);
-        if (offset == 0 && unrecordedCalls != null) {
-            offset = unrecordedCalls.findOldestOriginalOffset(routed);
-            if (offset != 0) {
-                recordPairing(unrecordedCalls, routed, offset);
-            }
-        }
-        if (offset == 0) {
-            return;
-        }
-        CallIdentity paired = routed.toBuilder().setOriginalCallIdOffset(offset).build();
         CallIdentity identity = context.createIdentity();
-        appendFence(call, paired, 0);
-        CallOutcome original = cache.findOutcome(
-                identity.toBuilder().setCallId(context.callId() + offset).build());
+        CallOutcome original =
+                cache.findOutcomeOfOtherRouter(identity, context.origin().routerId());
+        if (original != null) {
+            fenceCopy(call, identity, original);
+        } else if (isDelayed(context) && cache.hasMark(identity)) {
+            // The binding may have been evicted with its outcome.
+            call.setOutcomeUnknown(true);
+            throw createFencedError(call);
+        } else if (!edits.isAtLeast(FeatureVersion.ROUTER_BINDINGS) || cache.hasVersion3Originals()) {
+            fenceVersion3Copy(call, identity);
+        }
+    }
+
+    private void fenceVersion3Copy(Call call, CallIdentity identity) throws ClientException {
+        CallIdentity routed = call.getContext().createVersion3Identity();
+        int offset = version3Pairing.pairCall(routed);
+        if (offset != 0) {
+            fenceCopy(
+                    call,
+                    routed.toBuilder().setOriginalCallIdOffset(offset).build(),
+                    cache.findOutcome(identity.toBuilder()
+                            .setCallId(identity.getCallId() + offset)
+                            .build()));
+        }
+    }
+
+    private void fenceCopy(Call call, CallIdentity identity, @Nullable CallOutcome original) throws ClientException {
+        appendFence(call, identity, 0);
         if (original != null && !isFence(original)) {
             // The copy can also be the retry of an original whose answer was lost.
             call.setOutcomeUnknown(true);
             if (!(call.getRequest() instanceof ClientRequest.Mkdirs)) {
                 throw createFencedError(call);
             }
-        }
-    }
-
-    /** Notes a first attempt, and returns its {@code original_call_id_offset}. */
-    private int pairUnrecordedCall(CallIdentity routed) {
-        if (unrecordedCalls == null) {
-            unrecordedCalls = RetryCache.createOnHeap(UNRECORDED_CALL_CAPACITY);
-        }
-        int offset = unrecordedCalls.findOriginalOffset(routed);
-        recordPairing(unrecordedCalls, routed, offset);
-        return offset;
-    }
-
-    /** After this, the original at {@code offset} matches no other call from the router of {@code routed}. */
-    private static void recordPairing(RetryCache calls, CallIdentity routed, int offset) {
-        if (calls.findOutcome(routed) == null) {
-            calls.putOutcome(routed.toBuilder().setOriginalCallIdOffset(offset).build(), new CallOutcome(0, 0, 0, 0));
         }
     }
 
@@ -164,7 +171,7 @@ public final class CallAttempts {
 
     /** Called before a change gets a result, or an error that is not retryable. */
     public void fenceAnswer(Call call) {
-        CallIdentity identity = call.getContext().createRoutedIdentity();
+        CallIdentity identity = edits.createRoutedIdentity(call.getContext());
         appendFence(call, identity, getRetryCount(call));
     }
 
@@ -175,9 +182,8 @@ public final class CallAttempts {
     public void fenceRefusal(Call call) {
         CallContext context = call.getContext();
         int retryCount = getRetryCount(call);
-        CallIdentity routed = context.createRoutedIdentity();
-        if (routed.getRouterId() != 0 && cache.findOutcome(routed) == null) {
-            pairUnrecordedCall(routed);
+        if (!edits.isAtLeast(FeatureVersion.ROUTER_BINDINGS)) {
+            version3Pairing.recordRefusal(context.createVersion3Identity());
         }
         boolean deferred = !edits.isStartupComplete();
         if (retryCount > 0 || (retryCount == 0 && deferred)) {
@@ -196,7 +202,7 @@ public final class CallAttempts {
             }
             call.setOutcomeUnknown(deferred && !earlierAttemptsEnded);
         } else if (retryCount < 0 && context.origin().connectionId() == 0) {
-            // Another router may have sent its first attempt before it redirected the client.
+            // Before finalization, another router may have sent its first attempt and then redirected the client.
             appendFence(call, context.createIdentity(), 0);
             call.setOutcomeUnknown(deferred);
         }

@@ -8,12 +8,12 @@ import org.keelfs.metadata.table.RowTable;
 import org.keelfs.metadata.table.TableMemory;
 
 /**
- * Recognizes the copies of a call that Hadoop 3.3's hedging provider sends to every router, each under its own call id. Two
- * file systems of one JVM can send the same, so a presumed copy must get only a true answer or a retryable error.
+ * How feature version 3 recognizes the copies of a hedged call: by an equal request through another router, with a close call id.
+ * {@link RouterBindings} replaces it. Its index becomes empty once the outcomes from before finalization are evicted.
  *
  * <p>It has a row for each outcome, and indexes the originals by client id, request hash and range of call ids.
  */
-final class HedgedCopies {
+final class Version3HedgedCopies {
     /** Other threads of the client can take call ids between those of the copies. */
     private static final int MAX_CALL_ID_DISTANCE = 64;
 
@@ -30,7 +30,7 @@ final class HedgedCopies {
     private final RowTable rows;
     private final HashIndex index;
 
-    HedgedCopies(TableMemory memory, CallRing outcomes) {
+    Version3HedgedCopies(TableMemory memory, CallRing outcomes) {
         this.outcomes = outcomes;
         rows = new RowTable(
                 memory, "retry-copies", ROW_BYTES, outcomes.getRows().getRowCapacity());
@@ -39,6 +39,10 @@ final class HedgedCopies {
 
     List<RowTable> getTables() {
         return List.of(rows, index.getTable());
+    }
+
+    boolean isEmpty() {
+        return index.isEmpty();
     }
 
     /** Notes that {@code row} of the outcomes now belongs to {@code call}. */
