@@ -22,14 +22,14 @@ import org.keelfs.core.runtime.Clock;
  * message, and has this big-endian layout:
  *
  * <pre>
- *  0 u8  format version       10 i64 highest generation stamp
+ *  0 u8  format version       10 i64 highest generation stamp; in format 3, the readable length
  *  1 u8  1 write, 0 read      18 u16 minimum replica count
  *  2 i64 block id             20 i64 expiry, in milliseconds since the Unix epoch
  * 28     in format 2, the transfer target in UTF-8
  * last   the first 16 bytes of the HMAC-SHA256 of all earlier bytes
  * </pre>
  *
- * <p>From feature version 2 on, a read token is one AES block: the encryption of the block id and the expiry. A forgery
+ * <p>A read token without a length is one AES block: the encryption of the block id and the expiry. A forgery
  * decrypts to random bytes, which name the requested block and have 16 leading zero bits in the expiry with a probability
  * of 2^-80.
  */
@@ -40,6 +40,7 @@ public final class BlockTokens implements TokenVerifier {
 
     private static final byte FORMAT_VERSION = 1;
     private static final byte TRANSFER_TARGET_FORMAT_VERSION = 2;
+    private static final byte PREFIX_READ_FORMAT_VERSION = 3;
     private static final int BODY_BYTES = 28;
     private static final int SIGNATURE_BYTES = 16;
     private static final int SHORT_TOKEN_BYTES = 16;
@@ -67,8 +68,9 @@ public final class BlockTokens implements TokenVerifier {
         this.issueClock = new IssueClock(clock);
     }
 
-    public byte[] issueReadToken(long blockId) {
-        return issueToken(blockId, false, 0, 0, null);
+    /** Issues a token for reading the first {@code length} bytes of a sealed block. Nodes before feature version 4 refuse it. */
+    public byte[] issuePrefixReadToken(long blockId, long length) {
+        return issueToken(PREFIX_READ_FORMAT_VERSION, blockId, length, 0, "");
     }
 
     /** Issues a read token that is cheaper to sign and to send, and that nodes of feature version 1 refuse. */
@@ -88,7 +90,10 @@ public final class BlockTokens implements TokenVerifier {
      */
     public byte[] issueWriteToken(
             long blockId, long maxGenerationStamp, int minReplicaCount, @Nullable String transferTarget) {
-        return issueToken(blockId, true, maxGenerationStamp, minReplicaCount, transferTarget);
+        return transferTarget == null
+                ? issueToken(FORMAT_VERSION, blockId, maxGenerationStamp, minReplicaCount, "")
+                : issueToken(
+                        TRANSFER_TARGET_FORMAT_VERSION, blockId, maxGenerationStamp, minReplicaCount, transferTarget);
     }
 
     /** Returns the token of a block that is listed without a known replica. It grants nothing. */
@@ -113,13 +118,16 @@ public final class BlockTokens implements TokenVerifier {
 
     private BlockToken decodeSignedToken(byte[] token, long blockId) throws InvalidTokenException {
         int signedBytes = token.length - SIGNATURE_BYTES;
-        if (signedBytes < BODY_BYTES || (token[0] != FORMAT_VERSION && token[0] != TRANSFER_TARGET_FORMAT_VERSION)) {
+        if (signedBytes < BODY_BYTES || token[0] < FORMAT_VERSION || token[0] > PREFIX_READ_FORMAT_VERSION) {
             throw new InvalidTokenException("The token for block " + blockId + " is missing or has an unknown format");
         }
         if (!MessageDigest.isEqual(computeSignature(token), Arrays.copyOfRange(token, signedBytes, token.length))) {
             throw new InvalidTokenException("The token for block " + blockId + " has an invalid signature");
         }
         ByteBuffer body = ByteBuffer.wrap(token);
+        if (token[0] == PREFIX_READ_FORMAT_VERSION) {
+            return new BlockToken(body.getLong(2), true, false, 0, 0, body.getLong(20), null, body.getLong(10));
+        }
         boolean writable = body.get(1) == 1;
         String transferTarget =
                 token[0] == FORMAT_VERSION ? null : new String(token, BODY_BYTES, signedBytes - BODY_BYTES, UTF_8);
@@ -144,17 +152,13 @@ public final class BlockTokens implements TokenVerifier {
     }
 
     private byte[] issueToken(
-            long blockId,
-            boolean writable,
-            long maxGenerationStamp,
-            int minReplicaCount,
-            @Nullable String transferTarget) {
-        byte[] targetBytes = transferTarget == null ? new byte[0] : transferTarget.getBytes(UTF_8);
+            byte formatVersion, long blockId, long stampOrLength, int minReplicaCount, String transferTarget) {
+        byte[] targetBytes = transferTarget.getBytes(UTF_8);
         ByteBuffer token = ByteBuffer.allocate(BODY_BYTES + targetBytes.length + SIGNATURE_BYTES)
-                .put(transferTarget == null ? FORMAT_VERSION : TRANSFER_TARGET_FORMAT_VERSION)
-                .put((byte) (writable ? 1 : 0))
+                .put(formatVersion)
+                .put((byte) (formatVersion == PREFIX_READ_FORMAT_VERSION ? 0 : 1))
                 .putLong(blockId)
-                .putLong(maxGenerationStamp)
+                .putLong(stampOrLength)
                 .putChar((char) minReplicaCount)
                 .putLong(issueClock.getTimeMillis() + lifetimeMillis)
                 .put(targetBytes);

@@ -26,13 +26,14 @@ final class BlockTokensTest {
                 .isEqualTo(new BlockToken(5, false, true, 9, 2, 1000, null));
         assertThat(tokens.verifyToken(tokens.issueWriteToken(5, 9, 2, "node:1"), 5))
                 .isEqualTo(new BlockToken(5, false, true, 9, 2, 1000, "node:1"));
-        assertThat(tokens.verifyToken(tokens.issueReadToken(5), 5).writable()).isFalse();
+        assertThat(tokens.verifyToken(tokens.issuePrefixReadToken(5, 300), 5))
+                .isEqualTo(new BlockToken(5, true, false, 0, 0, 1000, null, 300));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void refusesTokenWithAnyByteChanged(boolean writable) {
-        byte[] token = writable ? tokens.issueWriteToken(5, 9, 2, "node:1") : tokens.issueReadToken(5);
+        byte[] token = writable ? tokens.issueWriteToken(5, 9, 2, "node:1") : tokens.issuePrefixReadToken(5, 300);
         for (int index = 0; index < token.length; index++) {
             byte[] changed = token.clone();
             changed[index] ^= 1;
@@ -42,7 +43,7 @@ final class BlockTokensTest {
 
     @Test
     void refusesMissingExpiredAndForeignTokens() {
-        byte[] token = tokens.issueReadToken(5);
+        byte[] token = tokens.issueShortReadToken(5);
 
         assertThatThrownBy(() -> tokens.verifyToken(new byte[0], 5)).hasMessageContaining("missing");
         assertThatThrownBy(() -> tokens.verifyToken(token, 6)).hasMessageContaining("block 5, not 6");
@@ -78,7 +79,7 @@ final class BlockTokensTest {
         wallMillis.set(0);
 
         assertThat(createTokens(SECRET, 50_500)
-                        .verifyToken(issuer.issueReadToken(5), 5)
+                        .verifyToken(issuer.issueShortReadToken(5), 5)
                         .expiryMillis())
                 .isEqualTo(51_000);
     }
@@ -88,12 +89,12 @@ final class BlockTokensTest {
         AtomicLong wallMillis = new AtomicLong(Duration.ofDays(1).toMillis());
         BlockTokens issuer = createTokens(SECRET, wallMillis::get);
         wallMillis.set(0);
-        issuer.issueReadToken(5);
+        issuer.issueShortReadToken(5);
 
         elapsedNanos = Duration.ofMinutes(11).toNanos();
         wallMillis.set(660_000);
 
-        assertThat(tokens.verifyToken(issuer.issueReadToken(5), 5).expiryMillis())
+        assertThat(tokens.verifyToken(issuer.issueShortReadToken(5), 5).expiryMillis())
                 .isEqualTo(661_000);
     }
 

@@ -15,6 +15,7 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.BlockChecksumTypeProto;
 import org.apache.hadoop.thirdparty.protobuf.ByteString;
 import org.apache.hadoop.util.CrcComposer;
 import org.apache.hadoop.util.DataChecksum;
+import org.keelfs.core.token.BlockToken;
 import org.keelfs.core.token.InvalidTokenException;
 import org.keelfs.storage.replica.ChecksumFormat;
 import org.keelfs.storage.replica.ProgressListener;
@@ -51,7 +52,7 @@ final class BlockChecksum {
 
     private static OpBlockChecksumResponseProto computeChecksum(
             ReplicaAccess replicas, OpBlockChecksumProto request, ProgressListener listener) throws IOException {
-        replicas.verifyReadToken(ChecksumTokens.removePrefix(request.getHeader()));
+        BlockToken token = replicas.verifyReadToken(ChecksumTokens.removePrefix(request.getHeader()));
         long length = request.getHeader().getBlock().getNumBytes();
         BlockChecksumOptionsProto options = request.getBlockChecksumOptions();
         if (length == 0) {
@@ -64,7 +65,8 @@ final class BlockChecksum {
             throw new ProtocolException(
                     "Cannot checksum " + length + " bytes with a stripe length of " + options.getStripeLength());
         }
-        try (ReplicaReader reader = replicas.openReader(request.getHeader().getBlock(), length)) {
+        try (ReplicaReader reader = ReplicaAccess.retryUntilReady(
+                () -> replicas.openPermittedPrefix(token, request.getHeader().getBlock(), length))) {
             // Only the data can show that a stored checksum is damaged.
             ReplicaAccess.verifyPrefix(reader, length, listener);
             ChecksumFormat format = reader.getChecksumFormat();

@@ -8,6 +8,7 @@ import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.BlockOpResponseP
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.OpReadBlockProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.ReadOpChecksumInfoProto;
 import org.apache.hadoop.hdfs.protocol.proto.DataTransferProtos.Status;
+import org.keelfs.core.token.BlockToken;
 import org.keelfs.core.token.BlockTokens;
 import org.keelfs.core.token.InvalidTokenException;
 import org.keelfs.storage.replica.ChecksumFormat;
@@ -80,13 +81,13 @@ final class BlockRead {
             throws IOException {
         BaseHeaderProto header = request.getHeader().getBaseHeader();
         try {
-            replicas.verifyReadToken(header);
+            BlockToken token = replicas.verifyReadToken(header);
             if (request.getOffset() < 0 || request.getLen() < 0 || requestedEnd < 0) {
                 throw new ProtocolException(
                         "Cannot read " + request.getLen() + " bytes at offset " + request.getOffset());
             }
             return ReplicaAccess.retryUntilReady(
-                    () -> disk.runCall(() -> replicas.openReaderOnce(header.getBlock(), requestedEnd)));
+                    () -> disk.runCall(() -> replicas.openPermittedPrefix(token, header.getBlock(), requestedEnd)));
         } catch (InvalidTokenException e) {
             // After ERROR_ACCESS_TOKEN, Hadoop's client asks for this block's locations, which is retryable while it is
             // unreported. After any other error it opens the file again, which compares the blocks and renews its

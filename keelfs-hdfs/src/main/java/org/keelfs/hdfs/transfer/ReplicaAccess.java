@@ -10,6 +10,7 @@ import org.apache.hadoop.hdfs.protocol.proto.HdfsProtos.ExtendedBlockProto;
 import org.keelfs.core.token.BlockToken;
 import org.keelfs.core.token.InvalidTokenException;
 import org.keelfs.core.token.TokenVerifier;
+import org.keelfs.storage.replica.PrefixReader;
 import org.keelfs.storage.replica.ProgressListener;
 import org.keelfs.storage.replica.Replica;
 import org.keelfs.storage.replica.ReplicaException;
@@ -33,11 +34,12 @@ public record ReplicaAccess(ReplicaStore store, TokenVerifier tokens, Predicate<
         this(store, tokens, readGate, 0);
     }
 
-    void verifyReadToken(BaseHeaderProto header) throws InvalidTokenException {
+    BlockToken verifyReadToken(BaseHeaderProto header) throws InvalidTokenException {
         BlockToken token = verifyToken(header);
         if (!token.readable()) {
             throw new InvalidTokenException("The token for block " + token.blockId() + " does not permit reading");
         }
+        return token;
     }
 
     private BlockToken verifyToken(BaseHeaderProto header) throws InvalidTokenException {
@@ -68,6 +70,15 @@ public record ReplicaAccess(ReplicaStore store, TokenVerifier tokens, Predicate<
     /** Opens a replica that has at least {@code minLength} bytes, through {@link #retryUntilReady}. */
     ReplicaReader openReader(ExtendedBlockProto block, long minLength) throws IOException {
         return retryUntilReady(() -> openReaderOnce(block, minLength));
+    }
+
+    /** Like {@link #openReaderOnce}, for the part of the replica that {@code token} permits. */
+    ReplicaReader openPermittedPrefix(BlockToken token, ExtendedBlockProto block, long minLength) throws IOException {
+        if (minLength > token.maxReadLength()) {
+            throw new InvalidTokenException("The token for block " + token.blockId() + " permits reading "
+                    + token.maxReadLength() + " bytes, not " + minLength);
+        }
+        return PrefixReader.limit(openReaderOnce(block, minLength), token.maxReadLength());
     }
 
     /**

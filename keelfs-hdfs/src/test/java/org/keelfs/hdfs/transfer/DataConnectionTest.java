@@ -39,7 +39,7 @@ final class DataConnectionTest extends DataTransferTestBase {
                         .getStatus())
                 .isEqualTo(ERROR_ACCESS_TOKEN);
 
-        token = tokens.issueReadToken(BLOCK_ID);
+        token = tokens.issueShortReadToken(BLOCK_ID);
         OpWriteBlockProto withReadToken = createWrite(PIPELINE_SETUP_CREATE, 0, 0, targets);
         assertThat(connect(0).sendRequest(WireFormat.WRITE_BLOCK, withReadToken).getStatus())
                 .isEqualTo(ERROR_ACCESS_TOKEN);

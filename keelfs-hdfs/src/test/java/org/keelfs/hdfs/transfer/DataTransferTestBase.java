@@ -177,7 +177,7 @@ abstract class DataTransferTestBase {
     }
 
     ClientOperationHeaderProto createReadHeader(long stamp, long length) {
-        return createHeader(stamp, length, tokens.issueReadToken(BLOCK_ID));
+        return createHeader(stamp, length, tokens.issueShortReadToken(BLOCK_ID));
     }
 
     ClientOperationHeaderProto createHeader(long stamp, long length) {

@@ -10,7 +10,7 @@ import org.keelfs.metadata.table.TableMemory;
  *
  * <pre>
  * offset  bytes  field
- *      0      8  stamp &lt;&lt; 8 | divergent replicas &lt;&lt; 3 | declared lost &lt;&lt; 2 | state
+ *      0      8  stamp &lt;&lt; 8 | seal &lt;&lt; 3 | declared lost &lt;&lt; 2 | state
  *      8      8  replication &lt;&lt; 48 | length
  *     16      4  reuse count
  *     20      4  next slot: in the file, or in the free list
@@ -26,6 +26,9 @@ final class BlockRows {
     static final long MAX_LENGTH = (1L << 48) - 1;
     static final int ROW_BYTES = 32;
 
+    /** A reuse count holds the incarnation above this many bits. A slot that exhausts them is retired. */
+    static final int REUSE_BITS = 24;
+
     private static final long MAX_ROW_COUNT = 2_000_000_000L;
     private static final int STAMP_OFFSET = 0;
     private static final int LENGTH_OFFSET = 8;
@@ -37,7 +40,7 @@ final class BlockRows {
     private static final int REPLICATION_SHIFT = 48;
     private static final int STATE_MASK = 3;
     private static final int DECLARED_LOST = 4;
-    private static final int DIVERGENT_REPLICAS = 8;
+    private static final int SEAL = 8;
     private static final int ORIGINAL_MEMBERS_ONLY = 1 << 16;
 
     private final RowTable table;
@@ -65,7 +68,7 @@ final class BlockRows {
 
     /** Returns whether the block {@link #isExpected} with this version. A stamp identifies its block (I6). */
     boolean isExpectedWith(int slot, long stamp, long length) {
-        return (table.getLong(slot, STAMP_OFFSET) & ~DIVERGENT_REPLICAS) == (stamp << STAMP_SHIFT | CLOSED)
+        return (table.getLong(slot, STAMP_OFFSET) & ~SEAL) == (stamp << STAMP_SHIFT | CLOSED)
                 && getLength(slot) == length;
     }
 
@@ -75,6 +78,11 @@ final class BlockRows {
 
     int getReuseCount(int slot) {
         return table.getInt(slot, REUSE_COUNT_OFFSET);
+    }
+
+    /** Returns the incarnation that allocated the block's id. */
+    int getCreatingIncarnation(int slot) {
+        return getReuseCount(slot) >>> REUSE_BITS;
     }
 
     long getStamp(int slot) {
@@ -130,18 +138,22 @@ final class BlockRows {
                 volumeIndex, getBlockId(slot), getStamp(slot), getLength(slot), ReplicaStatus.REPLICA_STATUS_FINALIZED);
     }
 
-    boolean hasDivergentFlag(int slot) {
-        return (table.getLong(slot, STAMP_OFFSET) & DIVERGENT_REPLICAS) != 0;
+    boolean hasSealFlag(int slot) {
+        return (table.getLong(slot, STAMP_OFFSET) & SEAL) != 0;
     }
 
-    void setDivergentFlag(int slot) {
-        table.putLong(slot, STAMP_OFFSET, table.getLong(slot, STAMP_OFFSET) | DIVERGENT_REPLICAS);
+    void setSealFlag(int slot) {
+        table.putLong(slot, STAMP_OFFSET, table.getLong(slot, STAMP_OFFSET) | SEAL);
     }
 
-    /** Also withdraws a declaration of loss. A new {@code stamp} clears the flag for divergent replicas. */
+    /** Also withdraws a declaration of loss. A new {@code stamp} clears the seal flag. */
     void setVersion(int slot, int state, long stamp, long length) {
-        int flag = hasDivergentFlag(slot) && getStamp(slot) == stamp ? DIVERGENT_REPLICAS : 0;
+        int flag = hasSealFlag(slot) && getStamp(slot) == stamp ? SEAL : 0;
         table.putLong(slot, STAMP_OFFSET, stamp << STAMP_SHIFT | flag | state);
+        setLength(slot, length);
+    }
+
+    void setLength(int slot, long length) {
         table.putLong(slot, LENGTH_OFFSET, (long) getReplication(slot) << REPLICATION_SHIFT | length);
     }
 

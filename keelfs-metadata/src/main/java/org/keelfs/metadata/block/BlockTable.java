@@ -34,10 +34,7 @@ public final class BlockTable implements DurableState {
     /** The largest block length in bytes. */
     public static final long MAX_LENGTH = BlockRows.MAX_LENGTH;
 
-    /** A reuse count holds the incarnation above this many bits. A slot that exhausts them is retired. */
-    private static final int REUSE_BITS = 24;
-
-    private static final int REUSE_MASK = (1 << REUSE_BITS) - 1;
+    private static final int REUSE_MASK = (1 << BlockRows.REUSE_BITS) - 1;
 
     /** What only an open block has. */
     record Pipeline(long blockId, long lastIssuedStamp, int[] memberNodeIndexes) {}
@@ -47,6 +44,7 @@ public final class BlockTable implements DurableState {
 
     private final FeatureVersion featureVersion;
     private final BlockRows rows;
+    private final SealedBlocks sealedBlocks;
     private final ReplicaMap replicaMap;
     private final StampCounter stamps = new StampCounter();
     private final UndoLog undoLog = new UndoLog();
@@ -71,7 +69,9 @@ public final class BlockTable implements DurableState {
     public BlockTable(TableMemory memory, FeatureVersion featureVersion) {
         this.featureVersion = featureVersion;
         rows = new BlockRows(memory);
-        replicaMap = new ReplicaMap(memory, rows);
+        sealedBlocks = new SealedBlocks(rows, stamps, featureVersion);
+        replicaMap = new ReplicaMap(memory, rows, sealedBlocks);
+        featureVersion.addListener(replicaMap::recountIrregularSlots);
     }
 
     public void addListener(BlockListener listener) {
@@ -107,6 +107,12 @@ public final class BlockTable implements DurableState {
 
     public StampCounter getStampCounter() {
         return stamps;
+    }
+
+    /** Ends the current incarnation at its last stamp, which seals every closed block. */
+    public void startIncarnation(int incarnation) {
+        stamps.startIncarnation(incarnation);
+        replicaMap.recountIrregularSlots();
     }
 
     /** Returns the number of open and closed blocks. */
@@ -150,19 +156,29 @@ public final class BlockTable implements DurableState {
         return rows.isExpected(BlockId.getSlot(blockId));
     }
 
+    /** Returns whether the block is never written again, so that any intact replica with at least its stamp and length is current. */
+    public boolean isSealed(long blockId) {
+        return sealedBlocks.isSealed(BlockId.getSlot(blockId));
+    }
+
+    /** Returns whether the block's id was allocated before a restore. Such a block is sealed whenever it is closed. */
+    public boolean isOfEarlierIncarnation(long blockId) {
+        return sealedBlocks.isOfEarlierIncarnation(BlockId.getSlot(blockId));
+    }
+
     /**
      * Returns whether a replica with the block's stamp, or a later one, can have bytes beyond its length that are no part of the file:
      * those of an append that was declared lost, or that a restore has discarded.
      */
     public boolean mayHaveDivergentReplicas(long blockId) {
-        return rows.hasDivergentFlag(BlockId.getSlot(blockId)) || isFromBeforeRestore(blockId);
+        return rows.hasSealFlag(BlockId.getSlot(blockId)) || isFromBeforeRestore(blockId);
     }
 
     /** Returns whether an open block is known to have been open in the restored backup. Before feature version 3 it is false. */
     public boolean wasOpenAtBackup(long blockId) {
         return featureVersion.isAtLeast(FeatureVersion.V3)
                 && isFromBeforeRestore(blockId)
-                && !rows.hasDivergentFlag(BlockId.getSlot(blockId));
+                && !rows.hasSealFlag(BlockId.getSlot(blockId));
     }
 
     /** Returns whether the block's committed stamp is of an earlier incarnation. */
@@ -344,24 +360,42 @@ public final class BlockTable implements DurableState {
         }
     }
 
-    /** Makes {@link #mayHaveDivergentReplicas} true until the block commits a new stamp. */
-    public void markDivergentReplicas(long blockId) {
+    /**
+     * Makes an open block sealed once it is closed under its committed stamp. Its writers must be fenced. Before feature version 4
+     * this only makes {@link #mayHaveDivergentReplicas} true, until the block commits a new stamp.
+     */
+    public void sealAtClose(long blockId) {
         int slot = requireOpenSlot(blockId);
         beginRowChange(slot);
-        rows.setDivergentFlag(slot);
+        rows.setSealFlag(slot);
+        endRowChange(slot);
+    }
+
+    /** Seals a closed block at {@code length}, which is from 1 to its own. Its replicas stay current. */
+    public void sealPrefix(long blockId, long length) {
+        int slot = requireSlot(blockId);
+        if (isOpen(blockId) || length < 1 || length > rows.getLength(slot)) {
+            throw new IllegalStateException("block " + blockId + " is open, or has no prefix of length " + length);
+        }
+        beginRowChange(slot);
+        rows.setSealFlag(slot);
+        rows.setLength(slot, length);
         endRowChange(slot);
     }
 
     /** Opens a closed block for an append, with its stamp unchanged. */
     public void reopen(long blockId, int[] memberNodeIndexes) {
         int slot = requireSlot(blockId);
+        if (sealedBlocks.isSealed(slot)) {
+            throw new IllegalStateException("block " + blockId + " is sealed");
+        }
         listeners.forEach(listener -> listener.onBlockReopening(blockId));
         beginRowChange(slot);
         pipelinesBySlot.put(slot, new Pipeline(blockId, getLastIssuedStamp(blockId), memberNodeIndexes.clone()));
         setVersion(slot, BlockRows.OPEN, rows.getStamp(slot), rows.getLength(slot));
         rows.setOriginalMembersFlag(slot, false);
         if (featureVersion.isAtLeast(FeatureVersion.V3) && isFromBeforeRestore(blockId)) {
-            rows.setDivergentFlag(slot);
+            rows.setSealFlag(slot);
         }
         endRowChange(slot);
         notifyPipelineChanged(blockId, memberNodeIndexes);
@@ -516,6 +550,10 @@ public final class BlockTable implements DurableState {
         return rows;
     }
 
+    SealedBlocks getSealedBlocks() {
+        return sealedBlocks;
+    }
+
     ReplicaMap getReplicaMap() {
         return replicaMap;
     }
@@ -556,7 +594,7 @@ public final class BlockTable implements DurableState {
 
     private int getNextReuseCount(int slot) {
         int reuseCount = rows.getState(slot) == BlockRows.UNUSED ? 0 : rows.getReuseCount(slot) + 1;
-        return Math.max(reuseCount, stamps.getIncarnation() << REUSE_BITS);
+        return Math.max(reuseCount, stamps.getIncarnation() << BlockRows.REUSE_BITS);
     }
 
     private int takeFreeSlot() {

@@ -27,6 +27,7 @@ public final class ReplicaLocations {
     private final BlockTable blocks;
     private final BlockRows rows;
     private final ReplicaMap map;
+    private final SealedBlocks sealedBlocks;
     private final IntUnaryOperator nodeIndexByVolume;
     private final List<BlockReportListener> reportListeners = new CopyOnWriteArrayList<>();
 
@@ -35,6 +36,7 @@ public final class ReplicaLocations {
         this.nodeIndexByVolume = nodeIndexByVolume;
         rows = blocks.getRows();
         map = blocks.getReplicaMap();
+        sealedBlocks = blocks.getSealedBlocks();
     }
 
     /**
@@ -46,13 +48,11 @@ public final class ReplicaLocations {
             return classified.verdict() == Verdict.CURRENT;
         }
         Replica replica = classified.replica();
-        StampCounter stamps = blocks.getStampCounter();
         return replica.status() != ReplicaStatus.REPLICA_STATUS_CORRUPT
                 && blocks.exists(replica.blockId())
                 && Ints.contains(blocks.getMembers(replica.blockId()), classified.nodeIndex())
                 && replica.stamp() > blocks.getStamp(replica.blockId())
-                && (stamps.isOfEndedIncarnation(replica.stamp())
-                        || StampCounter.getIncarnation(replica.stamp()) == stamps.getIncarnation());
+                && blocks.getStampCounter().continuesThisHistory(replica.stamp());
     }
 
     public void addBlockReportListener(BlockReportListener listener) {
@@ -90,14 +90,16 @@ public final class ReplicaLocations {
 
     /**
      * Replaces the content of {@code volumeIndexes} with the volumes that hold a current replica. For a closed block
-     * it does not allocate, so it suits a scan.
+     * without longer replicas it does not allocate, so it suits a scan.
      */
     public void collectCurrentVolumes(long blockId, IntArrayList volumeIndexes) {
         int slot = getMapSlot(blockId);
         while (true) {
             volumeIndexes.clear();
             long word = map.awaitUnlockedWord(slot);
-            if (rows.getState(slot) != BlockRows.CLOSED || rows.getBlockId(slot) != blockId) {
+            if (rows.getState(slot) != BlockRows.CLOSED
+                    || rows.getBlockId(slot) != blockId
+                    || ((word & ReplicaMap.HAS_MISMATCHED_REPLICA) != 0 && sealedBlocks.isSealed(slot))) {
                 break;
             }
             map.collectMatchingVolumes(word, volumeIndexes);
@@ -172,6 +174,9 @@ public final class ReplicaLocations {
 
     /** The verdict table. The caller holds the lock of {@code slot}, or checks afterwards that it is unchanged. */
     Verdict classifyReplica(int slot, Replica replica) {
+        if (sealedBlocks.isPrefixOf(slot, replica)) {
+            return Verdict.CURRENT;
+        }
         long blockId = replica.blockId();
         int state = rows.getState(slot);
         if (state == BlockRows.UNUSED

@@ -14,11 +14,11 @@ import org.keelfs.metadata.table.TableMemory;
 
 /**
  * Stores exactly what the nodes reported, off the heap, in one word per block table slot and in {@link OverflowRecords}.
- * It stores no verdict, so no order of reports and edit records can leave a wrong one behind.
+ * It stores no verdict, so no order of reports and edit records can leave a wrong one behind. Bit 60 only counts coverage.
  *
  * <pre>
  * bits  0-59  three inline replicas, from the low end: volume index + 1, or 0; with bit 62, a record's handle
- * bit     60  the record has no matching replica
+ * bit     60  the record has no replica that matches, or that starts with the sealed block
  * bit     61  the record has a replica that does not match
  * bit     62  all replicas are in an overflow record
  * bit     63  locked
@@ -44,7 +44,7 @@ final class ReplicaMap {
         NEEDS_REWRITE
     }
 
-    private static final long NO_MATCHING_REPLICA = 1L << 60;
+    private static final long NO_CURRENT_REPLICA = 1L << 60;
     private static final long OVERFLOW = 1L << 62;
     private static final long LOCKED = 1L << 63;
 
@@ -53,6 +53,7 @@ final class ReplicaMap {
     private static final VarHandle WORD = JAVA_LONG.arrayElementVarHandle().withInvokeExactBehavior();
 
     private final BlockRows rows;
+    private final SealedBlocks sealedBlocks;
     private final MemorySegment words;
 
     /** One bit per slot: it has replicas that do not match its row, or replicas of a deleted block. */
@@ -67,8 +68,9 @@ final class ReplicaMap {
 
     private boolean changingSlotCovered;
 
-    ReplicaMap(TableMemory memory, BlockRows rows) {
+    ReplicaMap(TableMemory memory, BlockRows rows, SealedBlocks sealedBlocks) {
         this.rows = rows;
+        this.sealedBlocks = sealedBlocks;
         records = new OverflowRecords(memory, rows);
         words = memory.reserve((long) rows.getCapacity() * Long.BYTES);
         irregularBits = memory.reserve(Math.ceilDiv(rows.getCapacity(), Long.SIZE) * (long) Long.BYTES);
@@ -130,7 +132,7 @@ final class ReplicaMap {
 
     /** Returns whether {@code slot}, whose word is {@code word}, counts as covered. */
     boolean isCovered(int slot, long word) {
-        return (word & ~LOCKED) != 0 && (word & NO_MATCHING_REPLICA) == 0 && rows.isExpected(slot);
+        return (word & ~LOCKED) != 0 && (word & NO_CURRENT_REPLICA) == 0 && rows.isExpected(slot);
     }
 
     /** Returns an upper bound on the irregular slots, which can lie beyond the slots in use. */
@@ -240,10 +242,28 @@ final class ReplicaMap {
         long word = encodeReplicas(slot, replicas);
         setIrregular(
                 slot, (word & HAS_MISMATCHED_REPLICA) != 0 || (word != 0 && rows.getState(slot) == BlockRows.DELETED));
+        // The slot is irregular before the seal is read, so a concurrent recountIrregularSlots cannot miss it.
+        if ((word & NO_CURRENT_REPLICA) != 0 && hasSealedPrefix(slot, replicas)) {
+            word &= ~NO_CURRENT_REPLICA;
+        }
         if (isCovered(slot, word) != wasCovered) {
             coveredBlockCount.add(wasCovered ? -1 : 1);
         }
         unlock(slot, word);
+    }
+
+    /** Updates the coverage after blocks have been sealed without a change of their rows. */
+    void recountIrregularSlots() {
+        VarHandle.fullFence();
+        int toSlot = getIrregularSlotLimit();
+        for (int slot = findIrregularSlot(0, toSlot); slot >= 0; slot = findIrregularSlot(slot + 1, toSlot)) {
+            long word = lock(slot);
+            if ((word & NO_CURRENT_REPLICA) != 0 && sealedBlocks.isSealed(slot)) {
+                writeReplicasAndUnlock(slot, readReplicas(slot, word), /* wasCovered= */ false);
+            } else {
+                unlock(slot, word);
+            }
+        }
     }
 
     /** Called on the apply thread before it changes a row's id, state, stamp or length, or the block's pipeline. */
@@ -261,6 +281,11 @@ final class ReplicaMap {
         }
     }
 
+    private boolean hasSealedPrefix(int slot, List<Replica> replicas) {
+        return sealedBlocks.isSealed(slot)
+                && replicas.stream().anyMatch(replica -> sealedBlocks.isPrefixOf(slot, replica));
+    }
+
     private long encodeReplicas(int slot, List<Replica> replicas) {
         int matchingCount = 0;
         long inlineWord = 0;
@@ -276,7 +301,7 @@ final class ReplicaMap {
         records.writeReplicas(slot, handle, replicas);
         return OVERFLOW
                 | handle
-                | (matchingCount == 0 ? NO_MATCHING_REPLICA : 0)
+                | (matchingCount == 0 ? NO_CURRENT_REPLICA : 0)
                 | (otherCount > 0 ? HAS_MISMATCHED_REPLICA : 0);
     }
 

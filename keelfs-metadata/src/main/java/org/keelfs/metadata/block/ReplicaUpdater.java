@@ -248,7 +248,9 @@ public final class ReplicaUpdater {
     /** An unknown stamp is no loss: it is how an append looks to a standby that has not replayed it yet. */
     private boolean isUnusable(int slot, Replica replica) {
         Verdict verdict = locations.classifyReplica(slot, replica);
-        return verdict == Verdict.STALE || verdict == Verdict.CORRUPT || blocks.isExtendedAfterBackup(replica);
+        return verdict == Verdict.STALE
+                || verdict == Verdict.CORRUPT
+                || (verdict == Verdict.UNKNOWN && blocks.isExtendedAfterBackup(replica));
     }
 
     private void recordStamp(long stamp) {

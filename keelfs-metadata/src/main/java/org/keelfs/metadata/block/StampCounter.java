@@ -58,6 +58,14 @@ public final class StampCounter {
                 && getIncarnation(currentFinalStamps[incarnation]) == incarnation;
     }
 
+    /**
+     * Returns whether {@code stamp} is of the current or an ended incarnation. Before feature version 4, any other incarnation can have
+     * appended other bytes to a shorter version of a block.
+     */
+    boolean continuesThisHistory(long stamp) {
+        return getIncarnation(stamp) == getIncarnation() || isOfEndedIncarnation(stamp);
+    }
+
     /** Returns the stamps for which {@link #isIssued} holds, as one possibly empty range for each incarnation. */
     public List<StampRange> getIssuedRanges() {
         return save().stream()
@@ -80,8 +88,8 @@ public final class StampCounter {
                 .toList();
     }
 
-    /** Ends the current incarnation at its last stamp. Called while an edit record is applied. */
-    public void startIncarnation(int incarnation) {
+    /** Ends the current incarnation at its last stamp. */
+    void startIncarnation(int incarnation) {
         if (incarnation <= getIncarnation() || incarnation > MAX_INCARNATION) {
             throw new IllegalArgumentException("incarnation must be from " + (getIncarnation() + 1) + " to "
                     + MAX_INCARNATION + ", got " + incarnation);

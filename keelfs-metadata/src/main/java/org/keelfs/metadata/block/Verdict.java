@@ -4,6 +4,7 @@ package org.keelfs.metadata.block;
 public enum Verdict {
     /**
      * The only kind that is counted, listed or copied (I7). For a closed block: finalized with its stamp and length.
+     * For a sealed block: any intact replica with at least its stamp and length.
      * For an open block: on a journaled pipeline member, with a stamp from the committed one to the last issued.
      */
     CURRENT,

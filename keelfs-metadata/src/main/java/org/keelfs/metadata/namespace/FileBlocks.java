@@ -98,6 +98,11 @@ public final class FileBlocks {
         return blocks.isOpen(blockId);
     }
 
+    /** See {@link BlockTable#isSealed}. */
+    public boolean isSealed(long blockId) {
+        return blocks.isSealed(blockId);
+    }
+
     public long getLength(long blockId) {
         return blocks.getLength(blockId);
     }
@@ -153,7 +158,7 @@ public final class FileBlocks {
     }
 
     void markDivergentReplicas(int file) {
-        blocks.markDivergentReplicas(getLastBlock(file));
+        blocks.sealAtClose(getLastBlock(file));
     }
 
     long issueGeneration(long blockId) {

@@ -37,7 +37,9 @@ public record ClusterView(
     }
 
     ReplicaVersion getVersion(long blockId) {
-        return OrderProtocol.createVersion(blockId, blocks.getStamp(blockId), blocks.getLength(blockId));
+        return OrderProtocol.createVersion(blockId, blocks.getStamp(blockId), blocks.getLength(blockId)).toBuilder()
+                .setSealed(blocks.isSealed(blockId))
+                .build();
     }
 
     /** Returns whether the block is still closed with this stamp and length. */

@@ -18,6 +18,7 @@ import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.OrderResult;
 import org.keelfs.core.order.proto.Outcome;
 import org.keelfs.core.order.proto.ReplicaVersion;
+import org.keelfs.core.report.proto.ReplicaStatus;
 import org.keelfs.metadata.block.ClassifiedReplica;
 import org.keelfs.metadata.block.Verdict;
 import org.keelfs.metadata.editlog.EditLog;
@@ -339,8 +340,11 @@ final class CopyScheduler {
     private IntList findIrreplaceableNodes(ReplicaVersion version) {
         IntList nodeIndexes = new IntArrayList(0);
         for (ClassifiedReplica classified : cluster.locations().getReplicas(version.getBlockId())) {
-            if (classified.verdict() == Verdict.UNKNOWN
-                    || classified.replica().stamp() > version.getGenerationStamp()) {
+            boolean isReplacedByPrefix =
+                    version.getSealed() && classified.replica().status() == ReplicaStatus.REPLICA_STATUS_CORRUPT;
+            if (!isReplacedByPrefix
+                    && (classified.verdict() == Verdict.UNKNOWN
+                            || classified.replica().stamp() > version.getGenerationStamp())) {
                 nodeIndexes.add(classified.nodeIndex());
             }
         }

@@ -196,8 +196,7 @@ public final class SafeMode implements DurableState, AutoCloseable {
             case ROLLBACK_DETECTED ->
                 journaledRollbackEvidence = edit.getRollbackDetected().getEvidence();
             case ROLLBACK_OVERRIDE -> {
-                blocks.getStampCounter()
-                        .startIncarnation(edit.getRollbackOverride().getIncarnation());
+                blocks.startIncarnation(edit.getRollbackOverride().getIncarnation());
                 journaledRollbackEvidence = null;
             }
             case BLOCKS_DECLARED_LOST ->

@@ -15,6 +15,8 @@ import org.keelfs.storage.copy.PieceBuffers.Piece;
 import org.keelfs.storage.copy.proto.CopyPiece;
 import org.keelfs.storage.copy.proto.CopyRequest;
 import org.keelfs.storage.replica.ChecksumFormat;
+import org.keelfs.storage.replica.Replica;
+import org.keelfs.storage.replica.ReplicaState;
 import org.keelfs.storage.replica.ReplicaStore;
 import org.keelfs.storage.replica.ReplicaWriter;
 import org.keelfs.storage.replica.VolumeState;
@@ -113,7 +115,8 @@ final class IncomingCopy {
                 request.getOpenBuilder()
                         .setBlockId(version.getBlockId())
                         .setGenerationStamp(version.getGenerationStamp())
-                        .setLength(version.getLength());
+                        .setLength(version.getLength())
+                        .setSealed(version.getSealed());
             }
             requestedBytes += byteCount;
             source.sendRequest(copyId, request.setOffsetLimit(requestedBytes));
@@ -166,10 +169,23 @@ final class IncomingCopy {
             if (writer.getLength() < version.getLength()) {
                 return Optional.empty();
             }
+            if (version.getSealed()) {
+                deleteNewerCorruptReplica();
+            }
             writer.finalizeReplica();
             return Optional.of(OrderProtocol.createResult(Outcome.OUTCOME_DONE, ""));
         } catch (IOException e) {
             return Optional.of(OrderProtocol.createResult(Outcome.OUTCOME_FAILED, e.toString()));
+        }
+    }
+
+    /** The store replaces no replica with a higher stamp, but for a sealed block that stamp stands for no newer bytes. */
+    private void deleteNewerCorruptReplica() throws IOException {
+        Replica existing = context.store().findReplica(version.getBlockId());
+        if (existing != null
+                && existing.state() == ReplicaState.CORRUPT
+                && existing.generationStamp() > version.getGenerationStamp()) {
+            context.store().deleteReplica(existing.blockId(), existing.generationStamp());
         }
     }
 

@@ -59,7 +59,9 @@ final class TargetConnection implements ConnectionHandler<CopyRequest> {
         OutgoingCopy copy = new OutgoingCopy(
                 context,
                 buffers,
-                OrderProtocol.createVersion(open.getBlockId(), open.getGenerationStamp(), open.getLength()),
+                OrderProtocol.createVersion(open.getBlockId(), open.getGenerationStamp(), open.getLength()).toBuilder()
+                        .setSealed(open.getSealed())
+                        .build(),
                 (piece, isLast) -> {
                     connection.send(piece.setCopyId(copyId).build());
                     if (isLast) {

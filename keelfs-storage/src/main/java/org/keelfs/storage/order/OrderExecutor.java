@@ -161,10 +161,13 @@ public final class OrderExecutor {
                 return VOLUME_TIMED_OUT;
             }
             try {
+                long stamp = replica.getGenerationStamp();
                 if (replica.getLength() > 0) {
-                    FinalizedReplicas.openExactly(store, replica).close();
+                    try (ReplicaReader reader = FinalizedReplicas.openExactly(store, replica)) {
+                        stamp = reader.getReplica().generationStamp();
+                    }
                 }
-                store.deleteReplica(replica.getBlockId(), replica.getGenerationStamp());
+                store.deleteReplica(replica.getBlockId(), stamp);
                 deletedCount++;
             } catch (IOException e) {
                 result = describeFailure(e);

@@ -1,14 +1,18 @@
 package org.keelfs.storage.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.OrderSettings;
 import org.keelfs.core.order.proto.CancelCopyOrder;
@@ -67,6 +71,33 @@ class CopyTest {
             assertThat(simulation.awaitResult(startCopy(other)).getOutcome()).isEqualTo(Outcome.OUTCOME_SOURCE_FAILED);
         }
         assertThat(target.store.findReplica(1)).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 512, 262_144, 262_145, LENGTH - 1, LENGTH})
+    void copiesOnlyThePrefixOfASealedBlock(int length) throws IOException {
+        ReplicaVersion sealed = OrderProtocol.createVersion(1, 9, length).toBuilder()
+                .setSealed(true)
+                .build();
+
+        assertThat(simulation.awaitResult(startCopy(sealed)).getOutcome()).isEqualTo(Outcome.OUTCOME_DONE);
+        assertThat(target.store.findReplica(1).generationStamp()).isEqualTo(9);
+        assertThat(target.readReplica(1)).isEqualTo(Arrays.copyOf(source.readReplica(1), length));
+    }
+
+    @Test
+    void copyOfASealedBlockReplacesACorruptReplicaWithAHigherStamp() throws IOException {
+        target.writeReplica(1, 11, LENGTH);
+        target.corruptReplica(1);
+        assertThatIOException().isThrownBy(() -> target.readReplica(1));
+
+        assertThat(simulation.awaitResult(startCopy(replica)).getOutcome()).isEqualTo(Outcome.OUTCOME_FAILED);
+        assertThat(simulation
+                        .awaitResult(
+                                startCopy(replica.toBuilder().setSealed(true).build()))
+                        .getOutcome())
+                .isEqualTo(Outcome.OUTCOME_DONE);
+        assertThat(target.readReplica(1)).isEqualTo(source.readReplica(1));
     }
 
     @Test

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelfs.core.order.OrderProtocol;
 import org.keelfs.core.order.proto.ConfirmOrder;
 import org.keelfs.core.order.proto.DeleteOrder;
@@ -41,6 +43,27 @@ class OrderTest {
                 .setReplica(replica)
                 .setVerifyChecksums(true)
                 .build();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "9, 700, OUTCOME_DONE",
+        "10, 2000, OUTCOME_DONE",
+        "11, 700, OUTCOME_MISMATCH",
+        "10, 2001, OUTCOME_MISMATCH"
+    })
+    void confirmsAndDeletesAReplicaThatStartsWithASealedBlock(long stamp, long length, Outcome expectedOutcome) {
+        ReplicaVersion sealed = OrderProtocol.createVersion(1, stamp, length).toBuilder()
+                .setSealed(true)
+                .build();
+
+        assertThat(client.runOrder(client.createOrder(1)
+                        .setConfirm(confirmation.toBuilder().setReplica(sealed))))
+                .isEqualTo(expectedOutcome);
+        assertThat(client.runOrder(
+                        client.createOrder(1).setDelete(DeleteOrder.newBuilder().addReplicas(sealed))))
+                .isEqualTo(expectedOutcome);
+        assertThat(storage.store.findReplica(1) == null).isEqualTo(expectedOutcome == Outcome.OUTCOME_DONE);
     }
 
     /** HDFS-1972. */

@@ -38,6 +38,10 @@ public final class BlockLocator {
     private final FileBlocks blocks;
     private final StorageCluster cluster;
     private final BlockTokens tokens;
+
+    /** The read tokens of sealed blocks, whose replicas can have bytes beyond the block's length. */
+    private final BlockTokenSource prefixTokens;
+
     private final ReportProgress reports;
 
     private final TruncateMarkers markers;
@@ -49,6 +53,8 @@ public final class BlockLocator {
         this.blocks = state.getFileBlocks();
         this.cluster = cluster;
         this.tokens = tokens;
+        this.prefixTokens =
+                block -> UnsafeByteOperations.unsafeWrap(tokens.issuePrefixReadToken(block.blockId(), block.length()));
         this.markers = new TruncateMarkers(state);
     }
 
@@ -233,7 +239,9 @@ public final class BlockLocator {
             }
         }
         separateFirstRacks(locations, healthyCount);
-        return new LocatedBlock(blocks.getVersion(blockId), offset, locations, tokenSource);
+        boolean limitsLength = tokenSource != BlockTokenSource.NONE && blocks.isSealed(blockId);
+        return new LocatedBlock(
+                blocks.getVersion(blockId), offset, locations, limitsLength ? prefixTokens : tokenSource);
     }
 
     /** Makes the second location one of another rack, so that a dead rack costs a reader the timeouts of only one node. */

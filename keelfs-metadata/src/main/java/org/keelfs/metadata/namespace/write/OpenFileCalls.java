@@ -139,7 +139,10 @@ public final class OpenFileCalls {
                 .setFileLength(inodes.getLength(file))
                 .setStreamId(createStreamId(call, inodes.getFileId(file)));
         long lastBlockId = blocks.getLastBlock(file);
-        if (lastBlockId != 0 && !request.newBlock() && blocks.getLength(lastBlockId) < inodes.getBlockSize(file)) {
+        if (lastBlockId != 0
+                && !request.newBlock()
+                && !blocks.isSealed(lastBlockId)
+                && blocks.getLength(lastBlockId) < inodes.getBlockSize(file)) {
             state.getQuotas()
                     .checkFileGrowth(
                             file,

@@ -1,0 +1,41 @@
+package org.keelfs.metadata.block;
+
+import org.keelfs.core.report.proto.ReplicaStatus;
+import org.keelfs.core.version.FeatureVersion;
+
+/**
+ * The rule for sealed blocks. A sealed block is closed and never written again, and saved bytes never change (I6). So every
+ * intact replica with at least its stamp and length starts with its bytes. Thread-safe.
+ */
+final class SealedBlocks {
+    private final BlockRows rows;
+    private final StampCounter stamps;
+    private final FeatureVersion featureVersion;
+
+    SealedBlocks(BlockRows rows, StampCounter stamps, FeatureVersion featureVersion) {
+        this.rows = rows;
+        this.stamps = stamps;
+        this.featureVersion = featureVersion;
+    }
+
+    /** Returns whether the block in {@code slot} is closed, and a record has sealed it or an earlier incarnation has created it. */
+    boolean isSealed(int slot) {
+        return rows.getState(slot) == BlockRows.CLOSED
+                && (rows.hasSealFlag(slot) || isOfEarlierIncarnation(slot))
+                && featureVersion.isAtLeast(FeatureVersion.SEALED_BLOCKS);
+    }
+
+    boolean isOfEarlierIncarnation(int slot) {
+        return rows.getCreatingIncarnation(slot) < stamps.getIncarnation();
+    }
+
+    /** Returns whether the block in {@code slot} is sealed, and {@code replica} starts with its bytes. */
+    boolean isPrefixOf(int slot, Replica replica) {
+        return isSealed(slot)
+                && replica.blockId() == rows.getBlockId(slot)
+                && replica.status() != ReplicaStatus.REPLICA_STATUS_CORRUPT
+                && replica.stamp() >= rows.getStamp(slot)
+                && replica.length() >= rows.getLength(slot)
+                && stamps.continuesThisHistory(replica.stamp());
+    }
+}
