@@ -1,20 +1,16 @@
 package org.keelfs.cli.admin;
 
 import com.google.protobuf.Empty;
-import com.google.protobuf.Message;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.keelfs.cli.client.AdminClient;
-import org.keelfs.cli.client.AdminException;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.Text;
 import org.keelfs.core.net.VersionProbe;
 import org.keelfs.core.version.FeatureVersion;
-import org.keelfs.metadata.admin.AdminOperation;
-import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.upgrade.UpgradeOperations;
 import org.keelfs.metadata.upgrade.proto.NodeVersion;
 import org.keelfs.metadata.upgrade.proto.UpgradeStatus;
@@ -32,7 +28,7 @@ final class UpgradeCommand {
     static final class Status extends AdminSubcommand {
         @Override
         int run(AdminClient client) throws IOException {
-            output.print(callActiveServer(client, UpgradeOperations.STATUS, ""), UpgradeCommand::formatStatus);
+            output.print(client.call(UpgradeOperations.STATUS, Empty.getDefaultInstance(), ""), UpgradeCommand::formatStatus);
             return ExitCode.SUCCESS;
         }
     }
@@ -48,7 +44,7 @@ final class UpgradeCommand {
         @Override
         int run(AdminClient client) throws IOException {
             int targetVersion =
-                    callActiveServer(client, UpgradeOperations.STATUS, "").getTargetVersion();
+                    client.call(UpgradeOperations.STATUS, Empty.getDefaultInstance(), "").getTargetVersion();
             if (targetVersion < FeatureVersion.NEWEST) {
                 throw new IOException(describeEarlierServer(targetVersion));
             }
@@ -56,23 +52,11 @@ final class UpgradeCommand {
                     The cluster will write the formats of feature version %d.
                     - An older release can then neither join it nor read its data or later backups.
                     - This cannot be undone.""".formatted(targetVersion));
-            return printResult(callActiveServer(client, UpgradeOperations.FINALIZE, reason));
+            return printResult(client.call(UpgradeOperations.FINALIZE, Empty.getDefaultInstance(), reason));
         }
     }
 
     private UpgradeCommand() {}
-
-    private static <R extends Message> R callActiveServer(
-            AdminClient client, AdminOperation<Empty, R> operation, String reason) throws IOException {
-        try {
-            return client.call(operation, Empty.getDefaultInstance(), reason);
-        } catch (AdminException e) {
-            if (e.getKind() == ErrorKind.UNSUPPORTED) {
-                throw new IOException(describeEarlierServer(1), e);
-            }
-            throw e;
-        }
-    }
 
     private static String describeEarlierServer(int supportedVersion) {
         return "the active metadata server supports only feature version " + supportedVersion

@@ -24,7 +24,6 @@ import org.keelfs.cli.audit.AuditQueueFile;
 import org.keelfs.cli.client.AdminClient;
 import org.keelfs.cli.client.AdminException;
 import org.keelfs.cli.config.AllSettings;
-import org.keelfs.cli.config.ClientConfiguration;
 import org.keelfs.cli.config.ClusterOptions;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.config.NodeSettings;
@@ -145,7 +144,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns a new Hadoop configuration with the entries of {@code client-conf/}. */
     public org.apache.hadoop.conf.Configuration createClientConfiguration() {
-        return ClientConfiguration.createHadoopConfiguration(getConfiguration());
+        var configuration = new org.apache.hadoop.conf.Configuration();
+for (String name : List.of("core-site.xml", "hdfs-site.xml")) {
+ configuration.addResource(new org.apache.hadoop.fs.Path(directory.resolve("client-conf", name).toUri()));
+}
+return configuration;
     }
 
     /** Returns a new Hadoop client, which the caller closes. Its user, the one who runs this JVM, is a superuser. */

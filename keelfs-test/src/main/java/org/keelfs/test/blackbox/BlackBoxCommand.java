@@ -14,7 +14,6 @@ import org.keelfs.test.blackbox.checker.ClusterParameters;
 import org.keelfs.test.blackbox.checker.Findings;
 import org.keelfs.test.blackbox.workload.LoadParameters;
 import org.keelfs.test.blackbox.workload.Overload;
-import org.keelfs.test.blackbox.workload.UpgradeFilter;
 import org.keelfs.test.blackbox.workload.Workload;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -104,12 +103,7 @@ public final class BlackBoxCommand {
                             names = "--local-router-conf",
                             paramLabel = "DIR",
                             description = "Adds clients with this configuration, which names a router on this machine.")
-                    Optional<Path> localRouterConfigurationDirectory,
-            @Option(
-                            names = "--upgrade",
-                            description =
-                                    "Withholds the calls that release 0.1.0 answers wrongly, until the files metadata-upgraded and storage-upgraded exist in --dir.")
-                    boolean isUpgrade)
+                    Optional<Path> localRouterConfigurationDirectory)
             throws IOException, InterruptedException {
         RunDirectory run = new RunDirectory(Files.createDirectories(directory));
         try (Workload workload = new Workload(
@@ -117,9 +111,7 @@ public final class BlackBoxCommand {
                 "/blackbox-" + load.seed,
                 run.getHistoryFile(),
                 load.seed)) {
-            if (isUpgrade) {
-                workload.setCallFilter(new UpgradeFilter(run.path()));
-            }
+            
             workload.startClients(load.maxThinkTime, load.replications);
             workload.startMixedClients(
                     load.toParameters(),

@@ -84,7 +84,7 @@ public record StoredContents(FileSystem fileSystem, Path root) {
     }
 
     /** The pattern compresses well, and its period does not divide the block size. */
-    private static byte[] createBytes(int length) {
+    static byte[] createBytes(int length) {
         byte[] bytes = new byte[length];
         for (int index = 0; index < length; index++) {
             bytes[index] = (byte) (index % 251);

@@ -39,7 +39,7 @@ import org.keelfs.metadata.proto.EditRecord;
 /** Starts a cluster on the directories that each release has written. {@link FixtureWriter} adds a release. */
 @Timeout(300)
 class StoredDataIT {
-    private static final Path FIXTURE_DIRECTORY = Path.of("src", "test", "fixtures");
+    static final Path FIXTURE_DIRECTORY = Path.of("src", "test", "fixtures");
     private static final Set<String> FIXTURES_WITHOUT_REPLACED_FILE = Set.of("0.1.0.zip", "0.1.0-with-witness.zip");
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -47,14 +47,14 @@ class StoredDataIT {
 
     static List<Path> listFixtures() throws IOException {
         try (Stream<Path> files = Files.list(FIXTURE_DIRECTORY)) {
-            return files.sorted().toList();
+            return files.filter(Files::isRegularFile).sorted().toList();
         }
     }
 
     @ParameterizedTest
     @MethodSource("listFixtures")
     void opensJournalAndVolumes(Path fixture) throws IOException {
-        try (LocalCluster cluster = createCluster(fixture, EnumSet.complementOf(EnumSet.of(NodeKind.ROUTER)))) {
+        try (LocalCluster cluster = createCluster(directory, fixture, EnumSet.complementOf(EnumSet.of(NodeKind.ROUTER)))) {
             cluster.startAll();
 
             verifyContents(cluster, fixture);
@@ -100,7 +100,7 @@ class StoredDataIT {
     @MethodSource("listFixtures")
     void restoresBackupAndLoadsItsLayeredCheckpoint(Path fixture) throws IOException {
         Path backupPath = directory.resolve(FixtureWriter.BACKUP_NAME);
-        try (LocalCluster cluster = createCluster(fixture, EnumSet.of(NodeKind.STORAGE_NODE));
+        try (LocalCluster cluster = createCluster(directory, fixture, EnumSet.of(NodeKind.STORAGE_NODE));
                 FileSystem archive = FileSystems.newFileSystem(fixture)) {
             FixtureWriter.copyTree(archive.getPath(FixtureWriter.BACKUP_NAME), backupPath);
             BackupDirectory backup = new BackupDirectory(new LocalDisk(), backupPath);
@@ -128,7 +128,7 @@ class StoredDataIT {
     }
 
     /** Returns a stopped cluster. Nodes of {@code storedKinds} have the fixture's directories, and the others none. */
-    private LocalCluster createCluster(Path fixture, Set<NodeKind> storedKinds) throws IOException {
+    static LocalCluster createCluster(Path directory, Path fixture, Set<NodeKind> storedKinds) throws IOException {
         LocalCluster cluster = LocalCluster.create(directory.resolve("cluster"), JournalCluster.SPEC);
         try (FileSystem archive = FileSystems.newFileSystem(fixture)) {
             for (NodeProcess node : cluster.getNodes()) {

@@ -1,5 +1,8 @@
 package org.keelfs.test.operations;
 
+import org.apache.commons.io.file.PathUtils;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,23 +12,31 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The binaries of an earlier release, which are built from this repository's history and then cached. */
+/** The binaries of the previous release, which are built from this repository's history and then cached. */
 record PreviousRelease(Path home) {
-    private static final Duration PROGRAM_TIMEOUT = Duration.ofMinutes(15);
+    static final int PORT_COUNT = 50;
 
-    /** Uses the checkout or installation that the property {@code keelfs.release-COMMIT} names, if it is set. */
-    static PreviousRelease prepare(String commit) throws IOException {
+private static final String COMMIT = "a4c0e4ef";
+private static final Duration PROGRAM_TIMEOUT = Duration.ofMinutes(15);
+
+    /** Uses the checkout or installation that the property {@code keelfs.previous-release} names, if it is set. */
+    static PreviousRelease prepare() throws IOException {
         String cacheDirectory =
                 System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache");
         Path home = Path.of(
-                System.getProperty("keelfs.release-" + commit, cacheDirectory + "/keelfs-ci/release-" + commit));
+                System.getProperty("keelfs.previous-release", cacheDirectory + "/keelfs-ci/release-" + COMMIT));
         if (!Files.exists(home)) {
             Path staging = Files.createTempDirectory(Files.createDirectories(home.getParent()), "release-");
             Path archive = staging.resolve("source.tar");
-            runProgram(List.of("git", "-C", "..", "archive", "--output", archive.toString(), commit));
+            runProgram(List.of("git", "-C", "..", "archive", "--output", archive.toString(), COMMIT));
             runProgram(List.of("tar", "-xf", archive.toString(), "-C", staging.toString()));
             Files.delete(archive);
-            Files.move(staging, home);
+            try {
+ Files.move(staging, home);
+ } catch (FileAlreadyExistsException | DirectoryNotEmptyException _) {
+ // Another test process has been faster.
+ PathUtils.deleteDirectory(staging);
+ }
         }
         return new PreviousRelease(home);
     }

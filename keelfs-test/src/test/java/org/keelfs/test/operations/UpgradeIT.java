@@ -1,5 +1,6 @@
 package org.keelfs.test.operations;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.keelfs.test.operations.CommandResult.runSuccessfully;
@@ -17,8 +18,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.keelfs.cli.cluster.ClusterDirectory;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.cluster.NodeProcess;
@@ -40,11 +39,11 @@ import org.keelfs.test.blackbox.history.Operation;
 import org.keelfs.test.blackbox.workload.Workload;
 import org.keelfs.test.journal.StoredContents;
 
-/** Upgrades a cluster of each earlier release's binaries under load and faults, rolls it back, and finalizes it. */
+/** Upgrades a cluster of the previous release's binaries under load and faults, rolls it back, and finalizes it. */
 @Timeout(1200)
 class UpgradeIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
-    private static final int PORT_COUNT = 50;
+    
     private static final int OPERATIONS_BETWEEN_STEPS = 5;
     private static final List<String> JOURNAL_NODES = List.of("journal-0", "journal-1", "journal-2");
     private static final List<String> STORAGE_NODES = List.of("storage-0", "storage-1", "storage-2", "storage-3");
@@ -60,17 +59,15 @@ class UpgradeIT {
 
     private final List<Fault> faults = new ArrayList<>();
     private PreviousRelease previousRelease;
-    private int previousVersion;
+    
     private LocalCluster cluster;
     private CheckedLoad load;
 
-    @ParameterizedTest
-    @CsvSource({"1304c9b, 1", "4a24d60, 2"})
-    void upgradesRollsBackAndFinalizesWithoutFailingAnOperation(String commit, int featureVersion) throws Exception {
-        previousRelease = PreviousRelease.prepare(commit);
-        previousVersion = featureVersion;
+    @Test
+    void upgradesRollsBackAndFinalizesWithoutFailingAnOperation() throws Exception {
+        previousRelease = PreviousRelease.prepare();
         Path historyFile = directory.resolve("history.jsonl");
-        try (PortRange ports = PortRange.reserve(PORT_COUNT)) {
+        try (PortRange ports = PortRange.reserve(PreviousRelease.PORT_COUNT)) {
             previousRelease.runCommand(
                     getClusterDirectory(),
                     "cluster",
@@ -111,14 +108,10 @@ class UpgradeIT {
     }
 
     private void upgradeWithFaults() throws IOException {
-        if (previousVersion == FeatureVersion.V1) {
-            assertThat(CommandResult.run(cluster, "admin", "upgrade", "status").errors())
-                    .contains("upgrade the metadata servers first");
-        }
         CommandResult earlyFinalization =
                 CommandResult.run(cluster, "admin", "upgrade", "finalize", "--yes", "--reason", "test");
         assertThat(earlyFinalization.exitCode()).isEqualTo(ExitCode.FAILURE);
-        assertThat(earlyFinalization.errors()).contains("supports only feature version " + previousVersion);
+        assertThat(earlyFinalization.errors()).contains("supports only feature version " + FeatureVersion.OLDEST_RUNNING);
         useContents("/previous", StoredContents::write);
         for (String name : JOURNAL_NODES) {
             restartNode(name, Release.CURRENT);
@@ -135,7 +128,7 @@ class UpgradeIT {
             restartNode(name, Release.CURRENT);
         }
         assertThat(runSuccessfully(cluster, "admin", "upgrade", "status").output())
-                .contains(previousVersion + "; not finalized", "upgrade finalize");
+                .contains(FeatureVersion.OLDEST_RUNNING + "; not finalized", "upgrade finalize");
     }
 
     /** The previous release opens each kind of directory that the current one has written, and becomes active. */
@@ -178,16 +171,16 @@ class UpgradeIT {
         String serverName = getStandbyName();
         startNode(serverName, Release.PREVIOUS);
         startNode("storage-0", Release.PREVIOUS);
-        await().atMost(TIMEOUT).until(() -> readLog(serverName).contains("format version 3, expected 1"));
+        await().atMost(TIMEOUT).until(() -> readLog(serverName).contains("format version 4, expected 1"));
         await().atMost(TIMEOUT)
-                .until(() -> readLog("storage-0").contains("supports only feature version " + previousVersion));
+                .until(() -> readLog("storage-0").contains("supports only feature version " + FeatureVersion.OLDEST_RUNNING));
     }
 
     private void assertFinalizeIsRefused(String... pendingNames) throws IOException {
         CommandResult result = CommandResult.run(cluster, "admin", "upgrade", "finalize", "--yes", "--reason", "test");
         assertThat(result.exitCode()).isEqualTo(ExitCode.FAILURE);
         assertThat(result.errors()).contains(List.of(pendingNames).toString());
-        assertThat(getUpgradeStatus().getFeatureVersion()).isEqualTo(previousVersion);
+        assertThat(getUpgradeStatus().getFeatureVersion()).isEqualTo(FeatureVersion.OLDEST_RUNNING);
     }
 
     private void restartNode(String name, Release release) throws IOException {
@@ -219,10 +212,6 @@ class UpgradeIT {
                 cluster.restart(routerName);
             }
             return;
-        }
-        if (hasRouter && previousVersion == FeatureVersion.V1) {
-            // That release's server listens on the router's port itself.
-            cluster.kill(routerName);
         }
         previousRelease.runCommand(getClusterDirectory(), "cluster", "restart", name);
     }

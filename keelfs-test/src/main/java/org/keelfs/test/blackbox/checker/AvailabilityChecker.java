@@ -72,8 +72,8 @@ final class AvailabilityChecker {
                         sinceMicros,
                         call.endMicros() + (fault.kind() == Fault.Kind.MANUAL_SAFE_MODE ? COMMAND_MICROS : 0)))
                 .toList();
-        boolean hasRouters = nearFaults.stream().noneMatch(fault -> fault.kind() == Fault.Kind.NO_ROUTER);
-        if (nearFaults.stream().noneMatch(fault -> mayFailCall(fault, call, sinceMicros, hasRouters, storageRules))) {
+        
+        if (nearFaults.stream().noneMatch(fault -> mayFailCall(fault, call, sinceMicros, storageRules))) {
             findings.incrementCount("calls that must not fail");
             findings.incrementCount("calls that must not fail: " + describeClient(call));
             if (call.kind().isNamespaceCall()
@@ -90,22 +90,22 @@ final class AvailabilityChecker {
     }
 
     private static boolean mayFailCall(
-            Fault fault, Operation call, long sinceMicros, boolean hasRouters, StorageFaultRules storageRules) {
+            Fault fault, Operation call, long sinceMicros,  StorageFaultRules storageRules) {
         boolean isUnplanned = fault.mayDisturb(sinceMicros, call.endMicros());
         if (call.clientType().retriesCalls()) {
             return isUnplanned && storageRules.permitsFailure(fault, call);
         }
         return switch (fault.kind()) {
             case MANUAL_SAFE_MODE -> call.kind().getRole() == Role.FILE_CHANGE;
-            case PLANNED_FAILOVER -> !hasRouters;
+            case PLANNED_FAILOVER -> false;
             // The Go client cannot recover a pipeline.
             case ROLLING_RESTART, MAINTENANCE ->
-                fault.affectsStorage() ? call.clientType() == ClientType.GO && call.kind() == Kind.PUT : !hasRouters;
+                fault.affectsStorage() && call.clientType() == ClientType.GO && call.kind() == Kind.PUT;
             default ->
                 isUnplanned
                         && (storageRules.permitsFailure(fault, call)
                                 || (fault.affectsRouter() && !call.usesLocalRouter())
-                                || !hasRouters
+                                
                                 || call.durationMicros()
                                         >= WaitingChecker.MAX_WAIT_MICROS - ClusterParameters.CLOCK_SKEW_MICROS);
         };

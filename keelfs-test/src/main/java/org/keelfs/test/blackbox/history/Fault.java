@@ -48,8 +48,6 @@ public record Fault(Kind kind, List<String> nodes, long startMicros, long endMic
         BALANCING,
         /** Another user saturates the metadata server. */
         OVERLOAD,
-        /** A metadata server runs without a router, as before an upgrade from 0.1.0. */
-        NO_ROUTER,
         /** Within a {@link #KILL}: from after every metadata server has exited until before one is started. */
         NO_SERVER,
         /** Within a {@link #KILL} of storage nodes: a server is active in start-up safe mode, and no further report can come. */
@@ -72,7 +70,6 @@ public record Fault(Kind kind, List<String> nodes, long startMicros, long endMic
                     MANUAL_SAFE_MODE,
                     BALANCING,
                     OVERLOAD,
-                    NO_ROUTER,
                     NO_SERVER,
                     STALLED_REPORTS -> true;
             case KILL, PAUSE, POWER_LOSS, PARTITION, DELAY, SLOW_DISK, HUNG_DISK, REPLACE, CORRUPTION, FULL_DISK ->
@@ -88,7 +85,7 @@ public record Fault(Kind kind, List<String> nodes, long startMicros, long endMic
     /** Returns whether the fault can delay a block report or a repair. */
     public boolean affectsReplication() {
         return switch (kind) {
-            case BALANCING, OVERLOAD, NO_ROUTER, NO_SERVER, STALLED_REPORTS -> false;
+            case BALANCING, OVERLOAD, NO_SERVER, STALLED_REPORTS -> false;
             default -> nodes.isEmpty() || !nodes.stream().allMatch(Fault::isRouter);
         };
     }

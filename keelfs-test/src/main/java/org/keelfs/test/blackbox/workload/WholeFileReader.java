@@ -10,17 +10,14 @@ import org.keelfs.test.blackbox.history.Request.Kind;
 import org.keelfs.test.blackbox.history.WholeFile;
 
 /** Queries the whole files of every writer. */
-record WholeFileReader(WholeFileClient client, WholeFiles files, CallFilter filter, RandomGenerator random)
+record WholeFileReader(WholeFileClient client, WholeFiles files,  RandomGenerator random)
         implements Actor {
     @Override
     public void runStep() throws InterruptedException {
         Optional<WholeFile> file = files.drawFile(random);
         if (file.isPresent()) {
             Request query = drawQuery(file.get());
-            int blockCount = Math.ceilDiv(file.get().length(), file.get().blockBytes());
-            if (filter.permitsCall(client.getClientType(), query.kind(), blockCount)) {
-                client.recordCall(query);
-            }
+            client.recordCall(query);
         }
     }
 

@@ -43,7 +43,7 @@ final class WholeFileWriter implements Actor {
     private final WholeFileClient client;
     private final RecordingClient hadoopClient;
     private final WholeFiles files;
-    private final CallFilter filter;
+    
     private final Shape shape;
     private final short replication;
     private final RandomGenerator random;
@@ -54,14 +54,14 @@ final class WholeFileWriter implements Actor {
             WholeFileClient client,
             RecordingClient hadoopClient,
             WholeFiles files,
-            CallFilter filter,
+            
             Shape shape,
             short replication,
             RandomGenerator random) {
         this.client = client;
         this.hadoopClient = hadoopClient;
         this.files = files;
-        this.filter = filter;
+        
         this.shape = shape;
         this.replication = replication;
         this.random = random;
@@ -75,9 +75,7 @@ final class WholeFileWriter implements Actor {
             files.unpublishFile(file);
         } else {
             int length = random.nextInt(shape.minLength, shape.maxLength);
-            if (filter.permitsCall(client.getClientType(), Kind.PUT, Math.ceilDiv(length, shape.blockBytes))) {
-                writeFile(files.allocateFile(length, shape.blockBytes));
-            }
+            writeFile(files.allocateFile(length, shape.blockBytes));
         }
     }
 

@@ -72,7 +72,6 @@ public final class Workload implements Closeable {
     private final WholeFiles smallFiles;
     private final WholeFiles largeFiles;
     private final List<ClientDriver> drivers = new ArrayList<>();
-    private CallFilter filter = CallFilter.PERMIT_ALL;
     private int clientCount;
     private volatile boolean isStopping;
 
@@ -96,11 +95,6 @@ public final class Workload implements Closeable {
         files = new DataFiles(rootPath + "/data");
         smallFiles = new WholeFiles(rootPath + "/small");
         largeFiles = new WholeFiles(rootPath + "/large");
-    }
-
-    /** Restricts the calls of the clients that start afterwards. */
-    public void setCallFilter(CallFilter filter) {
-        this.filter = filter;
     }
 
     /** Starts the clients, whose new files have replication 3. */
@@ -186,7 +180,6 @@ public final class Workload implements Closeable {
                                 new HadoopFileClient(client),
                                 client,
                                 largeFiles,
-                                filter,
                                 shape,
                                 DEFAULT_REPLICATION,
                                 random.split()),
@@ -329,19 +322,18 @@ public final class Workload implements Closeable {
                         factory.createClient(),
                         connectClient("locator"),
                         smallFiles,
-                        filter,
                         shape,
                         replication,
                         random.split()),
                 load.maxThinkTime().multipliedBy(shape == Shape.ONE_BLOCK ? 10 : 40));
         for (int index = 0; index < READERS_PER_CLIENT_KIND; index++) {
             startActor(
-                    new WholeFileReader(factory.createClient(), smallFiles, filter, random.split()),
+                    new WholeFileReader(factory.createClient(), smallFiles, random.split()),
                     load.maxThinkTime().multipliedBy(10));
         }
         if (load.hasLargeFiles()) {
             startActor(
-                    new WholeFileReader(factory.createClient(), largeFiles, filter, random.split()),
+                    new WholeFileReader(factory.createClient(), largeFiles, random.split()),
                     LARGE_FILE_THINK_TIME);
         }
     }
