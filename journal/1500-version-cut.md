@@ -28,7 +28,7 @@ for a missing case, so the constructor checks the sealed interface's subtypes.
 ## What went wrong
 
 Reading an absent `supported_version` as 0 instead of 1 looked like dead compatibility code. The scripted nodes of the tests and the warm-up's scratch nodes send none, and
-97 tests failed.
+96 tests failed.
 
 ## Tests
 

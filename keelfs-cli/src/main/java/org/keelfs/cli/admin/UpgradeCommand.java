@@ -28,7 +28,9 @@ final class UpgradeCommand {
     static final class Status extends AdminSubcommand {
         @Override
         int run(AdminClient client) throws IOException {
-            output.print(client.call(UpgradeOperations.STATUS, Empty.getDefaultInstance(), ""), UpgradeCommand::formatStatus);
+            output.print(
+                    client.call(UpgradeOperations.STATUS, Empty.getDefaultInstance(), ""),
+                    UpgradeCommand::formatStatus);
             return ExitCode.SUCCESS;
         }
     }
@@ -43,8 +45,8 @@ final class UpgradeCommand {
 
         @Override
         int run(AdminClient client) throws IOException {
-            int targetVersion =
-                    client.call(UpgradeOperations.STATUS, Empty.getDefaultInstance(), "").getTargetVersion();
+            int targetVersion = client.call(UpgradeOperations.STATUS, Empty.getDefaultInstance(), "")
+                    .getTargetVersion();
             if (targetVersion < FeatureVersion.NEWEST) {
                 throw new IOException(describeEarlierServer(targetVersion));
             }

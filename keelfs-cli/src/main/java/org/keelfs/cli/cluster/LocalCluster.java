@@ -145,10 +145,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns a new Hadoop configuration with the entries of {@code client-conf/}. */
     public org.apache.hadoop.conf.Configuration createClientConfiguration() {
         var configuration = new org.apache.hadoop.conf.Configuration();
-for (String name : List.of("core-site.xml", "hdfs-site.xml")) {
- configuration.addResource(new org.apache.hadoop.fs.Path(directory.resolve("client-conf", name).toUri()));
-}
-return configuration;
+        for (String name : List.of("core-site.xml", "hdfs-site.xml")) {
+            configuration.addResource(new org.apache.hadoop.fs.Path(
+                    directory.resolve("client-conf", name).toUri()));
+        }
+        return configuration;
     }
 
     /** Returns a new Hadoop client, which the caller closes. Its user, the one who runs this JVM, is a superuser. */

@@ -111,7 +111,7 @@ public final class BlackBoxCommand {
                 "/blackbox-" + load.seed,
                 run.getHistoryFile(),
                 load.seed)) {
-            
+
             workload.startClients(load.maxThinkTime, load.replications);
             workload.startMixedClients(
                     load.toParameters(),
@@ -123,9 +123,7 @@ public final class BlackBoxCommand {
                         ClientSettings.readSiteFiles(localRouterConfigurationDirectory.get()),
                         run.getDriverDirectory());
             }
-            if (!isUpgrade) {
-                workload.startDuplicatingClients(load.maxThinkTime);
-            }
+            workload.startDuplicatingClients(load.maxThinkTime);
             Thread.sleep(duration);
             workload.finishRun();
         }

@@ -37,18 +37,23 @@ class MigrationIT {
     @ValueSource(ints = {FeatureVersion.V1, FeatureVersion.V2})
     void keepsTheFlushedBytesOfOpenGoAppends(int version) throws IOException {
         Path fixture = StoredDataIT.FIXTURE_DIRECTORY.resolve("open-go-append", "feature-version-" + version + ".zip");
-        try (LocalCluster cluster = StoredDataIT.createCluster(directory, fixture, EnumSet.complementOf(EnumSet.of(NodeKind.ROUTER)))) {
+        try (LocalCluster cluster =
+                StoredDataIT.createCluster(directory, fixture, EnumSet.complementOf(EnumSet.of(NodeKind.ROUTER)))) {
             cluster.startAll();
             assertThat(getFeatureVersion(cluster)).isEqualTo(FeatureVersion.OLDEST_RUNNING);
             try (FileSystem fileSystem = cluster.createFileSystem()) {
                 for (Map.Entry<String, Integer> file : LENGTHS_BY_PATH.entrySet()) {
                     var path = new org.apache.hadoop.fs.Path(file.getKey());
                     assertContents(fileSystem, path, file.getValue());
-                    await().atMost(JournalCluster.TIMEOUT).until(() -> ((LeaseRecoverable) fileSystem).recoverLease(path));
+                    await().atMost(JournalCluster.TIMEOUT)
+                            .until(() -> ((LeaseRecoverable) fileSystem).recoverLease(path));
                     assertContents(fileSystem, path, file.getValue());
                 }
 
-                await().atMost(JournalCluster.TIMEOUT).ignoreExceptions().untilAsserted(() -> cluster.getAdminClient().call(UpgradeOperations.FINALIZE, Empty.getDefaultInstance(), "test"));
+                await().atMost(JournalCluster.TIMEOUT)
+                        .ignoreExceptions()
+                        .untilAsserted(() -> cluster.getAdminClient()
+                                .call(UpgradeOperations.FINALIZE, Empty.getDefaultInstance(), "test"));
                 cluster.restart("metadata-0", "metadata-1");
                 cluster.waitUntilWritable();
 
@@ -56,7 +61,10 @@ class MigrationIT {
                 for (Map.Entry<String, Integer> file : LENGTHS_BY_PATH.entrySet()) {
                     var path = new org.apache.hadoop.fs.Path(file.getKey());
                     try (OutputStream output = fileSystem.append(path)) {
-                        output.write(StoredContents.createBytes(APPENDED_LENGTH), file.getValue(), APPENDED_LENGTH - file.getValue());
+                        output.write(
+                                StoredContents.createBytes(APPENDED_LENGTH),
+                                file.getValue(),
+                                APPENDED_LENGTH - file.getValue());
                     }
                     assertContents(fileSystem, path, APPENDED_LENGTH);
                 }
@@ -65,10 +73,13 @@ class MigrationIT {
     }
 
     private static int getFeatureVersion(LocalCluster cluster) throws IOException {
-        return cluster.getAdminClient().call(UpgradeOperations.STATUS, Empty.getDefaultInstance(), "").getFeatureVersion();
+        return cluster.getAdminClient()
+                .call(UpgradeOperations.STATUS, Empty.getDefaultInstance(), "")
+                .getFeatureVersion();
     }
 
-    private static void assertContents(FileSystem fileSystem, org.apache.hadoop.fs.Path path, int length) throws IOException {
+    private static void assertContents(FileSystem fileSystem, org.apache.hadoop.fs.Path path, int length)
+            throws IOException {
         try (var input = fileSystem.open(path)) {
             assertThat(input.readAllBytes()).as("%s", path).isEqualTo(StoredContents.createBytes(length));
         }

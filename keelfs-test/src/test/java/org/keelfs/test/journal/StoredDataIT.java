@@ -54,7 +54,8 @@ class StoredDataIT {
     @ParameterizedTest
     @MethodSource("listFixtures")
     void opensJournalAndVolumes(Path fixture) throws IOException {
-        try (LocalCluster cluster = createCluster(directory, fixture, EnumSet.complementOf(EnumSet.of(NodeKind.ROUTER)))) {
+        try (LocalCluster cluster =
+                createCluster(directory, fixture, EnumSet.complementOf(EnumSet.of(NodeKind.ROUTER)))) {
             cluster.startAll();
 
             verifyContents(cluster, fixture);

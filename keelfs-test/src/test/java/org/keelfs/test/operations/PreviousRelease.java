@@ -1,30 +1,30 @@
 package org.keelfs.test.operations;
 
-import org.apache.commons.io.file.PathUtils;
-import java.nio.file.DirectoryNotEmptyException;
-import java.nio.file.FileAlreadyExistsException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.file.PathUtils;
 
 /** The binaries of the previous release, which are built from this repository's history and then cached. */
 record PreviousRelease(Path home) {
     static final int PORT_COUNT = 50;
 
-private static final String COMMIT = "a4c0e4ef";
-private static final Duration PROGRAM_TIMEOUT = Duration.ofMinutes(15);
+    private static final String COMMIT = "a4c0e4ef";
+    private static final Duration PROGRAM_TIMEOUT = Duration.ofMinutes(15);
 
     /** Uses the checkout or installation that the property {@code keelfs.previous-release} names, if it is set. */
     static PreviousRelease prepare() throws IOException {
         String cacheDirectory =
                 System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache");
-        Path home = Path.of(
-                System.getProperty("keelfs.previous-release", cacheDirectory + "/keelfs-ci/release-" + COMMIT));
+        Path home =
+                Path.of(System.getProperty("keelfs.previous-release", cacheDirectory + "/keelfs-ci/release-" + COMMIT));
         if (!Files.exists(home)) {
             Path staging = Files.createTempDirectory(Files.createDirectories(home.getParent()), "release-");
             Path archive = staging.resolve("source.tar");
@@ -32,11 +32,11 @@ private static final Duration PROGRAM_TIMEOUT = Duration.ofMinutes(15);
             runProgram(List.of("tar", "-xf", archive.toString(), "-C", staging.toString()));
             Files.delete(archive);
             try {
- Files.move(staging, home);
- } catch (FileAlreadyExistsException | DirectoryNotEmptyException _) {
- // Another test process has been faster.
- PathUtils.deleteDirectory(staging);
- }
+                Files.move(staging, home);
+            } catch (FileAlreadyExistsException | DirectoryNotEmptyException _) {
+                // Another test process has been faster.
+                PathUtils.deleteDirectory(staging);
+            }
         }
         return new PreviousRelease(home);
     }

@@ -27,23 +27,37 @@ class UnfinalizedClusterIT {
     private static final String OLD_VERSION_SETTING = "upgrade.initial-feature-version";
 
     @Test
-    void isJoinedByNoNewNodeAndMigratesAfterAStop(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path parent) throws IOException {
+    void isJoinedByNoNewNodeAndMigratesAfterAStop(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path parent)
+            throws IOException {
         PreviousRelease previous = PreviousRelease.prepare();
         Path directory = parent.resolve("cluster");
         try (PortRange ports = PortRange.reserve(PreviousRelease.PORT_COUNT)) {
-            previous.runCommand(directory, "cluster", "start", "--base-port=" + ports.getFirstPort(), "--storage-nodes=3", "--set=" + OLD_VERSION_SETTING + "=2");
+            previous.runCommand(
+                    directory,
+                    "cluster",
+                    "start",
+                    "--base-port=" + ports.getFirstPort(),
+                    "--storage-nodes=3",
+                    "--set=" + OLD_VERSION_SETTING + "=2");
             Path file = ClusterOptions.getConfigurationFile(directory);
-            Files.write(file, Files.readAllLines(file).stream().filter(line -> !line.startsWith(OLD_VERSION_SETTING)).toList());
+            Files.write(
+                    file,
+                    Files.readAllLines(file).stream()
+                            .filter(line -> !line.startsWith(OLD_VERSION_SETTING))
+                            .toList());
             try (LocalCluster cluster = LocalCluster.open(directory)) {
                 try (var fileSystem = cluster.createFileSystem()) {
                     StoredContents contents = new StoredContents(fileSystem, new org.apache.hadoop.fs.Path("/old"));
                     contents.write();
-                    String standbyName = cluster.getActiveServerName().equals("metadata-0") ? "metadata-1" : "metadata-0";
+                    String standbyName =
+                            cluster.getActiveServerName().equals("metadata-0") ? "metadata-1" : "metadata-0";
                     for (String name : List.of("journal-0", standbyName, "storage-0")) {
                         cluster.restart(name);
                         NodeProcess node = cluster.getNode(name);
                         await().atMost(TIMEOUT).until(() -> node.getState() == NodeProcess.State.STOPPED);
-                        assertThat(node.getLogFile()).content().contains(FeatureVersion.describeRefusedCluster(FeatureVersion.V2));
+                        assertThat(node.getLogFile())
+                                .content()
+                                .contains(FeatureVersion.describeRefusedCluster(FeatureVersion.V2));
                         previous.runCommand(directory, "cluster", "restart", name);
                         previous.runCommand(directory, "admin", "wait-healthy", "--timeout=2m");
                     }
@@ -52,7 +66,9 @@ class UnfinalizedClusterIT {
                     cluster.startAll();
 
                     contents.verify();
-                    assertThat(runSuccessfully(cluster, "admin", "upgrade", "status").output()).contains("3; not finalized");
+                    assertThat(runSuccessfully(cluster, "admin", "upgrade", "status")
+                                    .output())
+                            .contains("3; not finalized");
                 } finally {
                     cluster.stop();
                 }

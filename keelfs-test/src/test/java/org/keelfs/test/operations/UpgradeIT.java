@@ -1,6 +1,5 @@
 package org.keelfs.test.operations;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.keelfs.test.operations.CommandResult.runSuccessfully;
@@ -15,6 +14,7 @@ import java.util.List;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.commons.io.function.IORunnable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,7 +43,7 @@ import org.keelfs.test.journal.StoredContents;
 @Timeout(1200)
 class UpgradeIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
-    
+
     private static final int OPERATIONS_BETWEEN_STEPS = 5;
     private static final List<String> JOURNAL_NODES = List.of("journal-0", "journal-1", "journal-2");
     private static final List<String> STORAGE_NODES = List.of("storage-0", "storage-1", "storage-2", "storage-3");
@@ -59,7 +59,7 @@ class UpgradeIT {
 
     private final List<Fault> faults = new ArrayList<>();
     private PreviousRelease previousRelease;
-    
+
     private LocalCluster cluster;
     private CheckedLoad load;
 
@@ -111,7 +111,8 @@ class UpgradeIT {
         CommandResult earlyFinalization =
                 CommandResult.run(cluster, "admin", "upgrade", "finalize", "--yes", "--reason", "test");
         assertThat(earlyFinalization.exitCode()).isEqualTo(ExitCode.FAILURE);
-        assertThat(earlyFinalization.errors()).contains("supports only feature version " + FeatureVersion.OLDEST_RUNNING);
+        assertThat(earlyFinalization.errors())
+                .contains("supports only feature version " + FeatureVersion.OLDEST_RUNNING);
         useContents("/previous", StoredContents::write);
         for (String name : JOURNAL_NODES) {
             restartNode(name, Release.CURRENT);
@@ -173,7 +174,8 @@ class UpgradeIT {
         startNode("storage-0", Release.PREVIOUS);
         await().atMost(TIMEOUT).until(() -> readLog(serverName).contains("format version 4, expected 1"));
         await().atMost(TIMEOUT)
-                .until(() -> readLog("storage-0").contains("supports only feature version " + FeatureVersion.OLDEST_RUNNING));
+                .until(() -> readLog("storage-0")
+                        .contains("supports only feature version " + FeatureVersion.OLDEST_RUNNING));
     }
 
     private void assertFinalizeIsRefused(String... pendingNames) throws IOException {

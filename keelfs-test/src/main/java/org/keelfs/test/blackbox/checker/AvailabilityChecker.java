@@ -72,7 +72,7 @@ final class AvailabilityChecker {
                         sinceMicros,
                         call.endMicros() + (fault.kind() == Fault.Kind.MANUAL_SAFE_MODE ? COMMAND_MICROS : 0)))
                 .toList();
-        
+
         if (nearFaults.stream().noneMatch(fault -> mayFailCall(fault, call, sinceMicros, storageRules))) {
             findings.incrementCount("calls that must not fail");
             findings.incrementCount("calls that must not fail: " + describeClient(call));
@@ -89,8 +89,7 @@ final class AvailabilityChecker {
         }
     }
 
-    private static boolean mayFailCall(
-            Fault fault, Operation call, long sinceMicros,  StorageFaultRules storageRules) {
+    private static boolean mayFailCall(Fault fault, Operation call, long sinceMicros, StorageFaultRules storageRules) {
         boolean isUnplanned = fault.mayDisturb(sinceMicros, call.endMicros());
         if (call.clientType().retriesCalls()) {
             return isUnplanned && storageRules.permitsFailure(fault, call);
@@ -105,7 +104,6 @@ final class AvailabilityChecker {
                 isUnplanned
                         && (storageRules.permitsFailure(fault, call)
                                 || (fault.affectsRouter() && !call.usesLocalRouter())
-                                
                                 || call.durationMicros()
                                         >= WaitingChecker.MAX_WAIT_MICROS - ClusterParameters.CLOCK_SKEW_MICROS);
         };

@@ -10,8 +10,7 @@ import org.keelfs.test.blackbox.history.Request.Kind;
 import org.keelfs.test.blackbox.history.WholeFile;
 
 /** Queries the whole files of every writer. */
-record WholeFileReader(WholeFileClient client, WholeFiles files,  RandomGenerator random)
-        implements Actor {
+record WholeFileReader(WholeFileClient client, WholeFiles files, RandomGenerator random) implements Actor {
     @Override
     public void runStep() throws InterruptedException {
         Optional<WholeFile> file = files.drawFile(random);

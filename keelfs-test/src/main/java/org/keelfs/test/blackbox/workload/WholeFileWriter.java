@@ -43,7 +43,7 @@ final class WholeFileWriter implements Actor {
     private final WholeFileClient client;
     private final RecordingClient hadoopClient;
     private final WholeFiles files;
-    
+
     private final Shape shape;
     private final short replication;
     private final RandomGenerator random;
@@ -54,14 +54,13 @@ final class WholeFileWriter implements Actor {
             WholeFileClient client,
             RecordingClient hadoopClient,
             WholeFiles files,
-            
             Shape shape,
             short replication,
             RandomGenerator random) {
         this.client = client;
         this.hadoopClient = hadoopClient;
         this.files = files;
-        
+
         this.shape = shape;
         this.replication = replication;
         this.random = random;

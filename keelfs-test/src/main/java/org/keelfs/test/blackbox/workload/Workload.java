@@ -332,9 +332,7 @@ public final class Workload implements Closeable {
                     load.maxThinkTime().multipliedBy(10));
         }
         if (load.hasLargeFiles()) {
-            startActor(
-                    new WholeFileReader(factory.createClient(), largeFiles, random.split()),
-                    LARGE_FILE_THINK_TIME);
+            startActor(new WholeFileReader(factory.createClient(), largeFiles, random.split()), LARGE_FILE_THINK_TIME);
         }
     }
 
