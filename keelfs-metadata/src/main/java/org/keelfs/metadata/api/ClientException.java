@@ -1,7 +1,7 @@
 package org.keelfs.metadata.api;
 
 /** A refused call. It carries no stack trace, because refusals are ordinary results. */
-public class ClientException extends Exception {
+public final class ClientException extends Exception {
     private static final long serialVersionUID = 1;
 
     private final ErrorKind kind;

@@ -13,7 +13,6 @@ import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.Change;
 import org.keelfs.metadata.api.ClientRequest.Query;
 import org.keelfs.metadata.api.ErrorKind;
-import org.keelfs.metadata.api.GroupLookupRequiredException;
 import org.keelfs.metadata.api.Reply;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.AccessChangeListener;
@@ -155,8 +154,6 @@ public final class NamespaceService implements AutoCloseable {
                 case Query<?> query -> runHandler(call, query);
                 case Change<?> change -> runChange(call, change);
             }
-        } catch (GroupLookupRequiredException required) {
-            call.fail(required);
         } catch (ClientException error) {
             fenceOtherAttempts(call, error.getKind() == ErrorKind.RETRIABLE);
             call.fail(error);
