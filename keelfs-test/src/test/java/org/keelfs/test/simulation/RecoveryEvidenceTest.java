@@ -980,9 +980,6 @@ class RecoveryEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An appended block that was declared lost needs restore-appended after its replicas have returned",
-            withExceptions = AssertionError.class)
     void servesAnAppendedBlockThatWasDeclaredLostOnceItsMembersReturn() throws IOException {
         writeIdleAppend(GO_CLIENT, 1400);
         cluster.killAndDeclareLost(file.members().toArray(SimulatedNode[]::new));
