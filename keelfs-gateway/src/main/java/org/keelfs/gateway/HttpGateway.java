@@ -15,11 +15,15 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.server.handler.QoSHandler;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.keelfs.core.config.Configuration;
+import org.keelfs.gateway.client.UserFileSystems;
+import org.keelfs.gateway.http.RequestGuard;
+import org.keelfs.gateway.http.RequestLimits;
+import org.keelfs.gateway.monitoring.MonitoringHandler;
+import org.keelfs.gateway.webhdfs.WebHdfsHandler;
 import org.keelfs.hdfs.rpc.TrustedNetworks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,10 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class HttpGateway implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpGateway.class);
 
-    /**
-     * Bounds the reads in progress, and separately the changes, so that waiting changes block no read. Further requests
-     * wait. An upload buffers up to 5 MB, and a download keeps a block list of the same size.
-     */
+    /** The limit for reads, and that for changes. An upload buffers up to 5 MB, and a download keeps a block list of the same size. */
     private static final int MAX_REQUEST_COUNT = 250;
 
     /** Includes Jetty's acceptors and selectors. */
@@ -42,6 +43,8 @@ public final class HttpGateway implements AutoCloseable {
 
     /** Holds two percent-encoded paths of the greatest length. */
     private static final int MAX_HEADER_BYTES = 160 << 10;
+
+    private static final String PROBE_USER = "keelfs-probe";
 
     private final Server server = new Server(new QueuedThreadPool(MAX_THREAD_COUNT));
     private final ServerConnector connector;
@@ -81,12 +84,12 @@ public final class HttpGateway implements AutoCloseable {
         connector.setAcceptQueueSize(MAX_CONNECTION_COUNT);
         server.addConnector(connector);
         server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, server));
-        QoSHandler changeLimit = createRequestLimit(
-                new GatewayHandler(guard, new UserFileSystems(clientConfiguration, System::nanoTime)));
-        changeLimit.excludeMethod("GET", "HEAD");
-        QoSHandler readLimit = createRequestLimit(changeLimit);
-        readLimit.includeMethod("GET", "HEAD");
-        server.setHandler(new Handler.Wrapper(readLimit) {
+        UserFileSystems fileSystems = new UserFileSystems(clientConfiguration, System::nanoTime);
+        Handler monitoring = new MonitoringHandler(
+                new RequestLimits(new WebHdfsHandler(guard, fileSystems), MAX_REQUEST_COUNT, MAX_CONNECTION_COUNT),
+                guard,
+                () -> fileSystems.getClient(PROBE_USER).sharedFileSystem().getStatus());
+        server.setHandler(new Handler.Wrapper(monitoring) {
             @Override
             public boolean handle(Request request, Response response, Callback callback) throws Exception {
                 // The idle timeout applies while the client is awaited, not while a permit or the cluster is.
@@ -113,12 +116,5 @@ public final class HttpGateway implements AutoCloseable {
     @Override
     public void close() {
         LifeCycle.stop(server);
-    }
-
-    private static QoSHandler createRequestLimit(Handler handler) {
-        QoSHandler limit = new QoSHandler(handler);
-        limit.setMaxRequestCount(MAX_REQUEST_COUNT);
-        limit.setMaxSuspendedRequestCount(MAX_CONNECTION_COUNT);
-        return limit;
     }
 }

@@ -1,6 +1,8 @@
 package org.keelfs.test.architecture;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -18,6 +20,8 @@ import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
+import org.apache.hadoop.hdfs.server.namenode.ha.HAProxyFactory;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 import org.keelfs.core.net.Network;
@@ -101,8 +105,20 @@ class ArchitectureTest {
     void nothingUsesHadoopsServerCode() {
         noClasses()
                 .should()
+                // Despite their package, these two are the client library's extension point for failover.
+                .dependOnClassesThat(resideInAnyPackage("org.apache.hadoop.hdfs.server..")
+                        .and(not(belongToAnyOf(HAProxyFactory.class, ConfiguredFailoverProxyProvider.class))))
+                .check(PRODUCT);
+    }
+
+    @Test
+    void onlyTheGatewaysWiringKnowsWebHdfs() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("org.keelfs.gateway", "org.keelfs.gateway.webhdfs")
+                .should()
                 .dependOnClassesThat()
-                .resideInAPackage("org.apache.hadoop.hdfs.server..")
+                .resideInAPackage("org.keelfs.gateway.webhdfs")
                 .check(PRODUCT);
     }
 

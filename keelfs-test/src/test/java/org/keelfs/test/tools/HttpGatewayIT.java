@@ -56,6 +56,7 @@ import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.functional.RemoteIterators;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,6 +116,12 @@ class HttpGatewayIT {
             output.write(CONTENT);
         }
     }
+
+    @Nested
+    class Specification extends WebHdfsSpecificationCases {}
+
+    @Nested
+    class ConditionalDownloads extends ConditionalDownloadCases {}
 
     @Test
     void servesHadoopsWebHdfsClient() throws IOException {
@@ -219,7 +226,7 @@ class HttpGatewayIT {
         for (String name : List.of("x".repeat(256), "a:b", ".snapshot")) {
             assertThat(sendRequest("PUT", "/webhdfs/v1/user/ana/refused/" + name + "?op=CREATE&data=true&user.name=ana")
                             .statusCode())
-                    .isEqualTo(400);
+                    .isEqualTo(name.length() > 255 ? 403 : 400);
             assertThat(hdfs.exists(new Path("/user/ana/refused"))).isFalse();
         }
     }
@@ -432,9 +439,9 @@ class HttpGatewayIT {
         "/files/user/ana/private, Authorization, Basic YW5hOvw=, 200",
         "/webhdfs/v1/public?op=DELETE, Accept, */*, 400",
         "/webhdfs/v1/public?op=OPEN&offset=x, Accept, */*, 400",
-        "/webhdfs/v1/public?op=OPEN&offset=null&length=null, Accept, */*, 200",
+        "/webhdfs/v1/public?op=OPEN&offset=null&length=null&data=true, Accept, */*, 200",
         "/files/user/ana/private/child, Accept, */*, 403",
-        "/webhdfs/v1/public?OP=open&length=0, Accept, */*, 200"
+        "/webhdfs/v1/public?OP=open&length=0&data=true, Accept, */*, 200"
     })
     void answersWithStatus(String target, String header, String value, int expectedStatus) throws Exception {
         assertThat(sendGet(target, header, value).statusCode()).isEqualTo(expectedStatus);
@@ -706,8 +713,49 @@ class HttpGatewayIT {
             }
             await().atMost(TIMEOUT).until(() -> hdfs.listStatus(parent).length >= 250);
             assertThat(sendRequest("HEAD", "/files/public").statusCode()).isEqualTo(200);
+            await().atMost(TIMEOUT).untilAsserted(() -> assertUnready("changes are queued"));
+            assertThat(sendRequest("GET", "/metrics").body()).containsPattern("keelfs_gateway_queued_requests [1-9]");
         }
         await().atMost(TIMEOUT).until(() -> hdfs.listStatus(parent).length == 0);
+        awaitReadiness();
+    }
+
+    @Test
+    void isUnreadyWhileEveryRouterHangs() throws Exception {
+        awaitReadiness();
+        cluster.pause("router-0", "router-1");
+        try {
+            assertUnready("no metadata server has answered");
+            assertThat(sendRequest("GET", "/health").statusCode()).isEqualTo(200);
+        } finally {
+            cluster.resume("router-0", "router-1");
+        }
+        awaitReadiness();
+    }
+
+    @Test
+    void countsRequestsByStatus() throws Exception {
+        sendRequest("DELETE", "/files/public");
+
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(sendRequest("GET", "/metrics").body())
+                        .contains(
+                                "keelfs_gateway_requests_total{status=\"405\"} 1.0",
+                                "keelfs_gateway_active_requests 0.0",
+                                "keelfs_ready 1.0",
+                                "jvm_memory_used_bytes")
+                        .doesNotContain("status=\"503\""));
+    }
+
+    private static void awaitReadiness() {
+        await().atMost(TIMEOUT).until(() -> sendRequest("GET", "/ready").statusCode() == 200);
+    }
+
+    private static void assertUnready(String expectedReason) throws Exception {
+        HttpResponse<String> response = sendRequest("GET", "/ready");
+        assertThat(response.statusCode()).isEqualTo(503);
+        assertThat(response.body()).contains(expectedReason);
+        assertThat(sendRequest("GET", "/metrics").body()).contains("keelfs_ready 0.0");
     }
 
     @Test
@@ -763,12 +811,14 @@ class HttpGatewayIT {
         }
     }
 
-    private static HttpResponse<String> sendRequest(String method, String target) throws Exception {
+    /** {@code target} is a URL, or its path and query. {@code headers} alternates names and values. */
+    static HttpResponse<String> sendRequest(String method, String target, String... headers) throws Exception {
+        HttpRequest.Builder request = HttpRequest.newBuilder(
+                        URI.create(target.startsWith("/") ? "http://127.0.0.1:" + gateway.getPort() + target : target))
+                .method(method, HttpRequest.BodyPublishers.noBody())
+                .timeout(REPLY_TIMEOUT);
         return http.send(
-                HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + gateway.getPort() + target))
-                        .method(method, HttpRequest.BodyPublishers.noBody())
-                        .timeout(REPLY_TIMEOUT)
-                        .build(),
+                (headers.length == 0 ? request : request.headers(headers)).build(),
                 HttpResponse.BodyHandlers.ofString());
     }
 

@@ -13,12 +13,46 @@ port, stop_file = int(sys.argv[1]), sys.argv[2]
 url = f"http://127.0.0.1:{port}"
 client = hdfs.InsecureClient(url, user="ana")
 file_system = fsspec.filesystem("webhdfs", host="127.0.0.1", port=port, user="ana")
+file_system.tempdir = "/user/ana/pending"
 generator = random.Random(1)
 
 
 def view_region(source, region):
     return subprocess.check_output(["samtools", "view", source, region])
 
+
+def assert_raises(expected_type, function, *arguments):
+    try:
+        function(*arguments)
+    except expected_type:
+        return
+    raise AssertionError(f"{function.__name__}{arguments} did not raise {expected_type.__name__}")
+
+
+def write_in_transaction(path):
+    with file_system.transaction:
+        file_system.pipe_file(path, b"new")
+
+
+def delete_before_transfer(location):
+    """fsspec passes each URL to this function, which therefore runs between the two requests of a read."""
+    if "data=true" in location:
+        client.delete("failed/source")
+    return location
+
+
+client.write("failed/source", b"new")
+client.write("failed/target", b"old")
+source, target, orphan = (f"/user/ana/failed/{name}" for name in ("source", "target", "absent/target"))
+assert_raises(RuntimeError, file_system.mv, source, target)
+assert_raises(FileNotFoundError, file_system.mv, source, orphan)
+assert_raises(RuntimeError, file_system.cp, source, target)
+assert_raises(RuntimeError, write_in_transaction, target)
+assert_raises(FileNotFoundError, write_in_transaction, orphan)
+assert file_system.cat_file(target) == b"old"
+assert client.list("failed") == ["source", "target"]
+racing_file_system = fsspec.filesystem("webhdfs", host="127.0.0.1", port=port, user="ana", data_proxy=delete_before_transfer)
+assert_raises(OSError, racing_file_system.cat_file, source)
 
 records = "".join(
     f"r{index}\t0\tchr1\t{1 + 10 * index}\t60\t50M\t*\t0\t0\t{''.join(generator.choices('ACGT', k=50))}\t*\n"

@@ -1,4 +1,4 @@
-package org.keelfs.gateway;
+package org.keelfs.gateway.webhdfs;
 
 import com.google.common.base.Strings;
 import java.util.Arrays;

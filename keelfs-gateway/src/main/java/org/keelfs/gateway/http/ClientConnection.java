@@ -1,6 +1,7 @@
-package org.keelfs.gateway;
+package org.keelfs.gateway.http;
 
 import java.io.IOException;
+import java.time.Duration;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
 import org.eclipse.jetty.io.Content;
@@ -10,7 +11,7 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.BufferUtil;
 
 /** Detects that the client of a request has disconnected, which Jetty notices only when it reads or writes. */
-final class ClientConnection {
+public final class ClientConnection {
     private static final int PROBE_BYTES = 1024;
 
     private final Request request;
@@ -23,18 +24,23 @@ final class ClientConnection {
         bodyPending = request.getLength() > 0 || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
     }
 
-    void markBodyRead() {
+    /** Returns the time since the request's headers arrived, which includes its wait for a thread. */
+    public Duration getRequestAge() {
+        return Duration.ofNanos(System.nanoTime() - request.getHeadersNanoTime());
+    }
+
+    public void markBodyRead() {
         bodyPending = false;
     }
 
     /** Reads a body that the operation does not use. */
-    void discardBody() throws IOException {
+    public void discardBody() throws IOException {
         Content.Source.consumeAll(request);
         markBodyRead();
     }
 
     /** Fails if the client has closed its side. That cannot be seen before the request's body has been read. */
-    void checkOpen() throws IOException {
+    public void checkOpen() throws IOException {
         if (bodyPending || response.isCommitted()) {
             return;
         }

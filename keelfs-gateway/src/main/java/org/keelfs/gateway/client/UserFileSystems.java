@@ -1,4 +1,4 @@
-package org.keelfs.gateway;
+package org.keelfs.gateway.client;
 
 import java.io.IOException;
 import java.security.PrivilegedExceptionAction;
@@ -14,7 +14,7 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.security.UserGroupInformation;
 
 /** The Hadoop clients of the most recent users. Thread-safe. */
-final class UserFileSystems {
+public final class UserFileSystems {
     private static final int MAX_USER_COUNT = 1000;
 
     /**
@@ -26,9 +26,9 @@ final class UserFileSystems {
     private record IdleClient(UserClient client, long releaseNanos) {}
 
     /** A user, and a Hadoop client with an RPC connection of its own. */
-    record UserClient(UserGroupInformation user, DistributedFileSystem sharedFileSystem) {
+    public record UserClient(UserGroupInformation user, DistributedFileSystem sharedFileSystem) {
         /** Returns a client with a name of its own, whose leases no other request renews. The caller closes it. */
-        DistributedFileSystem openPrivateFileSystem() throws IOException {
+        public DistributedFileSystem openPrivateFileSystem() throws IOException {
             return openFileSystem(user, sharedFileSystem.getConf());
         }
     }
@@ -40,17 +40,18 @@ final class UserFileSystems {
     /** The released clients of changes, most recent first. */
     private final Deque<IdleClient> idleClients = new ArrayDeque<>();
 
-    UserFileSystems(Configuration configuration, LongSupplier nanoClock) {
+    public UserFileSystems(Configuration configuration, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
-        this.configuration = configuration;
+        this.configuration = new Configuration(configuration);
+        GatewayProxyProvider.configureClients(this.configuration);
         // This loads the name rules, which createRemoteUser needs for a name with a domain.
         var _ = UserGroupInformation.isSecurityEnabled();
         // WebHDFS applies no umask to a requested permission.
-        FsPermission.setUMask(configuration, new FsPermission(0));
+        FsPermission.setUMask(this.configuration, new FsPermission(0));
     }
 
     /** Returns the client that the reads of {@code user} share. */
-    synchronized UserClient getClient(String user) throws IOException {
+    public synchronized UserClient getClient(String user) throws IOException {
         UserClient client = fileSystemsByUser.get(user);
         if (client == null) {
             client = createClient(user);
@@ -67,7 +68,7 @@ final class UserFileSystems {
      * Returns a client that no other request uses until {@link #releaseClient}. A change notices its HTTP client's
      * disconnect when a router answers a ping, which it does only for the newest call of an idle connection.
      */
-    synchronized UserClient acquireClient(String user) throws IOException {
+    public synchronized UserClient acquireClient(String user) throws IOException {
         for (Iterator<IdleClient> iterator = idleClients.iterator(); iterator.hasNext(); ) {
             UserClient client = iterator.next().client();
             if (client.user().getUserName().equals(user)) {
@@ -78,7 +79,7 @@ final class UserFileSystems {
         return createClient(user);
     }
 
-    synchronized void releaseClient(UserClient client) {
+    public synchronized void releaseClient(UserClient client) {
         long nowNanos = nanoClock.getAsLong();
         idleClients.addFirst(new IdleClient(client, nowNanos));
         while (nowNanos - idleClients.getLast().releaseNanos() > IDLE_CLIENT_TIMEOUT.toNanos()) {
@@ -99,7 +100,6 @@ final class UserFileSystems {
             return user.doAs((PrivilegedExceptionAction<DistributedFileSystem>) () -> {
                 DistributedFileSystem fileSystem = new DistributedFileSystem();
                 fileSystem.initialize(DistributedFileSystem.getDefaultUri(configuration), configuration);
-                GatewayProxyProvider.installProvider(fileSystem);
                 return fileSystem;
             });
         } catch (InterruptedException e) {

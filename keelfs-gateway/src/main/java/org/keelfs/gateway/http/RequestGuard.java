@@ -1,4 +1,4 @@
-package org.keelfs.gateway;
+package org.keelfs.gateway.http;
 
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
@@ -14,20 +14,24 @@ import org.keelfs.hdfs.rpc.TrustedNetworks;
  * Refuses peers outside the trusted networks, and web browsers inside them. Users are not authenticated, so a page that
  * could make a browser send requests would have every user's access.
  */
-final class RequestGuard {
+public final class RequestGuard {
     private final TrustedNetworks trustedNetworks;
     private final List<String> hostNames;
 
-    RequestGuard(TrustedNetworks trustedNetworks, List<String> hostNames) {
+    public RequestGuard(TrustedNetworks trustedNetworks, List<String> hostNames) {
         this.trustedNetworks = trustedNetworks;
         this.hostNames = hostNames;
     }
 
-    void checkRequest(Request request) throws AccessControlException {
+    public void checkNetwork(Request request) throws AccessControlException {
         if (!trustedNetworks.contains(
                 (InetSocketAddress) request.getConnectionMetaData().getRemoteSocketAddress())) {
             throw new AccessControlException("the client is not in " + RpcSettings.TRUSTED_NETWORKS.name());
         }
+    }
+
+    public void checkRequest(Request request) throws AccessControlException {
+        checkNetwork(request);
         // A page's script or image element sends neither of the first two headers over plain HTTP.
         HttpFields headers = request.getHeaders();
         if (headers.contains(HttpHeader.ORIGIN)

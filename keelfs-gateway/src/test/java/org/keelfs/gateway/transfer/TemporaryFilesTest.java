@@ -1,4 +1,4 @@
-package org.keelfs.gateway;
+package org.keelfs.gateway.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

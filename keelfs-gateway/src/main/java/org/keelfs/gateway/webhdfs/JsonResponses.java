@@ -1,4 +1,4 @@
-package org.keelfs.gateway;
+package org.keelfs.gateway.webhdfs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
@@ -33,6 +33,9 @@ import org.apache.hadoop.security.AccessControlException;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.gateway.client.FileChecks;
+import org.keelfs.gateway.client.FileIds;
+import org.keelfs.gateway.client.RequestRetries;
 
 /** WebHDFS's JSON schemas. */
 final class JsonResponses {
@@ -49,13 +52,20 @@ final class JsonResponses {
         }
     }
 
+    /** Sends the same object without ending the response, which the caller must abort. */
+    static void sendUnterminatedValue(Response response, String name, Object value) throws IOException {
+        JsonWriter output = openWriter(response);
+        GSON.getAdapter(Object.class).write(output, Map.of(name, value));
+        output.flush();
+    }
+
     /** Sends a listing page by page. A failure leaves the response unfinished, so that it cannot pass for a whole one. */
     static void sendListing(Exchange exchange) throws IOException {
         Path path = exchange.path();
         DirectoryListing page = listPage(exchange, path, HdfsFileStatus.EMPTY_NAME);
         if (page.hasMore()) {
             // Another directory can take the path between two pages.
-            path = Exchange.getFileIdPath(getStatus(exchange).getFileId());
+            path = FileIds.getPath(getStatus(exchange).getFileId());
             page = listPage(exchange, path, HdfsFileStatus.EMPTY_NAME);
         }
         JsonWriter output = openWriter(exchange.response());
@@ -94,7 +104,8 @@ final class JsonResponses {
     /** Gives an open file the length that a download would have, because fsspec reads no further than the status says. */
     static Object createStatus(Exchange exchange) throws IOException {
         for (int attempt = 0; attempt < MAX_STATUS_ATTEMPTS; attempt++) {
-            boolean open = !isHadoopClient(exchange) && isOpenFile(exchange);
+            // Hadoop's client reads to the end of a download.
+            boolean open = !exchange.isHadoopClient() && isOpenFile(exchange);
             HdfsFileStatus status = getStatus(exchange);
             if (open && !status.isDirectory()) {
                 status = findFlushedStatus(exchange, status.getFileId());
@@ -118,7 +129,7 @@ final class JsonResponses {
         try {
             return exchange.fileSystem()
                     .getClient()
-                    .getFileInfo(Exchange.getFileIdPath(fileId).toString());
+                    .getFileInfo(FileIds.getPath(fileId).toString());
         } catch (FileNotFoundException | AccessControlException _) {
             return null;
         }
@@ -131,8 +142,12 @@ final class JsonResponses {
     /** The path has no scheme, so that the client resolves it through the gateway. */
     static Object convertTrashRoot(org.apache.hadoop.fs.FileStatus status) {
         return Map.of(
+                "access_time", status.getAccessTime(),
+                "block_replication", status.getReplication(),
+                "blocksize", status.getBlockSize(),
                 "group", status.getGroup(),
                 "isdir", status.isDirectory(),
+                "length", status.getLen(),
                 "modification_time", status.getModificationTime(),
                 "owner", status.getOwner(),
                 "path", status.getPath().toUri().getPath(),
@@ -141,21 +156,36 @@ final class JsonResponses {
 
     static Object convertSummary(ContentSummary summary) {
         return Map.of(
-                "directoryCount", summary.getDirectoryCount(),
-                "ecPolicy", summary.getErasureCodingPolicy(),
-                "fileCount", summary.getFileCount(),
-                "length", summary.getLength(),
-                "quota", summary.getQuota(),
-                "spaceConsumed", summary.getSpaceConsumed(),
-                "spaceQuota", summary.getSpaceQuota());
+                "directoryCount",
+                summary.getDirectoryCount(),
+                "ecPolicy",
+                summary.getErasureCodingPolicy(),
+                "fileCount",
+                summary.getFileCount(),
+                "length",
+                summary.getLength(),
+                "quota",
+                summary.getQuota(),
+                "spaceConsumed",
+                summary.getSpaceConsumed(),
+                "spaceQuota",
+                summary.getSpaceQuota(),
+                "typeQuota",
+                Map.of());
     }
 
     static Object convertQuotaUsage(QuotaUsage usage) {
         return Map.of(
-                "fileAndDirectoryCount", usage.getFileAndDirectoryCount(),
-                "quota", usage.getQuota(),
-                "spaceConsumed", usage.getSpaceConsumed(),
-                "spaceQuota", usage.getSpaceQuota());
+                "fileAndDirectoryCount",
+                usage.getFileAndDirectoryCount(),
+                "quota",
+                usage.getQuota(),
+                "spaceConsumed",
+                usage.getSpaceConsumed(),
+                "spaceQuota",
+                usage.getSpaceQuota(),
+                "typeQuota",
+                Map.of());
     }
 
     static Object convertChecksum(@Nullable FileChecksum checksum) throws IOException {
@@ -183,6 +213,7 @@ final class JsonResponses {
                 "blockSize", defaults.getBlockSize(),
                 "bytesPerChecksum", defaults.getBytesPerChecksum(),
                 "checksumType", defaults.getChecksumType().id,
+                "defaultStoragePolicyId", defaults.getDefaultStoragePolicyId(),
                 "encryptDataTransfer", defaults.getEncryptDataTransfer(),
                 "fileBufferSize", defaults.getFileBufferSize(),
                 "keyProviderUri", "",
@@ -216,12 +247,6 @@ final class JsonResponses {
         return attributes;
     }
 
-    /** Hadoop's client sends the default agent of {@code HttpURLConnection}, and reads to the end of a download. */
-    private static boolean isHadoopClient(Exchange exchange) {
-        return String.valueOf(exchange.request().getHeaders().get(HttpHeader.USER_AGENT))
-                .startsWith("Java/");
-    }
-
     private static boolean isOpenFile(Exchange exchange) throws IOException {
         try {
             return !exchange.fileSystem()
@@ -233,9 +258,7 @@ final class JsonResponses {
     }
 
     private static HdfsFileStatus getStatus(Exchange exchange) throws IOException {
-        return requireFound(
-                exchange,
-                exchange.fileSystem().getClient().getFileInfo(exchange.path().toString()));
+        return FileChecks.getStatus(exchange.fileSystem().getClient(), exchange.path());
     }
 
     private static Object convertStatus(HdfsFileStatus status) {
@@ -257,15 +280,8 @@ final class JsonResponses {
     }
 
     private static DirectoryListing listPage(Exchange exchange, Path path, byte[] startAfter) throws IOException {
-        return requireFound(exchange, exchange.fileSystem().getClient().listPaths(path.toString(), startAfter));
-    }
-
-    private static <T> T requireFound(Exchange exchange, @Nullable T result) throws FileNotFoundException {
-        if (result == null) {
-            // Python's hdfs package matches this text.
-            throw new FileNotFoundException("File does not exist: " + exchange.path());
-        }
-        return result;
+        return FileChecks.requireFound(
+                exchange.path(), exchange.fileSystem().getClient().listPaths(path.toString(), startAfter));
     }
 
     private static JsonWriter openWriter(Response response) {

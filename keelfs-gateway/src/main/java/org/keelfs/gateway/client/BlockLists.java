@@ -1,4 +1,4 @@
-package org.keelfs.gateway;
+package org.keelfs.gateway.client;
 
 import com.google.common.util.concurrent.Striped;
 import java.io.IOException;

@@ -1,5 +1,6 @@
-package org.keelfs.gateway;
+package org.keelfs.gateway.webhdfs;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.stream.Collectors;
 import org.apache.hadoop.fs.permission.FsCreateModes;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.eclipse.jetty.server.Request;
+import org.keelfs.gateway.http.UrlText;
 
 /** A request's query. As in WebHDFS, names ignore case, and an empty value counts as absent. */
 final class QueryParameters {
@@ -42,25 +44,35 @@ final class QueryParameters {
                 .orElse(false);
     }
 
-    long getLong(String name, long defaultValue) {
-        return findNumber(name, "-?\\d{1,19}", "an integer")
-                .map(Long::parseLong)
-                .orElse(defaultValue);
+    /** Returns a number from {@code min} to {@code max}. WebHDFS states the default of a number as {@code null}. */
+    long getLong(String name, long defaultValue, long min, long max) {
+        String text = findText(name).orElse("null");
+        if (text.equals("null")) {
+            return defaultValue;
+        }
+        Long value = Longs.tryParse(text);
+        if (value == null || value < min || value > max) {
+            throw new IllegalArgumentException(
+                    "the parameter %s must be an integer from %d to %d, got '%s'".formatted(name, min, max, text));
+        }
+        return value;
     }
 
-    /** Returns milliseconds since 1970, or -1, which leaves a time unchanged. The server would ignore any negative value. */
+    long getOffset() {
+        return getLong("offset", 0, 0, Long.MAX_VALUE);
+    }
+
+    long getLength() {
+        return getLong("length", Long.MAX_VALUE, 0, Long.MAX_VALUE);
+    }
+
+    /** Returns milliseconds since 1970, or -1, which leaves a time unchanged. */
     long getTimeMillis(String name) {
-        long timeMillis = getLong(name, -1);
-        if (timeMillis < -1) {
-            throw new IllegalArgumentException("the parameter " + name + " must be >= -1, got " + timeMillis);
-        }
-        return timeMillis;
+        return getLong(name, -1, -1, Long.MAX_VALUE);
     }
 
     short getReplication(short defaultValue) {
-        return findNumber("replication", "\\d{1,4}", "a replica count")
-                .map(Short::parseShort)
-                .orElse(defaultValue);
+        return (short) getLong("replication", defaultValue, 1, Short.MAX_VALUE);
     }
 
     FsPermission getPermission(String defaultMode) {
@@ -77,11 +89,6 @@ final class QueryParameters {
         return Arrays.stream(findText(name).orElse(defaultFlags).split(","))
                 .map(flag -> Enum.valueOf(type, flag.strip().toUpperCase(Locale.ROOT)))
                 .collect(Collectors.toCollection(() -> EnumSet.noneOf(type)));
-    }
-
-    /** WebHDFS states the default of a number as {@code null}. */
-    private Optional<String> findNumber(String name, String pattern, String expected) {
-        return findMatch(name, "null|" + pattern, expected).filter(text -> !text.equals("null"));
     }
 
     private Optional<FsPermission> findMode(String name) {

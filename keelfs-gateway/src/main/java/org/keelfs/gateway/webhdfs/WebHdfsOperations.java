@@ -1,11 +1,9 @@
-package org.keelfs.gateway;
+package org.keelfs.gateway.webhdfs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.keelfs.gateway.JsonResponses.sendValue;
+import static org.keelfs.gateway.webhdfs.JsonResponses.sendValue;
 
 import com.google.gson.Gson;
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -16,58 +14,37 @@ import org.apache.hadoop.fs.XAttrSetFlag;
 import org.apache.hadoop.fs.permission.AclEntry;
 import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.http.HttpURI;
 import org.eclipse.jetty.server.Response;
+import org.keelfs.gateway.client.FileChecks;
 
 /** Maps WebHDFS's operations to calls of the Hadoop client. */
 final class WebHdfsOperations {
-    /** Marks the second request of a transfer, which clients send to the location that the first one returns. */
-    private static final String DATA_PARAMETER = "data";
-
     private WebHdfsOperations() {}
 
     static void runOperation(Exchange exchange) throws IOException {
         QueryParameters parameters = exchange.parameters();
         String operation = exchange.request().getMethod() + " "
                 + parameters.requireText("op").toUpperCase(Locale.ROOT);
-        boolean transfer = switch (operation) {
-            case "PUT CREATE", "POST APPEND" -> true;
-            case "GET OPEN", "GET GETFILECHECKSUM" -> parameters.getBoolean("noredirect");
-            default -> false;
-        };
-        if (transfer && !parameters.getBoolean(DATA_PARAMETER)) {
-            if (operation.equals("PUT CREATE")) {
-                Uploads.checkTarget(exchange);
-            }
-            sendDataLocation(exchange);
-        } else if (operation.startsWith("GET ")) {
+        if (operation.startsWith("GET ")) {
             runQuery(exchange, operation);
-        } else {
-            if (!transfer) {
+            return;
+        }
+        HttpFields headers = exchange.request().getHeaders();
+        if (headers.contains(HttpHeader.IF_MATCH) || headers.contains(HttpHeader.IF_NONE_MATCH)) {
+            throw new UnsupportedOperationException(
+                    "If-Match and If-None-Match apply only to downloads, not to " + operation);
+        }
+        switch (operation) {
+            case "PUT CREATE" -> WebHdfsTransfers.createFile(exchange);
+            case "POST APPEND" -> WebHdfsTransfers.appendToFile(exchange);
+            default -> {
                 exchange.connection().discardBody();
+                // The request may have waited for a thread.
+                exchange.connection().checkOpen();
+                runChange(exchange, operation);
             }
-            // The request may have waited for a thread.
-            exchange.connection().checkOpen();
-            runChange(exchange, operation);
-        }
-    }
-
-    private static void sendDataLocation(Exchange exchange) throws IOException {
-        HttpURI uri = exchange.request().getHttpURI();
-        String query = DATA_PARAMETER + "=true&" + uri.getQuery();
-        // A client need not send the same credentials to the location.
-        if (exchange.request().getHeaders().contains(HttpHeader.AUTHORIZATION)
-                && exchange.parameters().findText("user.name").isEmpty()) {
-            query += "&user.name=" + URLEncoder.encode(exchange.client().user().getUserName(), UTF_8);
-        }
-        String location = UrlText.escapeNonAscii(HttpURI.build(uri).query(query).asString());
-        if (exchange.parameters().getBoolean("noredirect")) {
-            sendValue(exchange.response(), "Location", location);
-        } else {
-            exchange.response().setStatus(HttpStatus.TEMPORARY_REDIRECT_307);
-            exchange.response().getHeaders().put(HttpHeader.LOCATION, location);
         }
     }
 
@@ -77,7 +54,7 @@ final class WebHdfsOperations {
         Response response = exchange.response();
         Path path = exchange.path();
         switch (operation) {
-            case "GET OPEN" -> Downloads.sendRange(exchange);
+            case "GET OPEN" -> WebHdfsTransfers.readFile(exchange);
             case "GET GETFILESTATUS", "GET GETFILELINKSTATUS" ->
                 sendValue(response, "FileStatus", JsonResponses.createStatus(exchange));
             case "GET LISTSTATUS" -> JsonResponses.sendListing(exchange);
@@ -87,24 +64,20 @@ final class WebHdfsOperations {
                 sendValue(response, "ContentSummary", JsonResponses.convertSummary(fileSystem.getContentSummary(path)));
             case "GET GETQUOTAUSAGE" ->
                 sendValue(response, "QuotaUsage", JsonResponses.convertQuotaUsage(fileSystem.getQuotaUsage(path)));
-            case "GET GETFILECHECKSUM" ->
-                sendValue(response, "FileChecksum", JsonResponses.convertChecksum(fileSystem.getFileChecksum(path)));
+            case "GET GETFILECHECKSUM" -> WebHdfsTransfers.sendChecksum(exchange);
             case "GET GETFILEBLOCKLOCATIONS" ->
                 sendValue(
                         response,
                         "BlockLocations",
                         JsonResponses.convertLocations(fileSystem.getFileBlockLocations(
-                                path, parameters.getLong("offset", 0), parameters.getLong("length", Long.MAX_VALUE))));
+                                path, parameters.getOffset(), parameters.getLength())));
             case "GET GET_BLOCK_LOCATIONS" ->
                 sendValue(
                         response,
                         "LocatedBlocks",
                         LocatedBlocksJson.convertBlocks(fileSystem
                                 .getClient()
-                                .getLocatedBlocks(
-                                        path.toString(),
-                                        parameters.getLong("offset", 0),
-                                        parameters.getLong("length", Long.MAX_VALUE))));
+                                .getLocatedBlocks(path.toString(), parameters.getOffset(), parameters.getLength())));
             case "GET GETSTATUS" ->
                 sendValue(response, "FsStatus", JsonResponses.convertCapacity(fileSystem.getStatus(path)));
             case "GET GETTRASHROOTS" ->
@@ -151,36 +124,21 @@ final class WebHdfsOperations {
     private static void runChange(Exchange exchange, String operation) throws IOException {
         DistributedFileSystem fileSystem = exchange.fileSystem();
         QueryParameters parameters = exchange.parameters();
-        Response response = exchange.response();
         Path path = exchange.path();
         switch (operation) {
-            case "PUT CREATE" -> Uploads.createFile(exchange);
-            case "POST APPEND" -> Uploads.appendToFile(exchange);
-            case "PUT MKDIRS" ->
-                sendValue(response, "boolean", fileSystem.mkdirs(path, parameters.getCreatePermission("755")));
+            case "PUT MKDIRS" -> BooleanChanges.createDirectory(exchange);
             case "PUT RENAME" -> renamePath(exchange);
-            case "DELETE DELETE" ->
-                sendValue(response, "boolean", fileSystem.delete(path, parameters.getBoolean("recursive")));
-            case "POST TRUNCATE" ->
-                sendValue(response, "boolean", fileSystem.truncate(path, parameters.getLong("newlength", -1)));
+            case "DELETE DELETE" -> BooleanChanges.deletePath(exchange);
+            case "POST TRUNCATE" -> truncateFile(exchange);
             case "POST CONCAT" ->
                 fileSystem.concat(
                         path,
                         Arrays.stream(parameters.requireText("sources").split(","))
                                 .map(WebHdfsOperations::parsePath)
                                 .toArray(Path[]::new));
-            case "PUT SETREPLICATION" ->
-                sendValue(
-                        response,
-                        "boolean",
-                        fileSystem.setReplication(path, parameters.getReplication(fileSystem.getDefaultReplication())));
-            case "PUT SETOWNER" ->
-                fileSystem.setOwner(
-                        path,
-                        parameters.findText("owner").orElse(null),
-                        parameters.findText("group").orElse(null));
-            case "PUT SETPERMISSION" ->
-                fileSystem.setPermission(path, parameters.getPermission(parameters.requireText("permission")));
+            case "PUT SETREPLICATION" -> BooleanChanges.setReplication(exchange);
+            case "PUT SETOWNER" -> setOwner(exchange);
+            case "PUT SETPERMISSION" -> setPermission(exchange);
             case "PUT SETTIMES" ->
                 fileSystem.setTimes(
                         path, parameters.getTimeMillis("modificationtime"), parameters.getTimeMillis("accesstime"));
@@ -201,7 +159,7 @@ final class WebHdfsOperations {
     private static void renamePath(Exchange exchange) throws IOException {
         Path destination = parsePath(exchange.parameters().requireText("destination"));
         if (exchange.parameters().findText("renameoptions").isEmpty()) {
-            sendValue(exchange.response(), "boolean", exchange.fileSystem().rename(exchange.path(), destination));
+            BooleanChanges.renamePath(exchange, destination);
         } else {
             exchange.fileSystem()
                     .rename(
@@ -211,6 +169,33 @@ final class WebHdfsOperations {
                                     .getFlags("renameoptions", "NONE", Options.Rename.class)
                                     .toArray(Options.Rename[]::new));
         }
+    }
+
+    /** Here {@code false} would be no failure: it means that the truncate is still in progress. */
+    private static void truncateFile(Exchange exchange) throws IOException {
+        long newLength = exchange.parameters().getLong("newlength", -1, 0, Long.MAX_VALUE);
+        if (newLength < 0) {
+            throw new IllegalArgumentException("the parameter newlength is required");
+        }
+        sendValue(exchange.response(), "boolean", exchange.fileSystem().truncate(exchange.path(), newLength));
+    }
+
+    private static void setOwner(Exchange exchange) throws IOException {
+        String owner = exchange.parameters().findText("owner").orElse(null);
+        String group = exchange.parameters().findText("group").orElse(null);
+        if (owner == null && group == null) {
+            throw new IllegalArgumentException("the parameter owner or group is required");
+        }
+        exchange.fileSystem().setOwner(exchange.path(), owner, group);
+    }
+
+    private static void setPermission(Exchange exchange) throws IOException {
+        DistributedFileSystem fileSystem = exchange.fileSystem();
+        boolean needsFileDefault = exchange.parameters().findText("permission").isEmpty()
+                && !FileChecks.getStatus(fileSystem.getClient(), exchange.path())
+                        .isDirectory();
+        fileSystem.setPermission(
+                exchange.path(), exchange.parameters().getPermission(needsFileDefault ? "644" : "755"));
     }
 
     private static void setAttribute(Exchange exchange) throws IOException {

@@ -1,4 +1,4 @@
-package org.keelfs.gateway;
+package org.keelfs.gateway.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.Test;
-import org.keelfs.gateway.UserFileSystems.UserClient;
+import org.keelfs.gateway.client.UserFileSystems.UserClient;
 
 /** A Hadoop client connects only for its first call, so no server is needed. */
 class UserFileSystemsTest {

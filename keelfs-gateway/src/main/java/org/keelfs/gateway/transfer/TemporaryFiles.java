@@ -1,4 +1,4 @@
-package org.keelfs.gateway;
+package org.keelfs.gateway.transfer;
 
 import java.io.FileNotFoundException;
 import java.io.IOException;

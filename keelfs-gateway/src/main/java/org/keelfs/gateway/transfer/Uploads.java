@@ -1,4 +1,4 @@
-package org.keelfs.gateway;
+package org.keelfs.gateway.transfer;
 
 import com.google.protobuf.ByteString;
 import java.io.FileNotFoundException;
@@ -20,15 +20,19 @@ import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.io.IOUtils;
-import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.server.Request;
+import org.apache.hadoop.ipc.RemoteException;
+import org.keelfs.gateway.client.FileIds;
+import org.keelfs.gateway.client.RequestRetries;
+import org.keelfs.gateway.client.UserFileSystems.UserClient;
+import org.keelfs.gateway.http.ClientConnection;
+import org.keelfs.hdfs.namenode.ExceptionClassNames;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
 
 /** Stores a request's body. */
-final class Uploads {
+public final class Uploads {
     private static final int BUFFER_BYTES = 64 << 10;
     private static final Duration MAX_UNCHECKED_WAIT = Duration.ofMillis(500);
 
@@ -37,29 +41,34 @@ final class Uploads {
 
     private Uploads() {}
 
-    /** Writes under a temporary name first, so that an interrupted upload neither looks whole nor replaces a file. */
-    static void createFile(Exchange exchange) throws IOException {
-        DistributedFileSystem fileSystem = exchange.fileSystem();
-        QueryParameters parameters = exchange.parameters();
-        Path path = exchange.path();
-        checkTarget(exchange);
-        Path temporaryPath = chooseTemporaryPath(exchange);
+    /**
+     * Writes under a temporary name first, so that an interrupted upload neither looks whole nor replaces a file. Nothing is
+     * published if {@code body} throws, even at its end.
+     */
+    public static void createFile(
+            UserClient client, Path path, UploadOptions options, InputStream body, ClientConnection connection)
+            throws IOException {
+        // The request may have waited for a thread.
+        connection.checkOpen();
+        DistributedFileSystem fileSystem = client.sharedFileSystem();
+        checkTarget(fileSystem, path, options);
+        Path temporaryPath = chooseTemporaryPath(fileSystem, path, options);
         RequestRetries retries = RequestRetries.CURRENT.get();
         Path cleanupPath = temporaryPath;
         OutputStream output = null;
         try {
-            output = createTemporaryFile(exchange, temporaryPath);
+            output = createTemporaryFile(fileSystem, temporaryPath, options);
             retries.markEffect();
             // The file's own id would name the target after a rename whose reply was lost.
             long directoryId = ((HdfsFileStatus) fileSystem.getFileStatus(temporaryPath.getParent())).getFileId();
-            cleanupPath = new Path(Exchange.getFileIdPath(directoryId), temporaryPath.getName());
-            if (!temporaryPath.getParent().equals(path.getParent()) && createsParent(parameters)) {
+            cleanupPath = new Path(FileIds.getPath(directoryId), temporaryPath.getName());
+            if (!temporaryPath.getParent().equals(path.getParent()) && options.createsParent()) {
                 fileSystem.mkdirs(path.getParent(), new FsPermission("755"));
             }
-            copyBody(exchange, Request.asInputStream(exchange.request()), output);
-            exchange.connection().checkOpen();
+            copyBody(body, output, connection);
+            connection.checkOpen();
             fileSystem.rename(
-                    temporaryPath, path, allowsOverwrite(parameters) ? Options.Rename.OVERWRITE : Options.Rename.NONE);
+                    temporaryPath, path, options.overwrites() ? Options.Rename.OVERWRITE : Options.Rename.NONE);
         } catch (IOException | RuntimeException e) {
             if (retries.mayHaveEffect()) {
                 TemporaryFiles.deleteFile(fileSystem, cleanupPath);
@@ -68,22 +77,22 @@ final class Uploads {
         } finally {
             IOUtils.closeStream(output);
         }
-        exchange.response().setStatus(HttpStatus.CREATED_201);
     }
 
     /**
      * If the temporary name makes the path too long, names the directory by its file id, or else uses the deepest ancestor that
      * exists or fits. Creates nothing, so that an upload whose temporary file is refused has no effect.
      */
-    private static Path chooseTemporaryPath(Exchange exchange) throws IOException {
+    private static Path chooseTemporaryPath(DistributedFileSystem fileSystem, Path path, UploadOptions options)
+            throws IOException {
         String name = "." + UUID.randomUUID() + "._COPYING_";
-        Path directory = exchange.path().getParent();
+        Path directory = path.getParent();
         while (new Path(directory, name).toString().length() > Limits.MAX_PATH_CHARACTERS) {
             try {
-                long directoryId = ((HdfsFileStatus) exchange.fileSystem().getFileStatus(directory)).getFileId();
-                return new Path(Exchange.getFileIdPath(directoryId), name);
+                long directoryId = ((HdfsFileStatus) fileSystem.getFileStatus(directory)).getFileId();
+                return new Path(FileIds.getPath(directoryId), name);
             } catch (FileNotFoundException e) {
-                if (!createsParent(exchange.parameters())) {
+                if (!options.createsParent()) {
                     throw e;
                 }
             }
@@ -93,53 +102,47 @@ final class Uploads {
         return new Path(directory, name);
     }
 
-    private static boolean createsParent(QueryParameters parameters) {
-        return parameters.findText("createparent").isEmpty() || parameters.getBoolean("createparent");
-    }
-
-    private static OutputStream createTemporaryFile(Exchange exchange, Path temporaryPath) throws IOException {
-        DistributedFileSystem fileSystem = exchange.fileSystem();
-        QueryParameters parameters = exchange.parameters();
-        long blockSize = parameters.getLong("blocksize", fileSystem.getDefaultBlockSize());
+    private static OutputStream createTemporaryFile(
+            DistributedFileSystem fileSystem, Path temporaryPath, UploadOptions options) throws IOException {
         int chunkBytes =
                 fileSystem.getClient().getConf().getDefaultChecksumOpt().getBytesPerChecksum();
         // Hadoop's client checks this only after the server has created the file.
-        if (blockSize % chunkBytes != 0) {
-            throw new IllegalArgumentException("blocksize must be a multiple of " + chunkBytes + ", got " + blockSize);
+        if (options.blockSize() % chunkBytes != 0) {
+            throw new IllegalArgumentException(
+                    "blocksize must be a multiple of " + chunkBytes + ", got " + options.blockSize());
         }
         return fileSystem
                 .getClient()
                 .create(
                         temporaryPath.toString(),
-                        parameters.getCreatePermission("644"),
+                        options.permission(),
                         EnumSet.of(CreateFlag.CREATE),
-                        createsParent(parameters),
-                        parameters.getReplication(fileSystem.getDefaultReplication()),
-                        blockSize,
+                        options.createsParent(),
+                        options.replication(),
+                        options.blockSize(),
                         null,
                         BUFFER_BYTES,
                         null);
     }
 
     /** Refuses to replace what a direct create would not replace. */
-    static void checkTarget(Exchange exchange) throws IOException {
-        boolean overwrite = allowsOverwrite(exchange.parameters());
-        HdfsFileStatus existing =
-                exchange.fileSystem().getClient().getFileInfo(exchange.path().toString());
+    public static void checkTarget(DistributedFileSystem fileSystem, Path path, UploadOptions options)
+            throws IOException {
+        HdfsFileStatus existing = fileSystem.getClient().getFileInfo(path.toString());
         if (existing != null) {
-            if (existing.isDirectory() || !overwrite) {
-                throw new FileAlreadyExistsException(exchange.path() + " already exists");
+            if (existing.isDirectory() || !options.overwrites()) {
+                throw new FileAlreadyExistsException(path + " already exists");
             }
-            exchange.fileSystem().access(exchange.path(), FsAction.WRITE);
-        } else if (!getCreateFlags(exchange.parameters()).contains(CreateFlag.CREATE)) {
-            throw new FileNotFoundException(exchange.path() + " does not exist, and createflag lacks CREATE");
+            fileSystem.access(path, FsAction.WRITE);
+        } else if (!options.creates()) {
+            throw new FileNotFoundException(path + " does not exist, and the upload may only overwrite it");
         } else {
-            checkNewPath(exchange.path());
+            checkNewPath(path);
         }
     }
 
     /** The server would see {@code path} only in the rename, after the temporary file has created its parents. */
-    private static void checkNewPath(Path path) {
+    private static void checkNewPath(Path path) throws RemoteException {
         if (!DFSUtilClient.isValidName(path.toString())) {
             throw new InvalidPathException(path.toString());
         }
@@ -148,51 +151,45 @@ final class Uploads {
             PathResolver.checkNewNames(
                     path.depth() == 1 ? DirectoryTree.ROOT : 0, List.of(ByteString.copyFromUtf8(path.getName())));
         } catch (ClientException e) {
-            throw new IllegalArgumentException(e.getMessage(), e);
+            throw new RemoteException(ExceptionClassNames.getClassName(e.getKind()), e.getMessage());
         }
     }
 
     /** Uses a client of its own, so that the lease of a failed append expires. */
-    static void appendToFile(Exchange exchange) throws IOException {
-        DistributedFileSystem fileSystem = exchange.client().openPrivateFileSystem();
+    public static void appendToFile(UserClient client, Path path, InputStream body, ClientConnection connection)
+            throws IOException {
+        // The request may have waited for a thread.
+        connection.checkOpen();
+        DistributedFileSystem fileSystem = client.openPrivateFileSystem();
         OutputStream output = null;
         try {
-            output = fileSystem.append(exchange.path());
+            output = fileSystem.append(path);
             RequestRetries.CURRENT.get().markEffect();
-            InputStream body = Request.asInputStream(exchange.request());
-            output.write(readAheadAfterWait(exchange, body));
-            copyBody(exchange, body, output);
+            output.write(readAheadAfterWait(body, connection));
+            copyBody(body, output, connection);
         } finally {
             IOUtils.closeStreams(output, fileSystem);
         }
     }
 
     /** Returns the start of the body of a request that has waited, and fails if its client has disconnected meanwhile. */
-    private static byte[] readAheadAfterWait(Exchange exchange, InputStream body) throws IOException {
-        if (System.nanoTime() - exchange.request().getHeadersNanoTime() < MAX_UNCHECKED_WAIT.toNanos()) {
+    private static byte[] readAheadAfterWait(InputStream body, ClientConnection connection) throws IOException {
+        if (connection.getRequestAge().compareTo(MAX_UNCHECKED_WAIT) < 0) {
             return new byte[0];
         }
         byte[] bytes = body.readNBytes(READ_AHEAD_BYTES);
         if (bytes.length < READ_AHEAD_BYTES) {
-            exchange.connection().markBodyRead();
-            exchange.connection().checkOpen();
+            connection.markBodyRead();
+            connection.checkOpen();
         }
         return bytes;
     }
 
-    /** Hadoop's {@code createNonRecursive} sends {@code createflag} instead of {@code overwrite}. */
-    private static boolean allowsOverwrite(QueryParameters parameters) {
-        return parameters.getBoolean("overwrite") || getCreateFlags(parameters).contains(CreateFlag.OVERWRITE);
-    }
-
-    private static EnumSet<CreateFlag> getCreateFlags(QueryParameters parameters) {
-        return parameters.getFlags("createflag", "CREATE", CreateFlag.class);
-    }
-
     /** Closes {@code output} only on success: a failed Hadoop stream throws the same exception again when it is closed. */
-    private static void copyBody(Exchange exchange, InputStream body, OutputStream output) throws IOException {
+    private static void copyBody(InputStream body, OutputStream output, ClientConnection connection)
+            throws IOException {
         body.transferTo(output);
-        exchange.connection().markBodyRead();
+        connection.markBodyRead();
         output.close();
     }
 }

@@ -1,4 +1,4 @@
-package org.keelfs.gateway;
+package org.keelfs.gateway.client;
 
 import java.io.IOException;
 import java.net.ConnectException;
@@ -14,9 +14,9 @@ import org.apache.hadoop.net.ConnectTimeoutException;
 import org.keelfs.hdfs.rpc.RpcCall;
 
 /** Decides when the Hadoop client must stop retrying the calls of one HTTP request. Used by that request's thread. */
-final class RequestRetries {
+public final class RequestRetries {
     /** Bound while a thread serves a request. */
-    static final ScopedValue<RequestRetries> CURRENT = ScopedValue.newInstance();
+    public static final ScopedValue<RequestRetries> CURRENT = ScopedValue.newInstance();
 
     private static final Duration MAX_SAFE_MODE_WAIT = Duration.ofSeconds(29);
     private static final String SAFE_MODE_REFUSAL = "The metadata server is in safe mode: ";
@@ -33,23 +33,23 @@ final class RequestRetries {
     private String timeoutMessage = "";
 
     /** {@code connectionCheck} fails if the client has disconnected. {@code requestAge} includes the wait for a thread. */
-    RequestRetries(IORunnable connectionCheck, Supplier<Duration> requestAge) {
+    public RequestRetries(IORunnable connectionCheck, Supplier<Duration> requestAge) {
         this.connectionCheck = connectionCheck;
         this.requestAge = requestAge;
     }
 
     /** Notes that the request has changed something, so that it can no longer be refused as a whole. */
-    void markEffect() {
+    public void markEffect() {
         mayHaveEffect = true;
         hasEffect = true;
     }
 
-    boolean mayHaveEffect() {
+    public boolean mayHaveEffect() {
         return mayHaveEffect;
     }
 
     /** Makes a retryable error that arrives {@code timeout} from now or later end the request with {@code message}. */
-    void setRetryTimeout(Duration timeout, String message) {
+    public void setRetryTimeout(Duration timeout, String message) {
         maxRequestAge = requestAge.get().plus(timeout);
         timeoutMessage = message;
     }

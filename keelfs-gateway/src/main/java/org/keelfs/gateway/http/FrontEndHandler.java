@@ -1,0 +1,82 @@
+package org.keelfs.gateway.http;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import org.apache.commons.io.function.Uncheck;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpHeaderValue;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+import org.keelfs.gateway.client.RequestRetries;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The base of each protocol's handler. It ends the retries of a request whose client has disconnected, and aborts a response
+ * that fails after its start, so that it cannot pass for a whole one.
+ */
+public abstract class FrontEndHandler extends Handler.Abstract {
+    private static final Logger LOG = LoggerFactory.getLogger(FrontEndHandler.class);
+
+    protected abstract void serveRequest(Request request, Response response, ClientConnection connection)
+            throws IOException;
+
+    /** Writes {@code error} to {@code response}, which has been reset. An exception aborts the response. */
+    protected abstract void sendError(Request request, Response response, Exception error) throws IOException;
+
+    @Override
+    public final boolean handle(Request request, Response response, Callback callback) {
+        try {
+            serveOrSendError(request, response);
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("A response to {} was aborted", Request.getRemoteAddr(request), e);
+            callback.failed(e);
+            return true;
+        }
+        callback.succeeded();
+        return true;
+    }
+
+    /** Keeps a browser from running, showing or embedding {@code response}. */
+    public static void addProtectiveHeaders(Response response) {
+        response.getHeaders()
+                .put("Content-Security-Policy", "sandbox; default-src 'none'; frame-ancestors 'none'")
+                .put("Cross-Origin-Resource-Policy", "same-origin")
+                .put("X-Content-Type-Options", "nosniff")
+                .put(HttpHeader.CACHE_CONTROL, "no-store");
+    }
+
+    private void serveOrSendError(Request request, Response response) throws IOException {
+        addProtectiveHeaders(response);
+        ClientConnection connection = new ClientConnection(request, response);
+        try {
+            ScopedValue.where(
+                            RequestRetries.CURRENT,
+                            new RequestRetries(connection::checkOpen, connection::getRequestAge))
+                    .run(() -> Uncheck.run(() -> serveRequest(request, response, connection)));
+        } catch (RuntimeException e) {
+            if (response.isCommitted()) {
+                throw e;
+            }
+            resetResponse(response);
+            sendError(
+                    request,
+                    response,
+                    e instanceof UncheckedIOException unchecked ? Objects.requireNonNull(unchecked.getCause()) : e);
+        }
+    }
+
+    private static void resetResponse(Response response) {
+        // A connection check may have consumed a part of the next request.
+        boolean closesConnection =
+                response.getHeaders().contains(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE.asString());
+        response.reset();
+        addProtectiveHeaders(response);
+        if (closesConnection) {
+            response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** The gateway's readiness and metrics. */
+@NullMarked
+package org.keelfs.gateway.monitoring;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,99 @@
+package org.keelfs.gateway.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DFSInputStream;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.io.IOUtils;
+import org.apache.hadoop.security.AccessControlException;
+import org.eclipse.jetty.io.Content;
+import org.keelfs.gateway.client.FileChecks;
+
+/** One version of a file, open for reading. Its length, its entity tag and its bytes come from one block list. */
+public final class Download implements Closeable {
+    private static final int BUFFER_BYTES = 256 << 10;
+    private static final int TAG_DIGIT_COUNT = 32;
+
+    private final DFSInputStream input;
+    private final long length;
+    private final String entityTag;
+
+    private Download(DFSInputStream input) throws IOException {
+        this.input = input;
+        length = input.getFileLength();
+        entityTag = computeEntityTag(input, length);
+    }
+
+    public static Download openFile(DFSClient client, Path path) throws IOException {
+        DFSInputStream input;
+        try {
+            input = client.open(path.toString());
+        } catch (AccessControlException e) {
+            // An open below a file is denied even to a user whose status call finds nothing there.
+            var _ = FileChecks.getStatus(client, path);
+            throw e;
+        }
+        try {
+            return new Download(input);
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeStream(input);
+            throw e;
+        }
+    }
+
+    public long getLength() {
+        return length;
+    }
+
+    /** Returns a strong entity tag, with its quotes. Two downloads with equal tags have equal bytes. */
+    public String getEntityTag() {
+        return entityTag;
+    }
+
+    /** Writes {@code byteCount} bytes from {@code offset}, and ends {@code sink} only if all of them could be read. */
+    void writeRange(long offset, long byteCount, Content.Sink sink) throws IOException {
+        byte[] buffer = new byte[(int) Math.min(byteCount, BUFFER_BYTES)];
+        if (byteCount == buffer.length) {
+            // A positional read asks the storage node for these bytes only, and keeps its connection.
+            input.readFully(offset, buffer);
+            Content.Sink.write(sink, true, ByteBuffer.wrap(buffer));
+            return;
+        }
+        input.seek(offset);
+        for (long remainingBytes = byteCount; remainingBytes > 0; ) {
+            int chunkBytes = (int) Math.min(remainingBytes, buffer.length);
+            IOUtils.readFully(input, buffer, 0, chunkBytes);
+            remainingBytes -= chunkBytes;
+            Content.Sink.write(sink, remainingBytes == 0, ByteBuffer.wrap(buffer, 0, chunkBytes));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        input.close();
+    }
+
+    /**
+     * A block id is never issued twice, and the bytes at an id, stamp and offset never change, so the list identifies the
+     * content. The first block's pool id includes the truncate marker.
+     */
+    private static String computeEntityTag(DFSInputStream input, long length) throws IOException {
+        Hasher hasher = Hashing.sha256().newHasher().putLong(length);
+        if (length > 0) {
+            for (LocatedBlock block : input.getAllBlocks()) {
+                hasher.putString(block.getBlock().getBlockPoolId(), UTF_8)
+                        .putLong(block.getBlock().getBlockId())
+                        .putLong(block.getBlock().getGenerationStamp())
+                        .putLong(block.getStartOffset());
+            }
+        }
+        return '"' + hasher.hash().toString().substring(0, TAG_DIGIT_COUNT) + '"';
+    }
+}

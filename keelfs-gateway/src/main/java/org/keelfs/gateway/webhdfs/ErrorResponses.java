@@ -1,0 +1,72 @@
+package org.keelfs.gateway.webhdfs;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.Map;
+import org.apache.hadoop.ipc.RemoteException;
+import org.eclipse.jetty.http.HttpException;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** WebHDFS's status code and JSON object for each exception. */
+final class ErrorResponses {
+    private static final Logger LOG = LoggerFactory.getLogger(ErrorResponses.class);
+
+    private ErrorResponses() {}
+
+    static void sendError(Request request, Response response, Exception error) throws IOException {
+        int status = getStatus(error);
+        if (status == HttpStatus.INTERNAL_SERVER_ERROR_500) {
+            LOG.error("An HTTP request failed", error);
+        }
+        response.setStatus(status);
+        String className = getClassName(error);
+        Map<String, String> fields = Map.of(
+                "exception", className.replaceFirst(".*[.$]", ""),
+                "javaClassName", className,
+                "message", String.valueOf(error.getMessage()));
+        if (WebHdfsTransfers.isStatusIgnored(request)) {
+            JsonResponses.sendUnterminatedValue(response, "RemoteException", fields);
+            throw new IOException("the response is aborted, because its client would take the error for data", error);
+        }
+        JsonResponses.sendValue(response, "RemoteException", fields);
+    }
+
+    private static int getStatus(Exception error) {
+        if (error instanceof HttpException malformed) {
+            return malformed.getCode();
+        }
+        Class<?> type = findClass(error);
+        if (IllegalArgumentException.class.isAssignableFrom(type)
+                || UnsupportedOperationException.class.isAssignableFrom(type)) {
+            return HttpStatus.BAD_REQUEST_400;
+        }
+        if (SecurityException.class.isAssignableFrom(type)) {
+            return HttpStatus.UNAUTHORIZED_401;
+        }
+        if (FileNotFoundException.class.isAssignableFrom(type)) {
+            return HttpStatus.NOT_FOUND_404;
+        }
+        return IOException.class.isAssignableFrom(type)
+                ? HttpStatus.FORBIDDEN_403
+                : HttpStatus.INTERNAL_SERVER_ERROR_500;
+    }
+
+    private static String getClassName(Exception error) {
+        return error instanceof RemoteException remote
+                ? remote.getClassName()
+                : error.getClass().getName();
+    }
+
+    private static Class<?> findClass(Exception error) {
+        try {
+            return Class.forName(getClassName(error), false, ErrorResponses.class.getClassLoader());
+        } catch (ClassNotFoundException _) {
+            // Only HDFS's server has the class, as for LeaseExpiredException.
+            return IOException.class;
+        }
+    }
+}

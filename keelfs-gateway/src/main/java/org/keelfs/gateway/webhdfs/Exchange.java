@@ -1,0 +1,33 @@
+package org.keelfs.gateway.webhdfs;
+
+import java.io.IOException;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.keelfs.gateway.client.UserFileSystems;
+import org.keelfs.gateway.http.ClientConnection;
+import org.keelfs.gateway.transfer.Download;
+
+/** One request for {@code path}, with the Hadoop client of its user. */
+record Exchange(
+        Request request,
+        Response response,
+        ClientConnection connection,
+        QueryParameters parameters,
+        UserFileSystems.UserClient client,
+        Path path) {
+    /** Hadoop's client sends the default agent of {@code HttpURLConnection}. */
+    boolean isHadoopClient() {
+        return String.valueOf(request.getHeaders().get(HttpHeader.USER_AGENT)).startsWith("Java/");
+    }
+
+    Download openDownload() throws IOException {
+        return Download.openFile(fileSystem().getClient(), path);
+    }
+
+    DistributedFileSystem fileSystem() {
+        return client.sharedFileSystem();
+    }
+}

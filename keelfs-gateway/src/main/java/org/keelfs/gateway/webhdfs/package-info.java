@@ -1,0 +1,5 @@
+/** The WebHDFS front end, and plain downloads with its users and errors. */
+@NullMarked
+package org.keelfs.gateway.webhdfs;
+
+import org.jspecify.annotations.NullMarked;
