@@ -106,10 +106,13 @@ public final class MetadataServerCommand extends NodeCommand {
         InetSocketAddress linkAddress = context.getAddress().resolve(Port.ROUTER);
         RpcServer rpcServer = new RpcServer(linkAddress, configuration, protocols, rpcEventLoops);
         RouterListener routers = new RouterListener(rpcEventLoops, linkAddress, configuration, secret, rpcServer);
-        ServiceStateWatcher.start(server, state -> {
-            groups.setActiveEpoch(state.getEpoch());
-            routers.publishState(state);
-        });
+        ServiceStateWatcher.start(
+                server,
+                state -> {
+                    groups.setActiveEpoch(state.getEpoch());
+                    routers.publishState(state);
+                },
+                routers::publishPosition);
         StorageSupervision.start(
                 server,
                 new SocketProcessControl(secret, runtime.getWorkerPool("supervisor-probe", PROBE_THREAD_COUNT)));

@@ -25,5 +25,7 @@ public enum LinkFrame {
     /** From the server: like {@link #DATA}, and the session sends no further response before an {@link #ACK}. */
     DATA_AWAITING_ACK,
     /** From the router: it has written the session's responses to the client's socket. */
-    ACK
+    ACK,
+    /** From an active server at feature version 4, before each {@link #STATE}: a committed position of its retry cache (8 bytes). */
+    POSITION
 }

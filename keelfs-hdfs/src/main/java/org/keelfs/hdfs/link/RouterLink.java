@@ -2,6 +2,7 @@ package org.keelfs.hdfs.link;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -22,6 +23,7 @@ import org.keelfs.hdfs.rpc.RpcHandshake;
 import org.keelfs.metadata.api.proto.LinkChallenge;
 import org.keelfs.metadata.api.proto.LinkHello;
 import org.keelfs.metadata.api.proto.OpenSession;
+import org.keelfs.metadata.api.proto.ServiceState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -107,7 +109,13 @@ final class RouterLink extends LinkEndpoint {
         channel.eventLoop().execute(() -> {
             // A paused router reads nothing. It gets the state with the next heartbeat after it has caught up.
             if (channel.isWritable()) {
-                sendMessage(LinkFrame.STATE, 0, listener.getState());
+                // The position is published first, so it is at least as new as this state.
+                ServiceState state = listener.getState();
+                long position = listener.getPosition();
+                if (position != NO_POSITION) {
+                    beginFrame(LinkFrame.POSITION, 0, Long.BYTES).writeLong(position);
+                }
+                sendMessage(LinkFrame.STATE, 0, state);
             }
         });
     }

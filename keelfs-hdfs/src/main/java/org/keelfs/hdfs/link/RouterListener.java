@@ -1,5 +1,7 @@
 package org.keelfs.hdfs.link;
 
+import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
+
 import com.google.protobuf.ByteString;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -49,6 +51,7 @@ public final class RouterListener implements AutoCloseable {
     private final SecureRandom random = new SecureRandom();
     private final Channel listener;
     private volatile ServiceState state = ServiceState.getDefaultInstance();
+    private volatile long position = NO_POSITION;
 
     /** Binds {@code address}. {@code configuration} names the servers to which it relays links. */
     public RouterListener(
@@ -85,6 +88,11 @@ public final class RouterListener implements AutoCloseable {
         links.keySet().forEach(RouterLink::sendState);
     }
 
+    /** Sets the retry cache's position, or {@code NO_POSITION}, which the routers get with the next state or heartbeat. */
+    public void publishPosition(long newPosition) {
+        position = newPosition;
+    }
+
     public int getPort() {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
@@ -101,6 +109,10 @@ public final class RouterListener implements AutoCloseable {
 
     ServiceState getState() {
         return state;
+    }
+
+    long getPosition() {
+        return position;
     }
 
     Duration getHandshakeTimeout() {

@@ -109,6 +109,7 @@ final class CallForwarder {
             // No other response can pass the started one. A client with several threads is not dfsadmin, and retries.
             refuseCall(padded, ErrorKind.RETRIABLE, RpcCall.UNKNOWN_OUTCOME + "It is in progress");
         }
+        call.session.awaitingRetry &= call.retryCount == 0;
         RoutedCall earlier = call.session.callsById.get(call.callId);
         if (earlier != null && earlier.detached && call.retryCount == earlier.retryCount + 1) {
             call.session.account.release(call.request.length);
@@ -192,8 +193,9 @@ final class CallForwarder {
                 call.firstRefusalNanos = nanoClock.getAsLong();
             }
             call.refusalMessage = message;
-            if (getSafeModePhase() == SafeModePhase.INDEFINITE
-                    || (call.retryCount >= 0 && message.startsWith(AttemptNumbers.FENCED_MESSAGE_PREFIX))) {
+            if (call.retryCount >= 0 && message.startsWith(AttemptNumbers.FENCED_MESSAGE_PREFIX)) {
+                refuseCall(call, redirects.chooseFencedErrorKind(call, nanoClock.getAsLong()), message);
+            } else if (getSafeModePhase() == SafeModePhase.INDEFINITE) {
                 refuseCall(call, kind, message);
             }
         }
@@ -316,6 +318,10 @@ final class CallForwarder {
         } else {
             openSession(serverIndex, call.session);
             call.serverIndex = serverIndex;
+            if (call.sendCount == 0 && call.hasUnknownDelay() && selector.isFinalized(serverIndex)) {
+                // The server checks a repeat against the clients whose outcomes it has evicted.
+                call.sendCount = 1;
+            }
             call.attemptNumber = AttemptNumbers.createRoutedNumber(call.retryCount, call.sendCount++);
             servers.sendCall(serverIndex, call);
         }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelfs.hdfs.namenode.ExceptionClassNames;
 import org.keelfs.hdfs.rpc.CallerIdentity;
 import org.keelfs.hdfs.rpc.FatalRpcException;
+import org.keelfs.hdfs.rpc.ProfileDeclarations;
 import org.keelfs.hdfs.rpc.RpcFrames;
 import org.keelfs.hdfs.rpc.RpcHandshake;
 import org.keelfs.hdfs.rpc.RpcLimits;
@@ -53,6 +54,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     private final RouterThread thread;
     private final RpcLimits limits;
     private final RpcHandshake handshake;
+    private final ArrivalPositions.SocketPosition arrivalPosition;
     private ByteBuf input = Unpooled.EMPTY_BUFFER;
     /** Null during the handshake. */
     private @Nullable Session session;
@@ -72,6 +74,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
         this.thread = thread;
         this.limits = limits;
         handshake = new RpcHandshake(channel, limits);
+        arrivalPosition = thread.getArrivalPositions().new SocketPosition();
     }
 
     @Override
@@ -228,6 +231,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
             releaseInput();
         }
         if (blocked) {
+            arrivalPosition.freezePosition();
             thread.addBlockedClient(this);
         }
         if (channel.config().isAutoRead() == blocked) {
@@ -280,11 +284,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
                     .getMethodName();
             RoutedCall call =
                     new RoutedCall(session, callId, header.getRetryCount(), RoutedCall.Kind.ofMethod(method), frame);
-            call.retryCountOmitted = !header.hasRetryCount();
-            session.nextRustCallId = callId == session.nextRustCallId && isRustHeader(header) ? callId + 1 : -1;
-            if (session.firstCallId < 0 && !call.retryCountOmitted) {
-                disableResetOnClose();
+            call.arrivalPosition = arrivalPosition.getPosition();
+            if (session.firstCallId < 0) {
+                identifyClient(session, header);
             }
+            session.nextRustCallId = callId == session.nextRustCallId && header.getRetryCount() == 0 ? callId + 1 : -1;
             thread.addCall(call);
         } else if (callId == RpcFrames.PING_CALL_ID) {
             session.account.release(frame.length);
@@ -294,10 +298,15 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
         }
     }
 
-    /** The client id of hdfs-native is a random UUID in little-endian order, which puts its version in byte 7. */
-    private static boolean isRustHeader(RpcRequestHeaderProto header) {
-        var clientId = header.getClientId();
-        return header.getRetryCount() == 0 && clientId.size() > 7 && (clientId.byteAt(7) & 0xf0) == 0x40;
+    private void identifyClient(Session session, RpcRequestHeaderProto header) {
+        session.profile = ProfileDeclarations.identifyCaller(session.identity.getClientPort(), header);
+        if (!session.profile.mayLoseCallsAtClose()) {
+            session.nextRustCallId = -1;
+        }
+        if (!session.isGoClient()) {
+            // Only Go needs a reset, and hdfs-native panics at one.
+            channel.config().setOption(ChannelOption.SO_LINGER, -1);
+        }
     }
 
     private void writeFrame(ByteBuf frame, ChannelPromise promise) {
@@ -317,11 +326,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
             flushPending = true;
             thread.addUnflushedClient(this);
         }
-    }
-
-    /** Only Go needs a reset, and hdfs-native panics at one. */
-    private void disableResetOnClose() {
-        channel.config().setOption(ChannelOption.SO_LINGER, -1);
     }
 
     private void abort(FatalRpcException violation) {

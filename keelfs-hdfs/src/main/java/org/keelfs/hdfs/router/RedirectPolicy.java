@@ -8,8 +8,8 @@ import java.time.Duration;
 import org.keelfs.metadata.api.ErrorKind;
 
 /**
- * Decides when a router that is cut off from the active server sends a client to its next address. A router cannot tell whether
- * the others are cut off too, so it refuses a call only when the client would survive the same refusal at each of its addresses.
+ * Decides when a router sends a client to its next address. One that is cut off from the active server cannot tell whether
+ * the others are too, so it refuses a call only when the client would survive the same refusal at each of its addresses.
  */
 final class RedirectPolicy {
     /** Longer than a standby takes to notice a failure, and than a link takes to be replaced by a relayed one. */
@@ -18,6 +18,8 @@ final class RedirectPolicy {
     static final Duration GO_REDIRECT_DELAY = Duration.ofMillis(5500);
     /** The Rust client tries each address once, so two routers together hold its call for {@link CallForwarder#MAX_HOLD}. */
     private static final Duration FIRST_ATTEMPT_REDIRECT_DELAY = MAX_HOLD.dividedBy(2);
+    /** A Java client repeats a call without a pause after its first retryable error. */
+    static final Duration RETRY_TIMEOUT = Duration.ofMillis(250);
 
     private final ServerSelector selector;
     private final int ownServerIndex;
@@ -56,7 +58,7 @@ final class RedirectPolicy {
             return false;
         }
         long ageNanos = nowNanos - call.arrivalNanos;
-        if (call.retryCountOmitted) {
+        if (call.session.isGoClient()) {
             return ageNanos >= GO_REDIRECT_DELAY.toNanos() || redirectsGoAtOnce();
         }
         // The Rust client returns with every read until a change has succeeded elsewhere, so it waits only once.
@@ -71,8 +73,28 @@ final class RedirectPolicy {
     /** Returns the error for a call that this router cannot serve. */
     ErrorKind chooseErrorKind(RoutedCall call) {
         // After a StandbyException from its only address, the Go client would fail every call for 5 s.
-        boolean skipsOnlyAddress = call.retryCountOmitted && (ownServerIndex == NONE || selector.getServerCount() == 1);
+        boolean skipsOnlyAddress =
+                call.session.isGoClient() && (ownServerIndex == NONE || selector.getServerCount() == 1);
         return call.canRedirect() && !skipsOnlyAddress ? ErrorKind.STANDBY : ErrorKind.RETRIABLE;
+    }
+
+    /**
+     * Returns the error for a fenced attempt. A higher retry count overcomes a fence, but Hadoop 3.3's hedging provider sends none.
+     * It is therefore sent on, to the router to which its request is bound. Any other client must stay, because that router
+     * may be dead.
+     */
+    ErrorKind chooseFencedErrorKind(RoutedCall call, long nowNanos) {
+        Session session = call.session;
+        if (call.retryCount > 0 || session.isRustClient() || !session.profile.mayDuplicateCallsAcrossRouters()) {
+            return ErrorKind.RETRIABLE;
+        }
+        if (!session.awaitingRetry) {
+            session.awaitingRetry = true;
+            session.awaitingRetryStartNanos = nowNanos;
+        }
+        return nowNanos - session.awaitingRetryStartNanos < RETRY_TIMEOUT.toNanos()
+                ? ErrorKind.RETRIABLE
+                : ErrorKind.STANDBY;
     }
 
     /**

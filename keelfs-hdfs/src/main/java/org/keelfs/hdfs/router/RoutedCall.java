@@ -1,5 +1,7 @@
 package org.keelfs.hdfs.router;
 
+import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
+
 import org.jspecify.annotations.Nullable;
 import org.keelfs.hdfs.rpc.RpcCall;
 
@@ -34,10 +36,11 @@ final class RoutedCall {
 
     /** The client's own count, which is negative if it sends none. */
     int retryCount;
-    /** Only the Go client omits it; the C++ client sends -1, and the Rust client always 0. */
-    boolean retryCountOmitted;
 
     long arrivalNanos;
+    /** See {@link ArrivalPositions}. */
+    long arrivalPosition = NO_POSITION;
+
     int sendCount;
     /** The number of the last attempt. Only its response counts. */
     int attemptNumber;
@@ -78,13 +81,21 @@ final class RoutedCall {
     }
 
     /**
-     * Returns the session's connection id if no other connection can have carried an effective attempt of this Go call
-     * before, and otherwise 0. The Go client makes one call at a time, and retries only as the first call of a new connection.
+     * Returns the id that tells this call, which has no retry count, from that of another client with the same id. Before
+     * finalization the first call of a Go client's later connection gets 0, which matches any id: a router of feature version 3
+     * may have redirected it after it had run.
      */
-    int getConnectionId() {
-        return retryCountOmitted && (callId != session.firstCallId || callId == FIRST_GO_CALL_ID)
+    int getConnectionId(boolean finalized) {
+        return finalized || (session.isGoClient() && (callId != session.firstCallId || callId == FIRST_GO_CALL_ID))
                 ? session.connectionId
                 : 0;
+    }
+
+    /** Returns whether the router had just started, so that nothing bounds how long ago a duplicate may have run. */
+    boolean hasUnknownDelay() {
+        return arrivalPosition == NO_POSITION
+                && kind == Kind.CHANGE
+                && session.profile.mayDuplicateCallsAcrossRouters();
     }
 
     boolean mayTakeEffect() {
@@ -92,13 +103,10 @@ final class RoutedCall {
     }
 
     /**
-     * Returns whether the client may be sent to another address. The Rust and C++ clients would repeat the call there under
-     * a new identity. The Go client keeps it, but starts the attempt numbers again, which fences only a first attempt.
-     * The retry of its very first call could not be told from the first call of another client with the same id.
+     * Returns whether the client may be sent to another address. There, only the Java client keeps the call's identity: Rust and C++
+     * take a new call id, and a Go call is identified by its connection.
      */
     boolean canRedirect() {
-        return !mayTakeEffect()
-                || retryCount > 0
-                || (retryCountOmitted && sendCount <= 1 && callId != FIRST_GO_CALL_ID);
+        return !mayTakeEffect() || retryCount > 0;
     }
 }

@@ -1,6 +1,7 @@
 package org.keelfs.hdfs.router;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
 
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import org.apache.hadoop.thirdparty.protobuf.CodedOutputStream;
 import org.keelfs.core.netty.ProcessRuntime;
 import org.keelfs.hdfs.link.LinkFrame;
 import org.keelfs.hdfs.rpc.MethodHeaderCache;
+import org.keelfs.hdfs.rpc.StateIds;
 import org.keelfs.metadata.api.proto.OpenSession;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +43,7 @@ final class RouterThread implements CallForwarder.Servers {
     private final ServerSelector selector;
     private final CallForwarder forwarder;
     private final RequestBudget budget;
+    private final ArrivalPositions arrivalPositions = new ArrivalPositions();
     private final List<ServerLink> links;
     private final MethodHeaderCache methodHeaders = new MethodHeaderCache();
     private final Queue<ClientConnection> unflushedClients = new ArrayDeque<>();
@@ -105,6 +108,10 @@ final class RouterThread implements CallForwarder.Servers {
         return forwarder;
     }
 
+    ArrivalPositions getArrivalPositions() {
+        return arrivalPositions;
+    }
+
     MethodHeaderCache getMethodHeaders() {
         return methodHeaders;
     }
@@ -160,8 +167,9 @@ final class RouterThread implements CallForwarder.Servers {
 
     @Override
     public void sendCall(int serverIndex, RoutedCall call) {
-        byte[] request =
-                call.attemptNumber == 0 && call.kind != RoutedCall.Kind.CHANGE ? call.request : addAttemptFields(call);
+        byte[] request = call.attemptNumber == 0 && call.kind != RoutedCall.Kind.CHANGE
+                ? call.request
+                : addAttemptFields(call, selector.isFinalized(serverIndex));
         links.get(serverIndex)
                 .getEndpoint()
                 .beginFrame(LinkFrame.DATA, call.session.id, Integer.BYTES + request.length)
@@ -170,11 +178,14 @@ final class RouterThread implements CallForwarder.Servers {
     }
 
     /** Returns a copy of the request with fields appended to its header, where they override earlier values. */
-    private byte[] addAttemptFields(RoutedCall call) {
+    private byte[] addAttemptFields(RoutedCall call, boolean finalized) {
         byte[] request = call.request;
+        long stateId = call.retryCount < 0
+                ? call.getConnectionId(finalized)
+                : StateIds.encodeStateId(routerId, finalized ? call.arrivalPosition : NO_POSITION);
         byte[] fields = RpcRequestHeaderProto.newBuilder()
                 .setRetryCount(call.attemptNumber)
-                .setStateId(call.retryCount < 0 ? call.getConnectionId() : routerId)
+                .setStateId(stateId)
                 .buildPartial()
                 .toByteArray();
         try {
@@ -207,6 +218,7 @@ final class RouterThread implements CallForwarder.Servers {
         activeSessionCount = 0;
         periodNumber++;
         links.forEach(link -> link.checkLink(CallForwarder.CHECK_INTERVAL));
+        arrivalPositions.recordCheck(selector.getPosition(selector.findActiveServer()));
         forwarder.checkCalls();
         for (int remainingCount = blockedClients.size(); remainingCount > 0; remainingCount--) {
             blockedClients.removeFirst().decodeInput();

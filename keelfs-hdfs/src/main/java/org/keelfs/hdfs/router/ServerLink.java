@@ -151,6 +151,7 @@ final class ServerLink {
             switch (type) {
                 case CHALLENGE -> sendHello(LinkChallenge.parseFrom(payload.nioBuffer()));
                 case STATE -> handleState(ServiceState.parseFrom(payload.nioBuffer()));
+                case POSITION -> thread.getSelector().setPosition(serverIndex, payload.readLong());
                 case REFUSAL -> {
                     refused = true;
                     logStatus("refusing this router: " + payload.toString(UTF_8).replaceAll("\\p{Cntrl}", "?"));

@@ -1,5 +1,8 @@
 package org.keelfs.hdfs.router;
 
+import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
+
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +18,12 @@ final class ServerSelector {
     /** The servers that neither answer nor refuse connections: hung, dead or cut off. */
     private final BitSet silentServers = new BitSet();
 
+    /** The last position of the retry cache that each link has carried, or {@code NO_POSITION}. */
+    private final long[] positions;
+
     ServerSelector(int serverCount) {
+        positions = new long[serverCount];
+        Arrays.fill(positions, NO_POSITION);
         states = new ServiceState[serverCount];
     }
 
@@ -25,6 +33,23 @@ final class ServerSelector {
 
     void setState(int serverIndex, @Nullable ServiceState state) {
         states[serverIndex] = state;
+        if (state == null) {
+            positions[serverIndex] = NO_POSITION;
+        }
+    }
+
+    void setPosition(int serverIndex, long position) {
+        positions[serverIndex] = position;
+    }
+
+    /** Returns {@code NO_POSITION} for {@link #NONE}. */
+    long getPosition(int serverIndex) {
+        return serverIndex == NONE ? NO_POSITION : positions[serverIndex];
+    }
+
+    /** Returns whether the cluster has feature version 4, before which no server announces a position. */
+    boolean isFinalized(int serverIndex) {
+        return getPosition(serverIndex) != NO_POSITION;
     }
 
     void setSilent(int serverIndex, boolean silent) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.BitSet;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.proto.OpenSession;
 
@@ -29,6 +30,9 @@ final class Session {
     /** Tells this connection's calls from those of another client with the same client id. */
     final int connectionId = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
 
+    /** Set at the first call. */
+    ClientProfile profile = ClientProfile.OTHER;
+
     /** The id of the connection's first call, or -1. */
     int firstCallId = -1;
 
@@ -36,7 +40,7 @@ final class Session {
     @Nullable
     RoutedCall paddedCall;
 
-    /** The id of the next call while the client looks like hdfs-native, and otherwise -1. */
+    /** The id of the next call while the client may be hdfs-native, whose ids are consecutive, and otherwise -1. */
     int nextRustCallId;
 
     /** When a stopping router last answered a call, or began to stop. */
@@ -50,6 +54,11 @@ final class Session {
     /** The last period without a reachable active server in which the client was sent to its next address. */
     long redirectedCutOffNumber = -1;
 
+    /** Whether a first attempt has been refused as fenced, and no call with a retry count has arrived since. */
+    boolean awaitingRetry;
+
+    long awaitingRetryStartNanos;
+
     /** The last of its thread's check periods in which the client sent a call. */
     long lastActivePeriod = -1;
 
@@ -58,6 +67,10 @@ final class Session {
         this.identity = identity;
         this.client = client;
         this.account = account;
+    }
+
+    boolean isGoClient() {
+        return profile == ClientProfile.GO;
     }
 
     boolean isRustClient() {

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelfs.hdfs.router.RoutedCall.Kind;
 import org.keelfs.hdfs.rpc.RpcCall;
 import org.keelfs.metadata.api.AttemptNumbers;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.proto.OpenSession;
 import org.keelfs.metadata.api.proto.ServiceState;
@@ -150,7 +151,7 @@ class CallForwarderTest {
     @Test
     void holdsGoAndRustCallsWhileNoServerHasJournalMajority() {
         isolateOwnServer();
-        addCall(1, -1, Kind.QUERY).retryCountOmitted = true;
+        addGoCall(1, Kind.QUERY);
         addCall(2, 0, Kind.CHANGE);
         advanceTime(Duration.ofSeconds(3));
         addCall(3, 0, Kind.QUERY);
@@ -166,7 +167,7 @@ class CallForwarderTest {
     void redirectsEachGoCallOnlyAfterItsOtherAddressIsUsableAgain() {
         isolateOwnServer();
         for (int callId = 0; callId < 10; callId++) {
-            addCall(callId, -1, Kind.CHANGE).retryCountOmitted = true;
+            addGoCall(callId, Kind.CHANGE);
             advanceTime(Duration.ofMillis(5100));
             assertThat(refusals).hasSize(callId);
             advanceTime(Duration.ofMillis(500));
@@ -185,7 +186,7 @@ class CallForwarderTest {
         threeServers.setSilent(0, true);
         advanceTime(Duration.ofSeconds(cutOffSeconds));
 
-        addCall(1, -1, Kind.QUERY).retryCountOmitted = true;
+        addGoCall(1, Kind.QUERY);
         advanceTime(Duration.ofSeconds(1));
 
         assertThat(refusals).hasSize(expectedRefusalCount);
@@ -214,7 +215,7 @@ class CallForwarderTest {
         forwarder = new CallForwarder(() -> nowNanos, recorder, selector, ServerSelector.NONE);
         forwarder.addSession(session);
         isolateOwnServer();
-        addCall(1, -1, Kind.QUERY).retryCountOmitted = true;
+        addGoCall(1, Kind.QUERY);
         addCall(2, 0, Kind.QUERY);
         addCall(3, 1, Kind.QUERY);
 
@@ -223,31 +224,60 @@ class CallForwarderTest {
         assertThat(refusals).extracting(Refusal::callId).containsExactly(3);
     }
 
-    @Test
-    void holdsUnansweredChangeInPartitionUnlessItsClientRepeatsItSafely() {
-        addCall(1, 0, Kind.CHANGE);
-        addCall(2, 1, Kind.CHANGE);
-        addCall(3, -1, Kind.CHANGE).retryCountOmitted = true;
-        addCall(4, -1, Kind.CHANGE);
+    @ParameterizedTest
+    @CsvSource({"RUST, 0, false", "JAVA, 0, false", "JAVA, 1, true", "GO, -1, false", "OTHER, -1, false"})
+    void holdsUnansweredChangeInPartitionUnlessItsClientRepeatsItSafely(
+            ClientProfile profile, int retryCount, boolean redirected) {
+        session.profile = profile;
+        addCall(3, retryCount, Kind.CHANGE);
         forwarder.updateServer(0, null);
 
         advanceTime(Duration.ofSeconds(20));
-        sentCalls.clear();
         announceActive(1, 2, SafeModePhase.OFF);
 
-        assertThat(refusals).extracting(Refusal::callId).containsExactly(2, 3);
-        assertThat(refusals).extracting(Refusal::kind).containsOnly(ErrorKind.STANDBY);
-        assertThat(sentCalls).extracting(SentCall::callId).containsExactly(1, 4);
+        assertThat(refusals).extracting(Refusal::kind).isEqualTo(redirected ? List.of(ErrorKind.STANDBY) : List.of());
+        assertThat(sentCalls).hasSize(redirected ? 1 : 2);
     }
 
     @Test
-    void holdsUnansweredFirstCallOfGoClientInPartition() {
-        addCall(1, -1, Kind.CHANGE).retryCountOmitted = true;
+    void failsUnansweredGoChangeAfterMaxHoldWithoutRedirectingIt() {
+        addGoCall(3, Kind.CHANGE);
         forwarder.updateServer(0, null);
+        forwarder.startDraining();
 
-        advanceTime(Duration.ofSeconds(20));
+        advanceTime(CallForwarder.MAX_HOLD);
 
-        assertThat(refusals).isEmpty();
+        assertThat(refusals).extracting(Refusal::kind).containsExactly(ErrorKind.RETRIABLE);
+        assertThat(refusals.getFirst().message()).startsWith(RpcCall.UNKNOWN_OUTCOME);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"JAVA, false, STANDBY", "JAVA, true, RETRIABLE", "RUST, false, RETRIABLE"})
+    void redirectsAFencedCallOnlyIfItsClientCountsNoRetries(
+            ClientProfile profile, boolean countsRetries, ErrorKind expectedKind) {
+        session.profile = profile;
+        forwarder.handleRefusal(addCall(1, 0, Kind.CHANGE), ErrorKind.RETRIABLE, AttemptNumbers.FENCED_MESSAGE_PREFIX);
+        forwarder.handleRefusal(addCall(2, 0, Kind.CHANGE), ErrorKind.RETRIABLE, AttemptNumbers.FENCED_MESSAGE_PREFIX);
+        if (countsRetries) {
+            addCall(1, 1, Kind.CHANGE);
+        }
+        advanceTime(RedirectPolicy.RETRY_TIMEOUT);
+
+        forwarder.handleRefusal(addCall(3, 0, Kind.CHANGE), ErrorKind.RETRIABLE, AttemptNumbers.FENCED_MESSAGE_PREFIX);
+
+        assertThat(refusals)
+                .extracting(Refusal::kind)
+                .containsExactly(ErrorKind.RETRIABLE, ErrorKind.RETRIABLE, expectedKind);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"JAVA, true", "RUST, false"})
+    void sendsAChangeWithoutAnArrivalPositionAsARepeat(ClientProfile profile, boolean expectedRepeat) {
+        session.profile = profile;
+        selector.setPosition(0, 5);
+
+        assertThat(AttemptNumbers.mayHaveDuplicate(addCall(1, 0, Kind.CHANGE).attemptNumber))
+                .isEqualTo(expectedRepeat);
     }
 
     @Test
@@ -255,7 +285,7 @@ class CallForwarderTest {
         forwarder = new CallForwarder(() -> nowNanos, recorder, selector, ServerSelector.NONE);
         forwarder.addSession(session);
         isolateOwnServer();
-        addCall(1, -1, Kind.QUERY).retryCountOmitted = true;
+        addGoCall(1, Kind.QUERY);
         addCall(2, 0, Kind.QUERY);
 
         advanceTime(CallForwarder.MAX_HOLD);
@@ -381,7 +411,19 @@ class CallForwarderTest {
         assertThat(session.account.tryReserve(1 << 20)).isTrue();
     }
 
+    /** Adds a call on a connection of its own. */
+    private void addGoCall(int callId, Kind kind) {
+        Session goSession = new Session(100 + callId, session.identity, recorder, budget.openAccount("ana"));
+        goSession.profile = ClientProfile.GO;
+        forwarder.addSession(goSession);
+        addCall(goSession, callId, -1, kind);
+    }
+
     private RoutedCall addCall(int callId, int retryCount, Kind kind) {
+        return addCall(session, callId, retryCount, kind);
+    }
+
+    private RoutedCall addCall(Session session, int callId, int retryCount, Kind kind) {
         RoutedCall call = new RoutedCall(session, callId, retryCount, kind, new byte[100]);
         assertThat(session.account.tryReserve(call.request.length)).isTrue();
         forwarder.addCall(call);

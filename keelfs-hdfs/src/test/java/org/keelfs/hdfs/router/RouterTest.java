@@ -3,6 +3,7 @@ package org.keelfs.hdfs.router;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.EOFException;
@@ -46,7 +47,10 @@ import org.keelfs.hdfs.rpc.RawRpcClient;
 import org.keelfs.hdfs.rpc.RpcCall;
 import org.keelfs.hdfs.rpc.RpcProtocol;
 import org.keelfs.hdfs.rpc.RpcServer;
+import org.keelfs.hdfs.rpc.StateIds;
 import org.keelfs.metadata.api.AttemptNumbers;
+import org.keelfs.metadata.api.CallOrigin;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.proto.ServiceState;
 import org.keelfs.metadata.api.proto.ServiceState.Role;
 
@@ -144,15 +148,29 @@ class RouterTest {
                 .isTrue();
     }
 
-    @Test
-    void statesConnectionIdOfEachGoCallThatCannotBeARetry() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void statesConnectionIdOfEachGoCallThatCannotBeARetry(boolean finalized) throws Exception {
+        active.listener.publishPosition(finalized ? 0 : NO_POSITION);
         Router router = startRouter(configuration, null);
         RawRpcClient client = connect(router);
         long connectionId = fetchConnectionId(client, 1);
 
         assertThat(fetchConnectionId(client, 2)).isEqualTo(connectionId).isNotZero();
         assertThat(fetchConnectionId(connect(router), 1)).isNotIn(0L, connectionId);
-        assertThat(fetchConnectionId(connect(router), 2)).isZero();
+        assertThat(fetchConnectionId(connect(router), 2) != 0).isEqualTo(finalized);
+    }
+
+    @Test
+    void statesAPositionThatPrecedesTheArrivalOfEachChange() throws Exception {
+        active.listener.publishPosition(1000);
+        RawRpcClient client = connect(configuration, null);
+        await().atMost(Duration.ofMinutes(1)).until(() -> fetchOrigin(client).arrivalPosition() == 1000);
+
+        active.listener.publishPosition(2000);
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> fetchOrigin(client).arrivalPosition() == 2000);
+        assertThat(fetchOrigin(client).routerId()).isEqualTo(1);
     }
 
     @Test
@@ -187,7 +205,7 @@ class RouterTest {
         client.sendBytes(RawRpcClient.encodeCall(
                 RawRpcClient.createHeader(0).toBuilder()
                         .setRetryCount(0)
-                        .setClientId(ByteString.fromHex("40".repeat(16)))
+                        .setClientId(ByteString.fromHex("40".repeat(8) + "80".repeat(8)))
                         .build(),
                 PROTOCOL,
                 "getHost",
@@ -367,11 +385,26 @@ class RouterTest {
     /** Sends a call without a retry count, and returns the connection id that reaches the server. */
     private long fetchConnectionId(RawRpcClient client, int callId) throws Exception {
         client.sendBytes(RawRpcClient.encodeCall(
-                RawRpcClient.createHeader(callId).toBuilder().clearRetryCount().build(),
+                RawRpcClient.createHeader(callId).toBuilder()
+                        .clearRetryCount()
+                        .setClientId(ByteString.copyFromUtf8("go".repeat(8)))
+                        .build(),
                 PROTOCOL,
                 "hold",
                 StringValue.of("")));
         return active.calls.take().getHeader().getStateId();
+    }
+
+    private CallOrigin fetchOrigin(RawRpcClient client) throws Exception {
+        client.sendBytes(RawRpcClient.encodeCall(
+                RawRpcClient.createHeader(1).toBuilder().setRetryCount(0).build(),
+                PROTOCOL,
+                "hold",
+                StringValue.of("")));
+        RpcCall call = active.calls.take();
+        call.respond(() -> StringValue.of(""));
+        readText(client);
+        return StateIds.decodeOrigin(call, 0, ClientProfile.JAVA);
     }
 
     private static String fetchHost(RawRpcClient client) throws IOException {

@@ -1,8 +1,12 @@
 package org.keelfs.metadata.server;
 
+import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.journal.client.JournalStatus;
 import org.keelfs.journal.client.JournalStatus.NodeState;
 import org.keelfs.journal.client.JournalStatus.NodeStatus;
@@ -28,20 +32,27 @@ public final class ServiceStateWatcher {
 
     private final MetadataServer server;
     private final Consumer<ServiceState> listener;
+    private final LongConsumer positionListener;
     private ServiceState lastState = ServiceState.getDefaultInstance();
     private long coveredBlockCount;
     private long periodStartNanos;
     private int idlePeriodCount;
 
-    private ServiceStateWatcher(MetadataServer server, Consumer<ServiceState> listener) {
+    private ServiceStateWatcher(MetadataServer server, Consumer<ServiceState> listener, LongConsumer positionListener) {
         this.server = server;
         this.listener = listener;
+        this.positionListener = positionListener;
         periodStartNanos = server.getContext().runtime().getClock().nowNanos();
     }
 
-    /** Starts calling {@code listener} on the apply thread. Thread-safe. */
-    public static void start(MetadataServer server, Consumer<ServiceState> listener) {
-        server.getContext().getApplyLoop().execute(new ServiceStateWatcher(server, listener)::sampleState);
+    /**
+     * Starts calling the listeners on the apply thread. {@code positionListener} gets each sample of the retry cache's position, or
+     * {@code NO_POSITION}, before {@code listener} gets the state of that sample. Thread-safe.
+     */
+    public static void start(MetadataServer server, Consumer<ServiceState> listener, LongConsumer positionListener) {
+        server.getContext()
+                .getApplyLoop()
+                .execute(new ServiceStateWatcher(server, listener, positionListener)::sampleState);
     }
 
     private void sampleState() {
@@ -57,12 +68,23 @@ public final class ServiceStateWatcher {
                 .safeMode()
                 .setEndingSoon(state.getSafeMode() == SafeModePhase.REPORTING
                         || state.getSafeMode() == SafeModePhase.GRACE_PERIOD);
+        positionListener.accept(role == Role.ACTIVE ? getCommittedPosition(instance, journal) : NO_POSITION);
         if (!state.equals(lastState)) {
             lastState = state;
             listener.accept(state);
         }
         boolean serving = role == Role.ACTIVE && state.getSafeMode() == SafeModePhase.OFF;
         server.getContext().getApplyLoop().schedule(serving ? SERVING_INTERVAL : WAITING_INTERVAL, this::sampleState);
+    }
+
+    /** Returns a lower bound on the retry cache's position that no undo can invalidate. */
+    private static long getCommittedPosition(ServerInstance instance, JournalStatus journal) {
+        MetadataState state = instance.getState();
+        if (!state.features().getVersion().isAtLeast(FeatureVersion.ROUTER_BINDINGS)) {
+            return NO_POSITION;
+        }
+        long uncommittedCount = instance.getAppliedTransactionId() - journal.committedTransactionId();
+        return Math.max(0, state.namespace().getRetryCache().getPosition() - uncommittedCount);
     }
 
     private Role getRole(ServerInstance instance, JournalStatus journal) {
