@@ -167,10 +167,6 @@ class DuplicateIdentityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "Two paused journal nodes elect a server with an empty disk without the records that a copy of one has acknowledged at its IP address",
-            withExceptions = AssertionError.class)
     void originalAndPausedNodeElectNoServerWithEmptyDisk() throws IOException {
         assignNamespaceIdAndPauseTwoNodes();
         commitOnCopy();
@@ -179,6 +175,31 @@ class DuplicateIdentityTest {
         resumeOriginal();
 
         assertThat(cluster.getServer(1).isActive()).isFalse();
+    }
+
+    /** metadata-1 rebuilds its watermark while journal-2 answers, and loses that node before it is elected. */
+    @Test
+    void originalAndPausedNodeElectNoServerWithRebuiltWatermark() throws IOException {
+        assignNamespaceIdAndPauseTwoNodes();
+        commitOnCopy();
+        servers.get(1).getDisk().erase();
+        cluster.startJournalNode(2);
+        network.addHostAlias("journal-1", nodes.get(1));
+        simulation.getNodes().forEach(network::resetConnections);
+        network.heal();
+        network.partition(nodes.subList(0, 2), nodes.subList(2, 3));
+        simulation.getNodes().forEach(SimulatedNode::resume);
+        cluster.startServer(1);
+        cluster.getServer(1).setReadiness(Readiness.NOT_ELIGIBLE);
+        cluster.runPastTimeouts();
+        List.of(nodes.get(2), servers.get(1)).forEach(SimulatedNode::crash);
+
+        cluster.startServer(1);
+        cluster.runPastTimeouts();
+
+        assertThat(cluster.getServer(1).isActive()).isFalse();
+        cluster.startJournalNode(2);
+        cluster.awaitConvergence();
     }
 
     /** metadata-1 is down while the original starts and is admitted, so its watermark cannot list that process. */
@@ -345,6 +366,7 @@ class DuplicateIdentityTest {
 
     @Test
     void nodeThatIsListedTwiceCountsOnceAndStartsNoElection() {
+        cluster.runPastTimeouts();
         servers.forEach(SimulatedNode::crash);
         NodeAddress alias = new NodeAddress("alias", nodes.get(0).getAddress().port());
         network.addHostAlias(alias.host(), nodes.get(0));

@@ -307,6 +307,63 @@ class WatermarkTest {
     }
 
     @Test
+    void serverWithEmptyDiskNeedsEveryNodeOrOneWaiverForEachElection() {
+        long lastId = cluster.writeRecords(10);
+        cluster.journalMachines.get(2).crash();
+        for (int incidentCount = 0; incidentCount < 2; incidentCount++) {
+            restartOnlySecondServerWithEmptyDisk();
+            assertThat(cluster.findActiveServer()).isEmpty();
+            assertThat(cluster.getServer(1).getJournal().getStatus().nodes())
+                    .extracting(NodeStatus::state)
+                    .containsExactly(NodeState.UNVERIFIED, NodeState.UNVERIFIED, NodeState.UNREACHABLE);
+
+            SimulatedNode operator = simulation.getNode("operator-" + incidentCount);
+            simulation.awaitResult(WatermarkWaiver.send(operator.start(), cluster.configuration, "root", "fire"));
+            assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+            cluster.runPastTimeouts();
+        }
+
+        restartOnlySecondServerWithEmptyDisk();
+        cluster.startJournalNode(2);
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+    @Test
+    void serverWithEmptyDiskRebuildsItsWatermarkBesideALiveWriter() {
+        long lastId = cluster.writeRecords(10);
+        cluster.journalMachines.get(2).crash();
+        cluster.serverMachines.get(1).crash();
+        cluster.serverMachines.get(1).getDisk().erase();
+        cluster.startServer(1);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        cluster.serverMachines.get(0).crash();
+
+        assertThat(cluster.awaitActiveServer().getCommittedRecordId()).isEqualTo(lastId);
+    }
+
+    @Test
+    void preferredServerWithEmptyDiskDoesNotStarveTheOther() {
+        cluster.journalMachines.get(2).crash();
+        cluster.serverMachines.forEach(SimulatedNode::crash);
+        activeDisk.erase();
+        cluster.startServer(0);
+        cluster.runPastTimeouts();
+
+        cluster.startServer(1);
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.findActiveServer()).contains(cluster.getServer(1));
+    }
+
+    private void restartOnlySecondServerWithEmptyDisk() {
+        cluster.serverMachines.forEach(SimulatedNode::crash);
+        cluster.serverMachines.get(1).getDisk().erase();
+        cluster.startServer(1);
+        cluster.runPastTimeouts();
+    }
+
+    @Test
     void rebuiltWatermarkDoesNotRequireRecordThatOnlyOneNodeHolds() {
         long lastId = cluster.writeRecords(10);
         cluster.runPastTimeouts();

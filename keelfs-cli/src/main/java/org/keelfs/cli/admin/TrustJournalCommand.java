@@ -19,8 +19,9 @@ import picocli.CommandLine.Option;
 /** {@code keelfs admin trust-journal}. It talks to the journal nodes, because no metadata server can be active. */
 @Command(
         name = "trust-journal",
-        description = "Lets restarted journal nodes elect a server while a journal node and a metadata server are both"
-                + " unreachable. Each node logs the user and the reason.")
+        description =
+                "Lets a majority of the journal nodes elect a server while a metadata server is unreachable or has"
+                        + " lost its directory. Each node logs the user and the reason.")
 final class TrustJournalCommand implements Callable<Integer> {
     record Result(List<String> trustedNodes) {}
 
@@ -43,8 +44,9 @@ final class TrustJournalCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Configuration configuration = cluster.loadConfiguration();
         String reason = confirmation.confirm("""
-                The running journal nodes will count in a majority without the unreachable metadata servers.
-                If one of them was started on an old copy of its disk, acknowledged changes can be lost.
+                The running journal nodes will count in a majority without the metadata servers' missing watermarks.
+                If one of them was started on an old copy of its disk, or a copy of it has run elsewhere,
+                acknowledged changes can be lost.
                 """);
         try (ProcessRuntime runtime = new ProcessRuntime(configuration)) {
             CompletableFuture<List<Integer>> indexes =

@@ -233,9 +233,16 @@ final class Election {
         return link.isReachable() && !link.isVoting();
     }
 
-    /** The watermarks do not verify a node that may have a damaged disk, because a server may have an old one at the same time. */
+    /**
+     * The watermarks do not verify a node that may have a damaged disk, because a server may have an old one at the same time.
+     * An admitted node may be the original of a copy, so no node is verified unless this server's own watermark agrees.
+     */
     private boolean isVerified(NodeLink link) {
         NodeReport report = link.getReport();
+        if (!(watermark.isComplete() || report.getElectionWaived())
+                || Positions.isBefore(bestPosition, watermark.getCurrent().getPosition())) {
+            return false;
+        }
         return admitted.get(link.getIndex())
                 || (report.hasWatermark()
                         && !report.getTailRemoved()

@@ -37,11 +37,11 @@ final class NodeReports {
                                 + JournalIdentities.formatNamespaceId(majority.getNamespaceId()));
     }
 
-    static NodeStatus describeNode(NodeLink link) {
+    /** {@code lacksWatermark} says that no server is active, and that this one can verify no node without its watermark. */
+    static NodeStatus describeNode(NodeLink link, boolean lacksWatermark) {
         NodeReport report = link.getReport();
-        NodeState votingState = report.getAdmitted() || (report.hasWatermark() && !report.getTailRemoved())
-                ? NodeState.VOTING
-                : NodeState.UNVERIFIED;
+        boolean verified = report.getAdmitted() || (report.hasWatermark() && !report.getTailRemoved());
+        NodeState votingState = verified && !lacksWatermark ? NodeState.VOTING : NodeState.UNVERIFIED;
         NodeState writingState = report.getVoting() ? votingState : NodeState.RECOVERING;
         NodeState reachableState = report.getDiskStalled() ? NodeState.STALLED : writingState;
         return new NodeStatus(

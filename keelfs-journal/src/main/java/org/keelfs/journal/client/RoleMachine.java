@@ -48,6 +48,7 @@ final class RoleMachine {
     private final MarkStore markStore;
     private final WatermarkStore watermark;
     private final NodeLinks links;
+    private final WatermarkRebuilder rebuilder;
     private final LogReader reader;
     private final List<LogRelay> relays;
     private final Tailer tailer;
@@ -85,6 +86,7 @@ final class RoleMachine {
         markStore = new MarkStore(
                 runtime, eventLoop, stateDirectory, marks, Ticks.getInterval(configuration), watermark::probeDisk);
         links = new NodeLinks(runtime.getNetwork(), eventLoop, configuration, marks, new EventDispatcher());
+        rebuilder = new WatermarkRebuilder(links, watermark, processId);
         reader = new LogReader(links);
         relays = links.getAll().stream().map(link -> new LogRelay(link, reader)).toList();
         tailer = new Tailer(reader, listener, this::advanceRole, this::handleTailingFailure);
@@ -239,8 +241,12 @@ final class RoleMachine {
     }
 
     private JournalStatus createStatus() {
-        List<NodeStatus> nodes =
-                links.getAll().stream().map(NodeReports::describeNode).toList();
+        boolean lacksWatermark = !(role instanceof WritingRole)
+                && rebuilder.blocksElection()
+                && links.count(link -> link.getReport().hasWriterIndex()) == 0;
+        List<NodeStatus> nodes = links.getAll().stream()
+                .map(link -> NodeReports.describeNode(link, lacksWatermark))
+                .toList();
         return new JournalStatus(
                 links.getHighestPromisedEpoch(),
                 NodeReports.findOtherWriter(links, serverIndex),
@@ -334,7 +340,7 @@ final class RoleMachine {
                 caughtUp = true;
                 listener.onCaughtUp();
                 advanceRole();
-            } else if (isEligible() && candidacy.isElectionDue()) {
+            } else if (isEligible() && !rebuilder.blocksElection() && candidacy.isElectionDue()) {
                 role = new Candidate(new Election(links, watermark));
             }
         }
@@ -542,6 +548,7 @@ final class RoleMachine {
                     .setRank(getRank())
                     .setWatermark(watermark.getAnnounced()));
             health.completeHeartbeat(heartbeat);
+            rebuilder.completeHealth(heartbeat.getHealthBuilder(), role instanceof Active);
             announcedProcessIds = listReachableProcessIds();
             heartbeat.addAllNodeProcessIds(announcedProcessIds);
         }
@@ -571,7 +578,7 @@ final class RoleMachine {
             }
             if (links.isIdentityConfirmed()) {
                 watermark.setIdentity(links.getIdentity());
-                watermark.completeFrom(links);
+                rebuilder.onReport(role instanceof Active);
             }
             watermark.recordProcesses(listReachableProcessIds());
             // The other nodes must learn of a new process before they confirm the round that admits it.

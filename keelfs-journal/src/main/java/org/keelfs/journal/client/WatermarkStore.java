@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.core.disk.Disk;
 import org.keelfs.core.disk.DiskFile;
@@ -89,6 +90,10 @@ final class WatermarkStore {
         return current;
     }
 
+    boolean isComplete() {
+        return current.getComplete();
+    }
+
     /**
      * Returns the watermark for a heartbeat. It verifies a process only after the replacement of its predecessor is saved,
      * unless the disk fails.
@@ -151,13 +156,13 @@ final class WatermarkStore {
     /**
      * Completes the watermark once the admitted nodes bound all that this server did before it lost its file, and the commit
      * position has passed that bound. Until then one node alone may hold it, and no election without that node would reach it.
+     *
+     * @param isTrusted whether a node's admission counts; see {@link WatermarkRebuilder}
      */
-    void completeFrom(NodeLinks links) {
-        if (current.getComplete()) {
-            return;
-        }
+    void completeFrom(NodeLinks links, Predicate<NodeLink> isTrusted) {
         if (upperBound == null
-                && links.count(link -> link.isVoting() && link.getReport().getAdmitted()) >= links.getMajority()) {
+                && links.count(link -> link.isVoting() && link.getReport().getAdmitted() && isTrusted.test(link))
+                        >= links.getMajority()) {
             upperBound = Watermark.newBuilder()
                     .setEpoch(links.getHighestPromisedEpoch())
                     .setPosition(findHighestPosition(links, NodeReport::getDurable))

@@ -205,6 +205,9 @@ final class LogService {
             return;
         }
         session.recordAppend();
+        if (append.getCommitted().getEpoch() == append.getEpoch()) {
+            watermarks.onWriterEstablished();
+        }
         replica.promise(append.getEpoch());
         boolean connected = replica.accept(append.getBatchesList());
         if (append.getAdmit() && !replica.isAdmitted()) {

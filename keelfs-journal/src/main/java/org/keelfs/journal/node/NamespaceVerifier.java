@@ -109,8 +109,9 @@ final class NamespaceVerifier {
     }
 
     /**
-     * Returns whether a majority answers, and each other node among them has {@code namespaceId} or no committed record. A
-     * silent node may share this node's records, so giving them up also takes a metadata server with {@code namespaceId}.
+     * Returns whether a majority answers, and each other node among them has {@code namespaceId} or no committed record that
+     * it can vouch for: an empty node may have copied this one's. A silent node may share this node's records, so giving them up also
+     * takes a metadata server with {@code namespaceId}.
      */
     private boolean isUncontested(long namespaceId) {
         List<NodeReport> reports = links.getAll().stream()
@@ -124,7 +125,7 @@ final class NamespaceVerifier {
                         .allMatch(report -> report.getNodeIndex() == replica.getNodeIndex()
                                 || report.getNamespaceId() == namespaceId
                                 || (report.getNamespaceId() == 0
-                                        && report.getCommitted().equals(Positions.ORIGIN)));
+                                        && (report.getCommitted().equals(Positions.ORIGIN) || !report.getVoting())));
     }
 
     private void haltIfMajorityHas(long namespaceId) {

@@ -23,6 +23,7 @@ final class WatermarkCollector {
     private Position watermarkPosition = Positions.ORIGIN;
     private long watermarkEpoch;
     private boolean waived;
+    private boolean electionWaived;
 
     WatermarkCollector(LogReplica replica, int serverCount) {
         this.replica = replica;
@@ -50,7 +51,8 @@ final class WatermarkCollector {
             watermarkEpoch = Math.max(watermarkEpoch, watermark.getEpoch());
             replica.promise(watermarkEpoch);
         }
-        if (heartbeat.hasWaiver() && !waived) {
+        if (heartbeat.hasWaiver() && !electionWaived) {
+            electionWaived = true;
             waived = true;
             LOG.warn(
                     "Trusting this disk without the metadata servers {}, at the request of {}",
@@ -63,9 +65,15 @@ final class WatermarkCollector {
         return awaitedServers.isEmpty();
     }
 
+    /** A waiver says nothing about a watermark that is lost later, so a server without one needs a new waiver from now on. */
+    void onWriterEstablished() {
+        electionWaived = false;
+    }
+
     void completeReport(NodeReport.Builder report) {
         report.setTailRemoved(replica.hasRemovedTail() && !waived)
                 .setHighestWatermark(highestWatermark)
+                .setElectionWaived(electionWaived)
                 .setAllWatermarksReceived(awaitedServers.isEmpty());
         // Otherwise a copy could commit unknown to a node that later forms a majority with the original.
         if ((awaitedServers.isEmpty() && !replica.hasMoved()) || waived) {

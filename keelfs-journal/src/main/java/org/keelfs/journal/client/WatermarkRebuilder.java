@@ -1,0 +1,64 @@
+package org.keelfs.journal.client;
+
+import org.keelfs.journal.proto.ServerHealth;
+import org.keelfs.journal.protocol.NodeLink;
+import org.keelfs.journal.protocol.NodeLinks;
+
+/**
+ * The rule for a server that has lost its watermark: it needs every journal node, a live writer, or an operator's waiver
+ * (invariant I11). An admitted majority is not enough, because it can include the paused original of a copy that has
+ * committed since, which only the lost watermark knew. Confined to the journal's event loop.
+ *
+ * <p>A writer is live if it has echoed this server's process id. A node that relays the echo has read the writer's watermark
+ * in the same heartbeat, and so knows of every copy.
+ */
+final class WatermarkRebuilder {
+    private final NodeLinks links;
+    private final WatermarkStore watermark;
+    private final long processId;
+
+    WatermarkRebuilder(NodeLinks links, WatermarkStore watermark, long processId) {
+        this.links = links;
+        this.watermark = watermark;
+        this.processId = processId;
+    }
+
+    /** Asks the writer for an echo while the watermark is incomplete. An active server echoes the others' requests. */
+    void completeHealth(ServerHealth.Builder health, boolean isActive) {
+        if (!watermark.isComplete()) {
+            health.setEchoRequestId(processId);
+        }
+        if (isActive) {
+            links.getAll().stream()
+                    .flatMap(link -> link.getReport().getServersList().stream())
+                    .mapToLong(ServerHealth::getEchoRequestId)
+                    .filter(requestId -> requestId != 0)
+                    .distinct()
+                    .forEach(health::addEchoedIds);
+        }
+    }
+
+    /** Completes the watermark if the latest reports allow it. An active server is its own live writer. */
+    void onReport(boolean isActive) {
+        if (!watermark.isComplete()) {
+            boolean trustsEveryNode = isActive || isEveryNodeReachable();
+            watermark.completeFrom(links, link -> trustsEveryNode || relaysEcho(link));
+        }
+    }
+
+    /** Returns whether the lack of a watermark keeps this server from winning an election now. */
+    boolean blocksElection() {
+        return !watermark.isComplete()
+                && !isEveryNodeReachable()
+                && links.count(link -> link.getReport().getElectionWaived()) < links.getMajority();
+    }
+
+    private boolean isEveryNodeReachable() {
+        return links.count(NodeLink::isReachable) == links.getAll().size();
+    }
+
+    private boolean relaysEcho(NodeLink link) {
+        return link.getReport().getServersList().stream()
+                .anyMatch(health -> health.getEchoedIdsList().contains(processId));
+    }
+}
