@@ -21,9 +21,15 @@ public record StorageMonitor(StorageNode node, ReplicaInventory inventory, DataT
         if (volumes.stream().anyMatch(volume -> volume.state() == VolumeState.SCANNING)) {
             return Optional.of("scanning its volumes");
         }
-        return volumes.stream().anyMatch(volume -> volume.state().isServing())
-                ? node.findRefusal().map(refusal -> "refused: " + refusal)
-                : Optional.of("no volume is usable");
+        List<VolumeStatus> servingVolumes =
+                volumes.stream().filter(volume -> volume.state().isServing()).toList();
+        if (servingVolumes.isEmpty()) {
+            return Optional.of("no volume is usable");
+        }
+        return node.findMembershipProblem()
+                .or(() -> servingVolumes.stream().allMatch(volume -> node.isVolumeValidated(volume.volumeIndex()))
+                        ? Optional.empty()
+                        : Optional.of("the active server has not validated the report of each volume"));
     }
 
     @Override

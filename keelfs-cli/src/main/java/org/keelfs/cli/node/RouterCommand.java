@@ -5,6 +5,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.config.NodeSettings;
+import org.keelfs.cli.http.MonitoringHandler;
+import org.keelfs.cli.http.RouterMonitor;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.cli.support.SignalLogger;
 import org.keelfs.core.config.ClusterSettings;
@@ -63,6 +65,7 @@ public final class RouterCommand implements Callable<Integer> {
                 spec.address(),
                 ProcessHandle.current().pid());
         Router router = new Router(spec);
+        router.serveHttp(channel -> MonitoringHandler.initializeChannel(channel, new RouterMonitor(router)));
         if (spec.isOnClientMachine()
                 || spec.configuration().get(ClusterSettings.METADATA_SERVERS).size() > 1) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> drainClients(router), "router-drain"));

@@ -15,9 +15,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.keelfs.core.net.Port;
 import org.keelfs.core.netty.DescriptorTable;
 import org.keelfs.core.netty.NettyTransport;
@@ -42,6 +45,7 @@ public final class Router implements AutoCloseable {
     /** Longer than a router takes to start. A service manager reports the start before the port is bound. */
     private static final Duration MAX_PEER_WAIT = Duration.ofSeconds(10);
 
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration PEER_PROBE_INTERVAL = Duration.ofMillis(100);
     private static final int PEER_CONNECT_TIMEOUT_MILLIS = 1_000;
 
@@ -54,6 +58,7 @@ public final class Router implements AutoCloseable {
     private final ConnectionGate gate;
     private final RpcLimits limits;
     private final Channel listener;
+    private volatile @Nullable Consumer<Channel> httpInitializer;
 
     /**
      * Binds the address of {@code spec}, and starts connecting to the metadata servers.
@@ -80,6 +85,37 @@ public final class Router implements AutoCloseable {
 
     public InetSocketAddress getAddress() {
         return (InetSocketAddress) listener.localAddress();
+    }
+
+    /** From now on, {@code initializer} adds the handlers of each admitted connection that starts with an HTTP request. */
+    public void serveHttp(Consumer<Channel> initializer) {
+        httpInitializer = initializer;
+    }
+
+    public int getConnectionCount() {
+        return gate.getConnections().size();
+    }
+
+    /**
+     * Asks every thread, so none of them may call it.
+     *
+     * @throws IOException if a thread does not answer in time
+     */
+    public RouterStatus getStatus() throws IOException {
+        try {
+            return threadsByEventLoop.values().stream()
+                    .map(thread -> CompletableFuture.supplyAsync(
+                            () -> new RouterStatus(
+                                    thread.getSelector().findActiveServer() != ServerSelector.NONE,
+                                    thread.getForwarder().getCallCount()),
+                            thread.getEventLoop()))
+                    .reduce((first, second) -> first.thenCombine(second, RouterStatus::combineWith))
+                    .orElseThrow()
+                    .orTimeout(STATUS_TIMEOUT.toSeconds(), SECONDS)
+                    .join();
+        } catch (CompletionException e) {
+            throw new IOException("a router thread has not answered within " + STATUS_TIMEOUT.toSeconds() + " s", e);
+        }
     }
 
     /** Sends the clients to another router, and closes their connections when that fails no call. */
@@ -156,6 +192,10 @@ public final class Router implements AutoCloseable {
         channel.config().setOption(ChannelOption.SO_LINGER, 0);
         if (gate.admitConnection(channel)) {
             RouterThread thread = Objects.requireNonNull(threadsByEventLoop.get(channel.eventLoop()));
+            Consumer<Channel> initializer = httpInitializer;
+            if (initializer != null) {
+                channel.pipeline().addLast(new HttpDetector(initializer));
+            }
             channel.pipeline().addLast(new ClientConnection(channel, thread, limits));
         }
     }

@@ -12,6 +12,8 @@ import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.keelfs.core.config.ClusterSettings;
 import org.keelfs.core.config.Configuration;
 import org.keelfs.core.net.Listener;
@@ -173,12 +175,23 @@ public final class StorageNode implements AutoCloseable {
         return featureVersion;
     }
 
-    /** Returns why a metadata server refuses this node, if one does. */
-    public Optional<String> findRefusal() {
-        return heartbeatSenders.stream()
-                .map(HeartbeatSender::getRefusal)
-                .filter(refusal -> !refusal.isEmpty())
-                .findFirst();
+    /** Returns why this node is not in service for the active server, or why any server refuses it. */
+    public Optional<String> findMembershipProblem() {
+        List<HeartbeatSender.Status> statuses =
+                heartbeatSenders.stream().map(HeartbeatSender::getStatus).toList();
+        if (statuses.stream().anyMatch(HeartbeatSender.Status::inService)
+                && statuses.stream().noneMatch(HeartbeatSender.Status::refused)) {
+            return Optional.empty();
+        }
+        return Optional.of(IntStream.range(0, statuses.size())
+                .mapToObj(index ->
+                        "metadata-" + index + ": " + statuses.get(index).description())
+                .collect(Collectors.joining("; ")));
+    }
+
+    /** Returns whether an active server has validated the volume's report, so that clients may read its replicas. */
+    public boolean isVolumeValidated(int volumeIndex) {
+        return readGate.isValidated(volumeIndex);
     }
 
     /** Returns the random id of this process, which its heartbeats carry. */

@@ -33,6 +33,28 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
         void onReply(HeartbeatReply reply, long latencyNanos);
     }
 
+    /**
+     * What the latest reply or the end of the connection says about this node.
+     *
+     * @param inService whether the server is active, admits this node, and sends clients to it
+     */
+    public record Status(boolean inService, boolean refused, String description) {
+        private static final Status ACTIVE = new Status(true, false, "active");
+        private static final Status NOT_ACTIVE = new Status(false, false, "not active");
+        private static final Status UNREACHABLE =
+                new Status(false, false, "active, but other nodes cannot reach this node's data port");
+
+        private static Status ofReply(HeartbeatReply reply) {
+            if (!reply.getRefusal().isEmpty()) {
+                return new Status(false, true, "refused: " + reply.getRefusal());
+            }
+            if (!reply.getActive()) {
+                return NOT_ACTIVE;
+            }
+            return reply.getUnreachable() ? UNREACHABLE : ACTIVE;
+        }
+    }
+
     private final NodeRuntime runtime;
     private final EventLoop loop;
     private final NodeAddress server;
@@ -48,7 +70,8 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
     private long acknowledgedSequence;
     private long lastSequence;
     private boolean resendRequested;
-    private volatile String lastRefusal = "";
+    private String lastRefusal = "";
+    private volatile Status status = new Status(false, false, "connecting");
 
     /** Counted in intervals, not in time, so that a pause of this process is not taken for the server's silence. */
     private int unansweredIntervalCount;
@@ -81,9 +104,9 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
         }
     }
 
-    /** Returns the refusal in the latest reply, which is usually empty. Thread-safe. */
-    public String getRefusal() {
-        return lastRefusal;
+    /** Thread-safe. */
+    public Status getStatus() {
+        return status;
     }
 
     public void close() {
@@ -116,6 +139,7 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
             LOG.warn("Metadata server {} refuses this node: {}", server, reply.getRefusal());
         }
         lastRefusal = reply.getRefusal();
+        status = Status.ofReply(reply);
         acknowledgedSequence = reply.getSequence();
         if (reply.hasStartStamp()) {
             content.startStamp().accumulateAndGet(reply.getStartStamp(), Math::min);
@@ -132,6 +156,7 @@ public final class HeartbeatSender implements ConnectionHandler<HeartbeatReply> 
     @Override
     public void onClosed(String reason) {
         close();
+        status = new Status(false, false, reason);
         if (connected) {
             LOG.info("Heartbeat connection to metadata server {} closed: {}", server, reason);
             connected = false;

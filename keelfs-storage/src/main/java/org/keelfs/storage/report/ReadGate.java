@@ -63,7 +63,7 @@ public final class ReadGate {
         }
     }
 
-    synchronized boolean isValidated(int volumeIndex) {
+    public synchronized boolean isValidated(int volumeIndex) {
         return validatedVolumes.get(volumeIndex);
     }
 
