@@ -19,21 +19,27 @@ import org.keelfs.metadata.replication.ClusterView;
  * method and callback runs on the apply thread.
  */
 public final class BlockRecovery implements AutoCloseable {
+    /** Enough to keep a node's workers busy, and far below the number of fences that it remembers. */
+    private static final int MAX_ATTEMPT_COUNT_PER_NODE = 32;
+
     private final ClusterView cluster;
-    private final OrderSender orderSender;
-    private final BlockPlacement placement;
+    private final RecoveryContext context;
     private final NodeSessions sessions;
-    private final boolean syncOnFlush;
     private final Long2ObjectMap<RecoveryAttempt> attemptsByBlockId = new Long2ObjectOpenHashMap<>();
     private final SortedMap<Long, String> lossRisksByBlockId = new TreeMap<>();
     private final LongSet lossAcceptedBlockIds = new LongOpenHashSet();
 
     public BlockRecovery(ClusterView cluster, OrderSender orderSender, BlockPlacement placement, boolean syncOnFlush) {
         this.cluster = cluster;
-        this.orderSender = orderSender;
-        this.placement = placement;
-        this.syncOnFlush = syncOnFlush;
         sessions = new NodeSessions(cluster);
+        context = new RecoveryContext(
+                cluster,
+                orderSender,
+                placement,
+                new AnswerClassifier(cluster, sessions, syncOnFlush),
+                new FenceSender(
+                        orderSender, cluster.liveness(), cluster.runtime().getClock()),
+                new NodePermits(cluster.applyLoop(), MAX_ATTEMPT_COUNT_PER_NODE));
     }
 
     /**
@@ -44,13 +50,10 @@ public final class BlockRecovery implements AutoCloseable {
     public void recoverBlock(RecoveryRequest request, Consumer<RecoveryOutcome> callback) {
         cancelAttempt(request.blockId());
         RecoveryAttempt attempt = new RecoveryAttempt(
-                cluster,
-                orderSender,
-                sessions,
-                placement,
-                request,
-                syncOnFlush,
-                lossAcceptedBlockIds.contains(request.blockId()),
+                context,
+                OpenBlock.describe(cluster, request.blockId()),
+                request.recoveryStamp(),
+                isLossAccepted(request.blockId()),
                 outcome -> {
                     recordOutcome(request.blockId(), outcome);
                     callback.accept(outcome);
@@ -61,7 +64,7 @@ public final class BlockRecovery implements AutoCloseable {
 
     /** Passes the part of {@code claim}'s length that {@code members} have acknowledged to {@code callback}, or -1 if none answers. */
     public void confirmLength(ReplicaVersion claim, int[] members, LongConsumer callback) {
-        new LengthConfirmation(cluster.applyLoop(), claim, callback).start(orderSender, members);
+        new LengthConfirmation(cluster.applyLoop(), claim, callback).start(context.orders(), members);
     }
 
     public NodeSessions getSessions() {
@@ -71,6 +74,21 @@ public final class BlockRecovery implements AutoCloseable {
     /** Returns the blocks that stay open because closing them could lose saved bytes, each with the reason. */
     public SortedMap<Long, String> getLossRisks() {
         return Collections.unmodifiableSortedMap(lossRisksByBlockId);
+    }
+
+    /** Adds a block to {@link #getLossRisks}, until {@link #cancelRecovery}. */
+    public void recordLossRisk(long blockId, String reason) {
+        lossRisksByBlockId.put(blockId, reason);
+    }
+
+    /** Returns whether an operator has let the block close with the replicas that are left. */
+    public boolean isLossAccepted(long blockId) {
+        return lossAcceptedBlockIds.contains(blockId);
+    }
+
+    /** Returns the number of attempts that wait for a busy node before they send their first order. */
+    public int getQueuedAttemptCount() {
+        return context.permits().getWaitingCount();
     }
 
     /** Lets each block of {@link #getLossRisks} close with the replicas that are left, and counts them. */
@@ -89,13 +107,11 @@ public final class BlockRecovery implements AutoCloseable {
     }
 
     private void recordOutcome(long blockId, RecoveryOutcome outcome) {
-        RecoveryAttempt attempt = attemptsByBlockId.remove(blockId);
-        if (!(outcome instanceof RecoveryOutcome.Failed(String reason))) {
-            cancelRecovery(blockId);
-        } else if (attempt.isUndecidable()) {
-            lossRisksByBlockId.put(blockId, reason);
-        } else {
-            lossRisksByBlockId.remove(blockId);
+        attemptsByBlockId.remove(blockId);
+        switch (outcome) {
+            case RecoveryOutcome.Undecidable(String reason) -> recordLossRisk(blockId, reason);
+            case RecoveryOutcome.Failed _ -> lossRisksByBlockId.remove(blockId);
+            default -> cancelRecovery(blockId);
         }
     }
 

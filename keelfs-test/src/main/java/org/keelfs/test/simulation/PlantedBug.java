@@ -174,30 +174,29 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "getShortfall()"),
             new PlantedBug(
                     "Recovery takes an unreachable member for empty",
-                    "metadata.recovery.RecoveryAttempt",
-                    "members.stream().anyMatch(this::isAwaited)",
+                    "metadata.recovery.OpenBlockLength",
+                    "!answer.hasAnswered() && answer.kind() != Kind.LOST",
                     "false"),
             new PlantedBug(
                     "Recovery takes a lost member for empty",
-                    "metadata.recovery.RecoveryAttempt",
-                    "hasCompleteReplica || lossAccepted ? null : findLossRisk(holders.size(), length)",
-                    "null"),
+                    "metadata.recovery.OpenBlockLength",
+                    "lossRisk != null",
+                    "false"),
             new PlantedBug(
                     "Recovery trusts a single restarted member",
-                    "metadata.recovery.RecoveryAttempt",
-                    "answerCount < Math.min(2, request.members().length)",
+                    "metadata.recovery.OpenBlockLength",
+                    "answerCount < block.getWitnessCount()",
                     "answerCount == 0"),
             new PlantedBug(
                     "Recovery takes a corrupt replica for empty",
-                    "metadata.recovery.RecoveryAttempt",
-                    "hasCompleteReplica || lossAccepted",
-                    "hasCompleteReplica || lossAccepted || (request.minimumLength() == 0"
-                            + " && members.stream().allMatch(Member::hasResponded))"),
+                    "metadata.recovery.OpenBlockLength",
+                    "lossRisk != null",
+                    "lossRisk != null && !(block.savedLength() == 0 && answers.stream().allMatch(MemberAnswer::hasAnswered))"),
             new PlantedBug(
                     "Recovery trusts a replica from before an append",
-                    "metadata.recovery.RecoveryAttempt",
-                    "return request.mayAppendWithoutNewStamp()",
-                    "return false"),
+                    "metadata.recovery.AnswerClassifier",
+                    "mayPredateAppend && !continuous",
+                    "false"),
             new PlantedBug(
                     "A fenced stream recovers its successor's pipeline",
                     "metadata.namespace.write.PipelineCalls",
@@ -230,8 +229,8 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "false"),
             new PlantedBug(
                     "Recovery commits below the minimum count",
-                    "metadata.recovery.RecoveryAttempt",
-                    "holders.size() < request.minimumReplicaCount()",
+                    "metadata.recovery.ReplicaFinalizer",
+                    "holders.size() < block.minReplicaCount()",
                     "false"),
             new PlantedBug(
                     "A storage node accepts an old epoch",

@@ -66,6 +66,10 @@ final class SimulatedCluster {
     final Set<SimulatedNode> nodesWithDiskErrors = new HashSet<>();
 
     final Configuration configuration;
+
+    /** The size of each table of the servers that start from now on. */
+    int maxTableBytes = SmallTableMemory.DEFAULT_TABLE_BYTES;
+
     private final Map<SimulatedNode, JournalNode> journalNodes = new HashMap<>();
     private final Map<SimulatedNode, MetadataServer> servers = new HashMap<>();
     private final Map<SimulatedNode, StorageProcess> storageProcesses = new HashMap<>();
@@ -201,7 +205,11 @@ final class SimulatedCluster {
                     new ServerContext(runtime, configuration, serverMachines.indexOf(machine), DATA_DIRECTORY, tokens);
             servers.put(
                     machine,
-                    MetadataServer.start(context, SmallTableMemory::new, remoteCalls.listen(machine), Duration.ZERO));
+                    MetadataServer.start(
+                            context,
+                            () -> new SmallTableMemory(maxTableBytes),
+                            remoteCalls.listen(machine),
+                            Duration.ZERO));
         } else {
             DiskReplicaStore store = DiskReplicaStore.open(runtime, configuration, VOLUMES);
             for (VolumeStatus volume : store.getVolumes()) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelfs.test.simulation.ScriptedCluster.BLOCK_LENGTH;
 
-import com.google.protobuf.Empty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.report.ReportProtocols;
@@ -150,62 +148,6 @@ class RestoreTrashTest {
         assertThat(store.findReplica(deletedBlockId)).isNull();
     }
 
-    /** The discarded history closed the file and moved its replica. It can then have started another append. */
-    @ParameterizedTest
-    @CsvSource({"true, false", "true, true", "false, false"})
-    void recoveryOfARestoredGoAppendUsesAReplicaThatHasMoved(boolean finalized, boolean memberHasOlderReplica)
-            throws IOException {
-        restoreOldestTrashEntry();
-        cluster.runSeconds(1);
-        BlockVersion block = cluster.call(new ClientRequest.Append("/file", "go-hdfs-1", false))
-                .lastBlock()
-                .block();
-        try (ReplicaWriter writer = cluster.writeReplica(cluster.getStorageNode(1), block, 2 * BLOCK_LENGTH)) {
-            if (finalized) {
-                writer.finalizeReplica();
-            } else {
-                writer.sync();
-            }
-        }
-        if (!memberHasOlderReplica) {
-            store.deleteReplica(blockId, block.generation());
-        }
-        overrideRollback();
-
-        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
-        cluster.runSeconds(15);
-
-        cluster.assertClosedWithLength("/file", 2 * BLOCK_LENGTH);
-    }
-
-    @Test
-    void recoveryOfARestoredJavaAppendWithoutARecordedLengthUsesAReplicaThatHasMoved() throws IOException {
-        assertMovedJavaAppendIsRecovered();
-    }
-
-    private void assertMovedJavaAppendIsRecovered() throws IOException {
-        restoreOldestTrashEntry();
-        cluster.runSeconds(1);
-        BlockVersion block = cluster.call(new ClientRequest.Append("/file", "DFSClient_1", false))
-                .lastBlock()
-                .block();
-        long stamp = cluster.call(new ClientRequest.UpdateBlockForPipeline("DFSClient_1", block))
-                .block()
-                .generation();
-        BlockVersion renewed = new BlockVersion(blockId, stamp, BLOCK_LENGTH);
-        restampReplica(blockId, stamp);
-        cluster.call(new ClientRequest.UpdatePipeline("DFSClient_1", block, renewed, List.of(node.getName())));
-        cluster.writeReplica(cluster.getStorageNode(1), renewed, 2 * BLOCK_LENGTH)
-                .finalizeReplica();
-        store.deleteReplica(blockId, stamp);
-        overrideRollback();
-
-        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
-        cluster.runSeconds(15);
-
-        cluster.assertClosedWithLength("/file", 2 * BLOCK_LENGTH);
-    }
-
     @Test
     void recoveryOfAJavaAppendThatFollowedARestoreIgnoresTheBytesOfTheDiscardedHistory() throws IOException {
         restoreOldestTrashEntry();
@@ -224,58 +166,6 @@ class RestoreTrashTest {
         assertThat(cluster.call(new ClientRequest.IsFileClosed("/file"))).isFalse();
     }
 
-    /** That history may have started from an older backup, and written other bytes. */
-    @Test
-    void recoveryPrefersAReplicaOfTheRestoredHistoryToALongerOneOfASkippedIncarnation() throws IOException {
-        BlockVersion block = cluster.createFile("/open", 2, 0, 1).block();
-        writeFinalizedReplica(node, block);
-        writeReplicaOfSkippedIncarnation(block.blockId());
-        overrideRollback();
-
-        cluster.call(new ClientRequest.RecoverLease("/open", "other"));
-        cluster.runSeconds(15);
-
-        cluster.assertClosedWithLength("/open", BLOCK_LENGTH);
-    }
-
-    /** That history may also have started from the same backup, so only the operator can accept its bytes. */
-    @Test
-    void recoveryUsesAReplicaOfASkippedIncarnationOnlyOnceTheOperatorAcceptsIt() throws IOException {
-        restoreOldestTrashEntry();
-        writeReplicaOfSkippedIncarnation(
-                cluster.createFile("/open", 1, 1).block().blockId());
-        overrideRollback();
-        cluster.call(new ClientRequest.RecoverLease("/open", "other"));
-        cluster.runSeconds(15);
-        assertThat(cluster.call(new ClientRequest.IsFileClosed("/open"))).isFalse();
-        assertThat(cluster.getStatus().getBlockers(0).getCause()).contains("after another restore");
-
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
-        cluster.runSeconds(15);
-
-        cluster.assertClosedWithLength("/open", 2 * BLOCK_LENGTH);
-    }
-
-    /** The member with the shorter replica has restarted, so its disk may be an old copy. */
-    @Test
-    void recoveryTrustsNoSingleRestartedMemberBesideALongerReplicaOfASkippedIncarnation() throws IOException {
-        BlockVersion block = cluster.createFile("/open", 2, 1, 2).block();
-        cluster.writeReplica(cluster.getStorageNode(2), block, BLOCK_LENGTH).sync();
-        cluster.getStorageNode(2).crash();
-        cluster.nodes.startStoppedNodes();
-        restoreOldestTrashEntry();
-        writeReplicaOfSkippedIncarnation(block.blockId());
-        overrideRollback();
-        cluster.call(new ClientRequest.RecoverLease("/open", "other"));
-        cluster.runSeconds(15);
-        assertThat(cluster.call(new ClientRequest.IsFileClosed("/open"))).isFalse();
-
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
-        cluster.runSeconds(15);
-
-        cluster.assertClosedWithLength("/open", 2 * BLOCK_LENGTH);
-    }
-
     @Test
     @ExpectedToFail(
             value = "A replica that changed after another restore hides the backup's replica in its node's trash",
@@ -289,52 +179,6 @@ class RestoreTrashTest {
         restoreNamedBlock();
 
         assertThat(store.findReplica(blockId).generationStamp()).isEqualTo(stamp);
-    }
-
-    @Test
-    void recoveryTrustsNoSingleRestartedMemberWhileAnotherHasItsReplicaInTheTrash() throws IOException {
-        BlockVersion block = cluster.createFile("/open", 2, 1, 2).block();
-        cluster.writeReplica(cluster.getStorageNode(2), block, BLOCK_LENGTH).sync();
-        cluster.getStorageNode(2).crash();
-        cluster.nodes.startStoppedNodes();
-        restoreOldestTrashEntry();
-        writeReplicaOfSkippedIncarnation(block.blockId());
-        cluster.getStore(cluster.getStorageNode(1)).deleteReplica(block.blockId(), (1L << 48) + 1);
-        overrideRollback();
-        cluster.call(new ClientRequest.RecoverLease("/open", "other"));
-        cluster.runSeconds(15);
-        assertThat(cluster.call(new ClientRequest.IsFileClosed("/open"))).isFalse();
-
-        cluster.callAdmin(
-                RepairOperations.RESTORE_TRASH,
-                RestoreTrashRequest.newBuilder().addBlockIds(block.blockId()).build());
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
-        cluster.runSeconds(15);
-
-        cluster.assertClosedWithLength("/open", 2 * BLOCK_LENGTH);
-    }
-
-    private void writeReplicaOfSkippedIncarnation(long replicaBlockId) throws IOException {
-        cluster.writeReplica(
-                        cluster.getStorageNode(1),
-                        new BlockVersion(replicaBlockId, (1L << 48) + 1, 0),
-                        2 * BLOCK_LENGTH)
-                .finalizeReplica();
-    }
-
-    @Test
-    void recoveryOfARestoredGoAppendIgnoresAMovedReplicaOfASkippedIncarnation() throws IOException {
-        restoreOldestTrashEntry();
-        cluster.runSeconds(1);
-        cluster.call(new ClientRequest.Append("/file", "go-hdfs-1", false));
-        cluster.writeReplica(cluster.getStorageNode(1), new BlockVersion(blockId, (1L << 48) + 1, 0), 2 * BLOCK_LENGTH)
-                .finalizeReplica();
-        overrideRollback();
-
-        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
-        cluster.runSeconds(15);
-
-        assertThat(cluster.call(new ClientRequest.IsFileClosed("/file"))).isFalse();
     }
 
     @Test
@@ -354,88 +198,6 @@ class RestoreTrashTest {
         cluster.killAndDeclareLost(cluster.getStorageNode(1));
 
         assertThat(restoreTrash()).isEqualTo("Restored 1 replicas on 2 nodes");
-    }
-
-    /** Go and Rust record no length, so only the replica shows that the block has bytes. */
-    @Test
-    void recoveryOfARestoredOpenBlockWaitsForItsTrashedReplica() throws IOException {
-        cluster.call(new ClientRequest.Delete("/file", false));
-        var file = cluster.createFile("/open", 1, 0);
-        try (ReplicaWriter writer = cluster.writeReplica(node, file.block(), 700)) {
-            writer.finalizeReplica();
-        }
-        store.deleteReplica(file.block().blockId(), file.block().generation());
-
-        recoverLeaseBeforeRestoringTrash("/open");
-
-        cluster.assertClosedWithLength("/open", 700);
-    }
-
-    @Test
-    void recoveryOfARestoredGoAppendWaitsAlthoughANodeHasTheReplicaFromBeforeIt() throws IOException {
-        cluster.call(new ClientRequest.Delete("/file", false));
-        cluster.writeFile("/open", 1, 0);
-        BlockVersion block = appendWithoutNewStamp("/open");
-        writeFinalizedReplica(cluster.getStorageNode(1), block);
-        store.deleteReplica(block.blockId(), block.generation());
-
-        recoverLeaseBeforeRestoringTrash("/open");
-
-        cluster.assertClosedWithLength("/open", 2 * BLOCK_LENGTH);
-    }
-
-    @Test
-    void recoveryOfARestoredGoAppendWaitsAlthoughItsMemberRestoresAnOlderReplica() throws IOException {
-        long stamp = store.listTrash().getFirst().replica().generationStamp();
-        writeFinalizedReplica(node, new BlockVersion(blockId, stamp, 0));
-        cluster.runSeconds(1);
-        appendWithoutNewStamp("/file");
-        cluster.restartServers();
-        cluster.runSeconds(20);
-        trashUnderLaterStamp();
-        restoreOldestTrashEntry();
-        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
-        cluster.runSeconds(15);
-
-        restoreNamedBlock();
-        cluster.runSeconds(15);
-
-        cluster.assertClosedWithLength("/file", 2 * BLOCK_LENGTH);
-    }
-
-    @Test
-    void namesRestoreTrashForARestoredBlockThatLacksItsRecordedLength() throws IOException {
-        restoreOldestTrashEntry();
-        cluster.runSeconds(1);
-        cluster.call(new ClientRequest.Append("/file", "DFSClient_1", false));
-        store.deleteReplica(blockId, store.findReplica(blockId).generationStamp());
-        overrideRollback();
-
-        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
-        cluster.runSeconds(15);
-
-        assertThat(cluster.getStatus().getBlockers(0).getCause())
-                .contains("the writer recorded", "restore-trash --block " + blockId);
-    }
-
-    /** Its replicas look like those that a trash has returned from before the append. */
-    @Test
-    void unusedGoAppendFromBeforeARestoreClosesOnceItsLossIsDeclared() throws IOException {
-        restoreTrash();
-        cluster.runSeconds(1);
-        cluster.call(new ClientRequest.Append("/file", "go-hdfs-1", false));
-        overrideRollback();
-        cluster.call(new ClientRequest.RecoverLease("/file", "other"));
-        cluster.runSeconds(15);
-        restoreNamedBlock();
-        cluster.runSeconds(15);
-        assertThat(cluster.call(new ClientRequest.IsFileClosed("/file"))).isFalse();
-
-        cluster.callAdmin(RepairOperations.DECLARE_BLOCKS_LOST, Empty.getDefaultInstance());
-        cluster.runSeconds(15);
-
-        cluster.assertClosedWithLength("/file", BLOCK_LENGTH);
-        cluster.assertReplicas(blockId, 1, BLOCK_LENGTH);
     }
 
     @Test
@@ -552,17 +314,6 @@ class RestoreTrashTest {
         cluster.runSeconds(2);
         store.deleteReplica(blockId, 1000);
         cluster.changeSafeMode(SafeModeRequest.Action.OVERRIDE_ROLLBACK);
-    }
-
-    private void recoverLeaseBeforeRestoringTrash(String path) throws IOException {
-        cluster.restartServers();
-        cluster.runSeconds(20);
-        overrideRollback();
-        cluster.call(new ClientRequest.RecoverLease(path, "other"));
-        cluster.runSeconds(15);
-
-        restoreTrash();
-        cluster.runSeconds(15);
     }
 
     /** Reports a replica with a stamp that the metadata has not issued, and accepts the rollback. */

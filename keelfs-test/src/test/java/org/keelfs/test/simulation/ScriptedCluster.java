@@ -63,6 +63,10 @@ final class ScriptedCluster {
     private int callCount;
 
     ScriptedCluster(long seed, int storageNodeCount, Map<String, String> settings) {
+        this(seed, storageNodeCount, settings, SmallTableMemory.DEFAULT_TABLE_BYTES);
+    }
+
+    ScriptedCluster(long seed, int storageNodeCount, Map<String, String> settings, int maxTableBytes) {
         simulation = new Simulation(seed);
         nodes = new SimulatedCluster(
                 simulation,
@@ -70,6 +74,7 @@ final class ScriptedCluster {
                 2,
                 storageNodeCount,
                 Configuration.of(settings).with(NamespaceSettings.RETRY_CACHE_CAPACITY, 500));
+        nodes.maxTableBytes = maxTableBytes;
         simulation.getNetwork().setMessageObserver((_, target, message) -> {
             if (message instanceof Order order) {
                 orders.add(new ReceivedOrder(target, order));

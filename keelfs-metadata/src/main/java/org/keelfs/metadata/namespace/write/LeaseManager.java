@@ -16,7 +16,6 @@ import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.RecoverLease;
 import org.keelfs.metadata.api.Done;
 import org.keelfs.metadata.api.ErrorKind;
-import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.lease.LeaseRenewals;
 import org.keelfs.metadata.lease.LeaseTable;
 import org.keelfs.metadata.lease.proto.Lease;
@@ -28,7 +27,6 @@ import org.keelfs.metadata.namespace.access.User;
 import org.keelfs.metadata.namespace.call.Call;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.EditWriter;
-import org.keelfs.metadata.namespace.location.BlockLocator;
 import org.keelfs.metadata.namespace.location.StorageCluster;
 import org.keelfs.metadata.namespace.proto.BeginRecoveryEdit;
 import org.keelfs.metadata.namespace.proto.CloseEdit;
@@ -226,16 +224,7 @@ public final class LeaseManager {
         long generation = editAppender.apply(edit).value();
         LOG.info("Recovering the lease of {} on file {}", escape(lease.getClientName()), escape(tree.getPath(file)));
         if (blockId != 0) {
-            RecoveryRequest request = new RecoveryRequest(
-                    blockId,
-                    blocks.getVersion(blockId).generation(),
-                    BlockLocator.getOpeningStamp(lease, blocks.getVersion(blockId)),
-                    generation,
-                    lease.getSavedBlockLength(),
-                    blocks.getLength(blockId),
-                    blocks.getMembers(blockId),
-                    lease.getMinReplicaCount(),
-                    ClientLibrary.of(lease.getClientName()).mayAppendWithoutNewStamp());
+            RecoveryRequest request = new RecoveryRequest(blockId, generation);
             recoveringBlockIds.add(blockId);
             attemptedBlockIds.add(blockId);
             cluster.recoverBlock(request, outcome -> finishRecovery(request, outcome));
@@ -256,16 +245,16 @@ public final class LeaseManager {
                         .setLastLength(length)
                         .addAllMembers(IntList.of(nodeIndexes));
             case RecoveryOutcome.Empty _ -> edit.setLastLength(0);
-            case RecoveryOutcome.Lost _ -> {
+            case RecoveryOutcome.Lost(long savedLength) -> {
                 CloseEdit.Builder close = CloseEdit.newBuilder()
                         .setInode(file)
-                        .setLastLength(request.minimumLength())
+                        .setLastLength(savedLength)
                         .setMayHaveDivergentReplicas(true);
                 edits.appendServerEdit(NamespaceEdit.newBuilder().setClose(close));
                 return;
             }
-            case RecoveryOutcome.Failed(String reason) -> {
-                LOG.warn("The recovery of block {} failed, and will be repeated: {}", request.blockId(), reason);
+            case RecoveryOutcome.Undecidable _, RecoveryOutcome.Failed _ -> {
+                LOG.warn("The recovery of block {} failed, and will be repeated: {}", request.blockId(), outcome);
                 return;
             }
         }
