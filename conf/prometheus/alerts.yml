@@ -1,4 +1,4 @@
-# Example alert rules. They expect one job named "keelfs" for each cluster, which scrapes /metrics of every node.
+# Example alert rules. They expect one job named "keelfs" for each cluster, which scrapes /metrics of every node, router and gateway.
 groups:
   - name: keelfs
     rules:
@@ -7,6 +7,11 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "No metadata server is active. Check that a majority of journal nodes is up."}
+      - alert: KeelfsNoReadyRouter
+        expr: max by (job) (keelfs_router_ready) == 0 and on (job) keelfs_active == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Every router is down, hangs or cannot reach the active server, so clients get no answer. Restart the routers."}
       - alert: KeelfsActiveImpaired
         expr: keelfs_impaired == 1 and keelfs_active == 1
         for: 30s
@@ -96,6 +101,21 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "Less than 10% of the cluster's space is free."}
+      - alert: KeelfsRouterNotReady
+        expr: keelfs_router_ready == 0 and on (job, instance) keelfs_active == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.router }} is down, hangs or cannot reach the active server. Some clients wait for it."}
+      - alert: KeelfsGatewayErrors
+        expr: sum by (job, instance) (rate(keelfs_gateway_requests_total{status=~"5.."}[5m])) / sum by (job, instance) (rate(keelfs_gateway_requests_total[5m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The gateway {{ $labels.instance }} fails more than 10% of its requests."}
+      - alert: KeelfsProcessNotReady
+        expr: keelfs_ready == 0 and on (job) keelfs_active == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} runs, but does not serve. Its /ready gives the reason."}
       - alert: KeelfsNodeDown
         expr: up{job="keelfs"} == 0
         for: 2m

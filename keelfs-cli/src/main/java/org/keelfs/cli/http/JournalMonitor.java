@@ -8,12 +8,17 @@ import org.keelfs.journal.node.JournalNodeStatus;
 public record JournalMonitor(JournalNode node) implements NodeMonitor {
     @Override
     public Optional<String> findUnreadyReason() {
-        if (node.getStatus().diskStalled()) {
+        JournalNodeStatus status = node.getStatus();
+        if (status.diskStalled()) {
             return Optional.of("a write to its disk does not end");
         }
-        return node.getStatus().voting()
-                ? Optional.empty()
-                : Optional.of("catching up from the other journal nodes, and not voting");
+        if (!status.voting()) {
+            return Optional.of("catching up from the other journal nodes, and not voting");
+        }
+        if (!status.hasWriter()) {
+            return Optional.of("hears from no active metadata server; its log has the reason for a refused connection");
+        }
+        return status.admitted() ? Optional.empty() : Optional.of("the active server has not verified its log");
     }
 
     @Override

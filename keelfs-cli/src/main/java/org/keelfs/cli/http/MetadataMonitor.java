@@ -3,6 +3,7 @@ package org.keelfs.cli.http;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -10,6 +11,7 @@ import java.util.stream.Collectors;
 import org.keelfs.cli.client.AdminClient;
 import org.keelfs.cli.support.Output;
 import org.keelfs.cli.support.StatusText;
+import org.keelfs.core.net.NodeAddress;
 import org.keelfs.hdfs.rpc.RpcStatistics;
 import org.keelfs.metadata.admin.AdminOperation;
 import org.keelfs.metadata.admin.AdminService;
@@ -27,14 +29,20 @@ public final class MetadataMonitor implements NodeMonitor {
     private final AdminService adminService;
     private final Supplier<RpcStatistics> rpcStatistics;
     private final HealthMonitor health;
+    private final List<NodeAddress> routers;
 
-    public MetadataMonitor(AdminService adminService, Supplier<RpcStatistics> rpcStatistics, HealthMonitor health) {
+    public MetadataMonitor(
+            AdminService adminService,
+            Supplier<RpcStatistics> rpcStatistics,
+            HealthMonitor health,
+            List<NodeAddress> routers) {
+        this.routers = routers;
         this.health = health;
         this.adminService = adminService;
         this.rpcStatistics = rpcStatistics;
     }
 
-    /** A ready server either serves changes, or could at once if it were elected. */
+    /** A ready server either serves changes, or could at once if it were elected, and clients have a ready router. */
     @Override
     public Optional<String> findUnreadyReason() throws IOException {
         // First, because the status needs the apply thread.
@@ -46,7 +54,12 @@ public final class MetadataMonitor implements NodeMonitor {
         if (status.getSafeMode()) {
             return Optional.of(StatusText.formatProgress(status));
         }
-        return status.getActive().isEmpty() ? Optional.of("no server is active") : Optional.empty();
+        if (status.getActive().isEmpty()) {
+            return Optional.of("no server is active");
+        }
+        return new RouterChecks(routers).hasReadyRouter()
+                ? Optional.empty()
+                : Optional.of("no router is ready, so clients cannot reach a server");
     }
 
     @Override
@@ -113,6 +126,11 @@ public final class MetadataMonitor implements NodeMonitor {
                                                 .map(Blocker::getName)
                                                 .filter(name::equals)
                                                 .count())))
+                .addGauge(
+                        "router_ready",
+                        "Whether a router has answered this server, and is ready.",
+                        "router",
+                        new RouterChecks(routers).getResults())
                 .addGauge("inodes", "Files and directories.", status.getInodeCount())
                 .addGauge("open_files", "Files that are open for writing.", status.getOpenFileCount())
                 .addGauge("rpc_connections", "Open Hadoop RPC connections.", rpc.connectionCount())

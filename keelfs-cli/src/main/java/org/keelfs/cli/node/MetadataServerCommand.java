@@ -123,7 +123,11 @@ public final class MetadataServerCommand extends NodeCommand {
         runtime.getWorkerPool("class-initializer", 1).execute(AotCache::initializeClasses);
         runtime.getWorkerPool("warm-up", 1).execute(() -> warmUp(server, new ClientPathWarmUp(runtime, rpcEventLoops)));
         rpcEventLoops.forEach(server.getHealthMonitor()::watchNetworkThread);
-        return new MetadataMonitor(server.getAdminService(), rpcServer::getStatistics, server.getHealthMonitor());
+        return new MetadataMonitor(
+                server.getAdminService(),
+                rpcServer::getStatistics,
+                server.getHealthMonitor(),
+                configuration.get(ClusterSettings.METADATA_SERVERS));
     }
 
     /**

@@ -239,6 +239,7 @@ public final class JournalNode implements AutoCloseable {
         return new JournalNodeStatus(
                 replica.isVoting(),
                 replica.isAdmitted(),
+                logService.hasWriter(),
                 log.getWriteQueue().isStalled(),
                 replica.getPromisedEpoch(),
                 log.getBase().getTransactionId() + 1,

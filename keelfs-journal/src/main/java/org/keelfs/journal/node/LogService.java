@@ -80,6 +80,10 @@ final class LogService {
         reads.serveWaitingReads();
     }
 
+    boolean hasWriter() {
+        return writerMonitor.hasWriter();
+    }
+
     /** Returns whether a connected metadata server follows the journal of {@code namespaceId}. */
     boolean hasServerOfNamespace(long namespaceId) {
         return sessions.stream()

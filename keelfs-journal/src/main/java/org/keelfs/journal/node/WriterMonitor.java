@@ -25,6 +25,10 @@ final class WriterMonitor {
         this.sessions = sessions;
     }
 
+    boolean hasWriter() {
+        return writer != null;
+    }
+
     boolean acceptsCandidate(Session session) {
         return writer == null || writer.equals(session);
     }

@@ -35,10 +35,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelfs.cli.cluster.ClusterSpec;
 import org.keelfs.cli.cluster.LocalCluster;
 import org.keelfs.cli.cluster.NodeProcess;
 import org.keelfs.cli.config.ClientConfiguration;
+import org.keelfs.cli.config.NodeKind;
 import org.keelfs.cli.config.NodeSettings;
 import org.keelfs.cli.support.ExitCode;
 import org.keelfs.core.net.NodeAddress;
@@ -251,7 +254,7 @@ class OperatorCommandsIT {
             metrics.append(fetch(node.getName(), "/metrics").body());
         }
 
-        List<String> alertMetricNames = Pattern.compile("keelfs_\\w+")
+        List<String> alertMetricNames = Pattern.compile("keelfs_(?!gateway_)\\w+")
                 .matcher(Files.readString(Path.of("../conf/prometheus/alerts.yml")))
                 .results()
                 .map(MatchResult::group)
@@ -259,6 +262,43 @@ class OperatorCommandsIT {
         assertThat(alertMetricNames)
                 .isNotEmpty()
                 .allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name + "[ {]"));
+    }
+
+    @Test
+    void metadataServersReportHungRouters() throws IOException {
+        cluster.pause("router-0");
+        try {
+            waitUntilMetricsContain(
+                    "keelfs_router_ready{router=\"router-0\"} 0", "keelfs_router_ready{router=\"router-1\"} 1");
+            waitForReadiness("metadata-0", 200, "ready");
+
+            cluster.pause("router-1");
+            waitUntilMetricsContain("keelfs_router_ready{router=\"router-1\"} 0");
+            waitForReadiness("metadata-0", 503, "no router is ready");
+        } finally {
+            cluster.resume("router-0", "router-1");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "storage-0, the cluster secrets differ",
+        "journal-0, hears from no active metadata server",
+        "router-0, reaches no active metadata server"
+    })
+    void nodeWithAnotherSecretIsNotReady(String nodeName, String expectedReason) throws IOException {
+        Path secretFile = Files.writeString(directory.resolve("other-secret"), "another secret of 31 characters");
+        cluster.setNodeSettings(nodeName, Map.of("cluster.secret-file", secretFile.toString()));
+        try {
+            cluster.restart(nodeName);
+
+            waitForReadiness(nodeName, 503, expectedReason);
+            assertThat(fetch(nodeName, "/metrics").body()).contains("keelfs_ready 0");
+        } finally {
+            cluster.setNodeSettings(nodeName, Map.of());
+            cluster.restart(nodeName);
+        }
+        waitForReadiness(nodeName, 200, "ready");
     }
 
     @Test
@@ -344,9 +384,24 @@ class OperatorCommandsIT {
         }
     }
 
+    private static void waitForReadiness(String nodeName, int expectedStatus, String expectedText) {
+        await().atMost(PROCESS_TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+            HttpResponse<String> response = fetch(nodeName, "/ready");
+            assertThat(response.statusCode()).isEqualTo(expectedStatus);
+            assertThat(response.body()).contains(expectedText);
+        });
+    }
+
+    private static void waitUntilMetricsContain(String... expectedSamples) {
+        await().atMost(PROCESS_TIMEOUT)
+                .untilAsserted(
+                        () -> assertThat(fetch("metadata-0", "/metrics").body()).contains(expectedSamples));
+    }
+
     private static URI getUri(String nodeName, String path) {
         NodeAddress address = NodeSettings.getAddress(cluster.getConfiguration(), nodeName);
-        return URI.create("http://" + address.host() + ":" + address.getPort(Port.HTTP) + path);
+        Port port = NodeKind.ofName(nodeName) == NodeKind.ROUTER ? Port.MAIN : Port.HTTP;
+        return URI.create("http://" + address.host() + ":" + address.getPort(port) + path);
     }
 
     private static HttpResponse<String> fetch(String nodeName, String path) throws IOException {

@@ -1,0 +1,71 @@
+package org.keelfs.cli.http;
+
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.keelfs.core.net.NodeAddress;
+
+/** Asks the routers of all metadata servers for {@code /ready}, in parallel. A hung router cannot report itself. */
+final class RouterChecks {
+    private static final int TIMEOUT_MILLIS = 2_000;
+
+    private final Map<String, CompletableFuture<Boolean>> resultsByName = new HashMap<>();
+
+    /** Starts the checks. */
+    RouterChecks(List<NodeAddress> routers) {
+        for (int index = 0; index < routers.size(); index++) {
+            NodeAddress router = routers.get(index);
+            resultsByName.put(
+                    "router-" + index,
+                    CompletableFuture.supplyAsync(() -> isReady(router), Thread::startVirtualThread));
+        }
+    }
+
+    /** Returns as soon as one router is ready, so that a hung one does not delay the answer. */
+    boolean hasReadyRouter() {
+        CompletableFuture<Boolean> anyReady = new CompletableFuture<>();
+        var _ = CompletableFuture.allOf(resultsByName.values().stream()
+                        .map(result -> result.thenAccept(ready -> {
+                            if (ready) {
+                                anyReady.complete(true);
+                            }
+                        }))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, _) -> anyReady.complete(false));
+        return anyReady.join();
+    }
+
+    /** Returns 1 for each ready router, and 0 for each other. */
+    Map<String, Integer> getResults() {
+        Map<String, Integer> valuesByName = new HashMap<>();
+        resultsByName.forEach((name, result) -> valuesByName.put(name, result.join() ? 1 : 0));
+        return valuesByName;
+    }
+
+    private static boolean isReady(NodeAddress router) {
+        HttpURLConnection connection;
+        try {
+            connection = (HttpURLConnection)
+                    URI.create("http://" + router + "/ready").toURL().openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(TIMEOUT_MILLIS);
+            connection.setReadTimeout(TIMEOUT_MILLIS);
+            connection.connect();
+        } catch (IOException _) {
+            return false;
+        }
+        try {
+            return connection.getResponseCode() != HttpURLConnection.HTTP_UNAVAILABLE;
+        } catch (IOException e) {
+            // A running router closes the connection if it is of the previous release, or does not trust this address.
+            return !(e instanceof SocketTimeoutException);
+        } finally {
+            connection.disconnect();
+        }
+    }
+}
