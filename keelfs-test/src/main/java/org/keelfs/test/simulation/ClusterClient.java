@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.hdfs.transfer.TransferSettings;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.CallOrigin;
@@ -69,19 +70,22 @@ final class ClusterClient {
                 .setCallId(callId)
                 .setRequestHash(requestHash)
                 .build();
-        return sendUntilAnswered(request, callId, requestHash, 0).whenComplete((result, failure) -> {
-            LOG.debug(
-                    "Client {}: {} -> {}",
-                    clientId,
-                    request,
-                    failure == null ? result : Futures.unwrapFailure(failure).toString());
-            if (failure == null && alwaysWritesRecord(request, result)) {
-                check(
-                        reference.hasTakenEffect(identity),
-                        "I1: %s was acknowledged before its record committed",
-                        request);
-            }
-        });
+        return sendUntilAnswered(request, callId, new CallOrigin(requestHash, 0, 0), 0)
+                .whenComplete((result, failure) -> {
+                    LOG.debug(
+                            "Client {}: {} -> {}",
+                            clientId,
+                            request,
+                            failure == null
+                                    ? result
+                                    : Futures.unwrapFailure(failure).toString());
+                    if (failure == null && alwaysWritesRecord(request, result)) {
+                        check(
+                                reference.hasTakenEffect(identity),
+                                "I1: %s was acknowledged before its record committed",
+                                request);
+                    }
+                });
     }
 
     /** Runs {@code operation} on a worker of the node. An absent replica fails with FILE_NOT_FOUND. */
@@ -111,9 +115,13 @@ final class ClusterClient {
 
     /** Sends one attempt, and moves to the next server if it fails with STANDBY. */
     <R> CompletableFuture<R> sendAttempt(ClientRequest<R> request, int callId, int requestHash, int retryCount) {
+        return sendAttempt(request, callId, new CallOrigin(requestHash, 0, 0), retryCount);
+    }
+
+    <R> CompletableFuture<R> sendAttempt(ClientRequest<R> request, int callId, CallOrigin origin, int retryCount) {
         SimulatedNode machine = getServerMachine();
         CallContext context = new CallContext(SimulatedCluster.SUPERUSER, 0, clientId, callId, retryCount, "clients")
-                .withOrigin(new CallOrigin(requestHash, 0, 0));
+                .withOrigin(origin);
         CompletableFuture<R> attempt = cluster.remoteCalls.call(
                 machine,
                 timeout,
@@ -133,15 +141,22 @@ final class ClusterClient {
         return cluster.serverMachines.get(serverIndex);
     }
 
-    private <R> CompletableFuture<R> sendUntilAnswered(
-            ClientRequest<R> request, int callId, int requestHash, int retryCount) {
-        return Futures.catchRefusal(sendAttempt(request, callId, requestHash, retryCount), refusal -> {
+    /** Returns the retry cache's committed position, or {@code NO_POSITION} while a server would announce none. */
+    long getRetryCachePosition() {
+        return reference.state.features().getVersion().isAtLeast(FeatureVersion.ROUTER_BINDINGS)
+                ? reference.state.namespace().getRetryCache().getPosition()
+                : CallOrigin.NO_POSITION;
+    }
+
+    <R> CompletableFuture<R> sendUntilAnswered(
+            ClientRequest<R> request, int callId, CallOrigin origin, int retryCount) {
+        return Futures.catchRefusal(sendAttempt(request, callId, origin, retryCount), refusal -> {
             if (refusal.getKind() != ErrorKind.STANDBY && refusal.getKind() != ErrorKind.RETRIABLE) {
                 return CompletableFuture.failedFuture(refusal);
             }
             return cluster.remoteCalls
                     .sleep(Duration.ofMillis(random.nextInt(1 + 50 * Math.min(retryCount, 10))))
-                    .thenCompose(_ -> sendUntilAnswered(request, callId, requestHash, retryCount + 1));
+                    .thenCompose(_ -> sendUntilAnswered(request, callId, origin, retryCount + 1));
         });
     }
 

@@ -1,12 +1,16 @@
 package org.keelfs.test.simulation;
 
+import static org.keelfs.metadata.api.CallOrigin.NO_POSITION;
 import static org.keelfs.test.simulation.Violations.check;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelfs.metadata.api.AttemptNumbers;
+import org.keelfs.metadata.api.CallOrigin;
 import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.Mkdirs;
@@ -17,12 +21,17 @@ import org.keelfs.sim.SimulatedNode;
 
 /**
  * Calls whose identity occurs twice, on a directory that no other client changes: an attempt that a paused router delivers
- * after the client's last answer, and the calls of two clients with the same id.
+ * after the client's last answer, the copy of a hedged call, and the calls of two clients with the same id.
  */
 final class DuplicateWorkload {
     private static final String PATH = "/shared/duplicates";
     private static final Delete DELETE = new Delete(PATH, true);
     private static final Mkdirs MKDIRS = new Mkdirs(PATH, 0755, true);
+
+    /** Above the hashes of {@link #reuseCallId}. */
+    private static final int FIRST_HEDGED_REQUEST_HASH = 3;
+
+    private static final int MAX_VERSION_3_COPY_DISTANCE = 64;
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -33,7 +42,25 @@ final class DuplicateWorkload {
     }
 
     CompletableFuture<?> runOperation(ClusterClient client) {
-        return random.nextInt(4) == 0 ? reuseCallId(client) : delayAttempt(client);
+        long position = client.getRetryCachePosition();
+        return switch (random.nextInt(5)) {
+            case 0 -> reuseCallId(client);
+            case 1 -> position == NO_POSITION ? delayAttempt(client) : delayHedgedCopy(client, position);
+            default -> delayAttempt(client);
+        };
+    }
+
+    /** The copy has a call id of its own. With the smallest retry cache, the original's outcome is often evicted before it. */
+    private CompletableFuture<?> delayHedgedCopy(ClusterClient client, long position) {
+        int callId = client.allocateCallId();
+        int requestHash = FIRST_HEDGED_REQUEST_HASH + callId;
+        int distance = random.nextInt(2 * MAX_VERSION_3_COPY_DISTANCE);
+        return client.sendUntilAnswered(DELETE, callId, new CallOrigin(requestHash, 0, 0, 1, position), 0)
+                .thenCompose(_ -> {
+                    IntStream.range(0, distance).forEach(_ -> client.allocateCallId());
+                    return sendDelayedDelete(
+                            client, client::allocateCallId, new CallOrigin(requestHash, 0, 0, 2, position), 0);
+                });
     }
 
     private CompletableFuture<?> reuseCallId(ClusterClient client) {
@@ -49,7 +76,8 @@ final class DuplicateWorkload {
                         ? CompletableFuture.completedFuture(false)
                         : sendDelayedDelete(
                                 client,
-                                callId,
+                                () -> callId,
+                                CallOrigin.UNKNOWN,
                                 AttemptNumbers.createRoutedNumber(random.nextInt(endedCount), random.nextInt(2))));
     }
 
@@ -93,16 +121,18 @@ final class DuplicateWorkload {
                 : null;
     }
 
-    private static CompletableFuture<Boolean> sendDelayedDelete(ClusterClient client, int callId, int attemptNumber) {
+    private static CompletableFuture<Boolean> sendDelayedDelete(
+            ClusterClient client, IntSupplier callId, CallOrigin origin, int attemptNumber) {
         return client.call(MKDIRS)
-                .thenCompose(_ -> Futures.awaitSuccess(client.sendAttempt(DELETE, callId, 0, attemptNumber)))
+                .thenCompose(
+                        _ -> Futures.awaitSuccess(client.sendAttempt(DELETE, callId.getAsInt(), origin, attemptNumber)))
                 .thenCompose(_ -> client.call(new GetFileInfo(PATH, false, false)))
                 .thenCompose(status -> {
                     check(
                             status.isPresent(),
-                            "I4: attempt %d of call %d took effect after the last answer",
+                            "I4: attempt %d from %s took effect after the last answer",
                             attemptNumber,
-                            callId);
+                            origin);
                     return client.call(DELETE);
                 });
     }
