@@ -48,7 +48,7 @@ class UnfinalizedClusterIT {
             try (LocalCluster cluster = LocalCluster.open(directory)) {
                 try (var fileSystem = cluster.createFileSystem()) {
                     StoredContents contents = new StoredContents(fileSystem, new org.apache.hadoop.fs.Path("/old"));
-                    contents.write();
+
                     String standbyName =
                             cluster.getActiveServerName().equals("metadata-0") ? "metadata-1" : "metadata-0";
                     for (String name : List.of("journal-0", standbyName, "storage-0")) {
@@ -61,6 +61,8 @@ class UnfinalizedClusterIT {
                         previous.runCommand(directory, "cluster", "restart", name);
                         previous.runCommand(directory, "admin", "wait-healthy", "--timeout=2m");
                     }
+
+                    contents.write();
 
                     cluster.stop();
                     cluster.startAll();
