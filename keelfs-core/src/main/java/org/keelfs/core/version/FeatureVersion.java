@@ -28,6 +28,9 @@ public final class FeatureVersion {
     /** The newest version that this release supports. */
     public static final int NEWEST = V4;
 
+    /** The journal records the opens of streams that fetch their blocks in parts. */
+    public static final int PARTIAL_OPENS = V4;
+
     /** Sealed blocks, with which a truncate or a restore needs no storage node. */
     public static final int SEALED_BLOCKS = V4;
 

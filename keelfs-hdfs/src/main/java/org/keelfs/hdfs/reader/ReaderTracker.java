@@ -2,17 +2,11 @@ package org.keelfs.hdfs.reader;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.keelfs.hdfs.transfer.AmendedReply;
 import org.keelfs.hdfs.transfer.ChecksumTokens;
-import org.keelfs.metadata.admin.CallbackReply;
-import org.keelfs.metadata.api.BlockTokenSource;
-import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations.Purpose;
@@ -24,16 +18,17 @@ import org.keelfs.metadata.api.FileStatus;
 import org.keelfs.metadata.api.LocatedBlock;
 import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.api.Reply;
-import org.keelfs.metadata.lease.ClientLibrary;
 import org.keelfs.metadata.namespace.access.PathResolver;
-import org.keelfs.metadata.namespace.location.ReaderLocations;
+import org.keelfs.metadata.namespace.location.ReaderKey;
 
-/** Adapts each read to its client's library, and checks it against that client's earlier calls. Thread-safe. */
+/**
+ * Adapts each read to its client's {@link ClientProfile}, and checks the reads of Go and Rust with {@link ReportedLengths}. Java's
+ * opens and status calls pass unchanged. It uses no thread, clock or I/O. Thread-safe.
+ */
 public final class ReaderTracker implements ClientService {
     private final ClientService delegate;
-    private final ClientClassifier classifier = new ClientClassifier();
+    private final AmbiguousClients ambiguousClients = new AmbiguousClients();
     private final ReportedLengths lengths = new ReportedLengths();
-    private final OpenedStreams streams = new OpenedStreams();
 
     public ReaderTracker(ClientService delegate) {
         this.delegate = delegate;
@@ -41,27 +36,40 @@ public final class ReaderTracker implements ClientService {
 
     @Override
     @SuppressWarnings("unchecked") // The class of the request determines R.
-    public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
-        ClientLibrary library = classifier.classifyCall(context, request);
-        boolean usesStatusLength = library == ClientLibrary.GO || library == ClientLibrary.RUST;
-        switch (request) {
-            case GetBlockLocations locations ->
-                submitLocations(library, context, locations, (Reply<LocatedBlocks>) reply);
-            case GetFileInfo info
-            when usesStatusLength && !info.needLocations() ->
-                submitStatus(library, context, info.path(), (Reply<Optional<FileStatus>>) reply);
-            // The HTTP gateway's request for the length of an open file, which needs no read permission.
+    public <R> void submit(CallContext headerContext, ClientRequest<R> request, Reply<R> reply) {
+        CallContext context = ambiguousClients.resolveProfile(headerContext, request);
+        if (context.profile().readsWithStatusLength()) {
+            submitForStatusLengthReader(context, request, reply);
+            return;
+        }
+        ClientRequest<?> adapted = switch (request) {
+            case GetBlockLocations locations
+            when context.profile().needsExactRanges()
+                    && locations.length() != GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH ->
+                locations.withPurpose(Purpose.RANGE);
+            // A gateway's request for the length of an open file. That of the previous release declares no profile.
             case GetFileInfo info
             when !info.needLocations() && PathResolver.isFileIdPath(info.path()) ->
-                delegate.submit(context, (ClientRequest<R>) new GetFileInfo(info.path(), false, false, true), reply);
+                new GetFileInfo(info.path(), false, false, true);
+            default -> request;
+        };
+        delegate.submit(context, (ClientRequest<R>) adapted, reply);
+    }
+
+    @SuppressWarnings("unchecked") // The class of the request determines R.
+    private <R> void submitForStatusLengthReader(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+        switch (request) {
+            case GetBlockLocations locations -> submitLocations(context, locations, (Reply<LocatedBlocks>) reply);
+            case GetFileInfo info
+            when !info.needLocations() -> submitStatus(context, info.path(), (Reply<Optional<FileStatus>>) reply);
             case GetListing listing
-            when usesStatusLength && !listing.needLocations() ->
+            when !listing.needLocations() ->
                 delegate.submit(
                         context,
                         (ClientRequest<R>) new GetListing(listing.path(), listing.startAfter(), false, true),
                         reply);
             default -> {
-                String replacedPath = library == ClientLibrary.RUST ? findReplacedPath(request) : null;
+                String replacedPath = findReplacedPath(request);
                 if (replacedPath != null) {
                     lengths.removeRustStatus(ReaderKey.of(context, replacedPath));
                 }
@@ -70,159 +78,62 @@ public final class ReaderTracker implements ClientService {
         }
     }
 
-    private void submitStatus(
-            ClientLibrary library, CallContext context, String path, Reply<Optional<FileStatus>> reply) {
+    private void submitStatus(CallContext context, String path, Reply<Optional<FileStatus>> reply) {
         ReaderKey key = ReaderKey.of(context, path);
         if (ReportedLengths.isDeltaCheckpointHint(path)) {
             lengths.removeRustStatus(key);
         }
+        delegate.submit(context, new GetFileInfo(path, false, false, true), new CheckedReply<>(reply, result -> {
+            result.filter(status -> !status.directory())
+                    .ifPresent(status -> lengths.recordStatus(context.profile(), key, status));
+            return result;
+        }));
+    }
+
+    private void submitLocations(CallContext context, GetBlockLocations request, Reply<LocatedBlocks> reply) {
         delegate.submit(
                 context,
-                new GetFileInfo(path, false, false, true),
-                new AmendedReply<>(reply, observeFileStatus(status -> lengths.recordStatus(library, key, status))));
+                request.withPurpose(Purpose.WHOLE_READ),
+                new CheckedReply<>(
+                        reply,
+                        located -> checkLocations(context, request, located),
+                        error -> handleFailure(context, request, reply, error)));
     }
 
-    private static Function<Object, CompletableFuture<?>> observeFileStatus(Consumer<FileStatus> observer) {
-        return result -> {
-            if (((Optional<?>) result).orElse(null) instanceof FileStatus status && !status.directory()) {
-                observer.accept(status);
+    /** A Java client must not wait for the length of an open block, so one that can be Java's gets locations that Rust cannot read. */
+    private void handleFailure(
+            CallContext context, GetBlockLocations request, Reply<LocatedBlocks> reply, ClientException error) {
+        if (error.getKind() == ErrorKind.RETRIABLE && context.profile() == ClientProfile.JAVA_OR_RUST) {
+            reply.runWhenWritable(
+                    () -> delegate.submit(context, request, new CheckedReply<>(reply, ReaderTracker::restrictTokens)));
+        } else {
+            reply.fail(error);
+        }
+    }
+
+    private LocatedBlocks checkLocations(CallContext context, GetBlockLocations request, LocatedBlocks located)
+            throws ClientException {
+        try {
+            lengths.checkRead(context.profile(), ReaderKey.of(context, request.path()), request, located);
+            return located;
+        } catch (ClientException e) {
+            if (context.profile() == ClientProfile.JAVA_OR_RUST) {
+                return restrictTokens(located);
             }
-            return CompletableFuture.completedFuture(result);
-        };
-    }
-
-    /** A Java client must not wait for the length of an open block, so {@code fallback} answers a client that can be Java's. */
-    private static Consumer<ClientException> createFailureHandler(
-            ClientLibrary library, CallContext context, Reply<?> reply, Runnable fallback) {
-        return error -> {
-            if (error.getKind() == ErrorKind.RETRIABLE && isAmbiguous(library, context)) {
-                fallback.run();
-            } else {
-                reply.fail(error);
+            if (context.profile() == ClientProfile.RUST && ReportedLengths.isDeltaCheckpointHint(request.path())) {
+                return LocatedBlocks.ABSENT;
             }
-        };
-    }
-
-    private static boolean isAmbiguous(ClientLibrary library, CallContext context) {
-        return library == ClientLibrary.RUST && ClientClassifier.mayBeJava(context);
+            throw e;
+        }
     }
 
     /** Fails Rust's read, but neither {@code getFileChecksum} nor {@code getFileBlockLocations} of Java. */
-    private static CompletableFuture<LocatedBlocks> restrictTokens(LocatedBlocks located) {
+    private static LocatedBlocks restrictTokens(LocatedBlocks located) {
         List<LocatedBlock> blocks = located.blocks().stream()
                 .map(block -> new LocatedBlock(
                         block.block(), block.offset(), block.nodes(), ChecksumTokens.addPrefix(block.tokenSource())))
                 .toList();
-        return CompletableFuture.completedFuture(located.withBlocks(blocks, null));
-    }
-
-    private void submitLocations(
-            ClientLibrary library, CallContext context, GetBlockLocations request, Reply<LocatedBlocks> reply) {
-        GetBlockLocations classified = request.withPurpose(findPurpose(library, context, request));
-        if (library == ClientLibrary.JAVA && classified.hasPrefetchLength()) {
-            // Such a stream gets every block when it opens the file, and no token later.
-            delegate.submit(
-                    context,
-                    classified,
-                    request.offset() != 0
-                            ? reply
-                            : new AmendedReply<>(
-                                    reply,
-                                    result -> CompletableFuture.completedFuture(
-                                            listSentinelIfEmpty((LocatedBlocks) result))));
-            return;
-        }
-        ReaderKey key = ReaderKey.of(context, request.path());
-        GetBlockLocations submitted = streams.expandOpen(key, classified);
-        Runnable fallback = () -> delegate.submit(
-                context, request, new AmendedReply<>(reply, result -> restrictTokens((LocatedBlocks) result)));
-        delegate.submit(
-                context,
-                submitted,
-                new AmendedReply<>(
-                        reply,
-                        result -> detectTruncate(context, key, request.path(), (LocatedBlocks) result)
-                                .thenCompose(located -> library == ClientLibrary.JAVA
-                                                && streams.opensReplacement(key, submitted, located)
-                                        ? fetchLocations(
-                                                context,
-                                                new GetBlockLocations(
-                                                        request.path(),
-                                                        0,
-                                                        GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH))
-                                        : checkLocations(library, context, key, submitted, located))
-                                .thenApply(located ->
-                                        library == ClientLibrary.JAVA && streams.trackOpen(key, classified, located)
-                                                ? listSentinelIfEmpty(located)
-                                                : located),
-                        createFailureHandler(library, context, reply, fallback)));
-    }
-
-    /** A stream that opens its path again would accept an empty list as its own file, and after that any other. */
-    private static LocatedBlocks listSentinelIfEmpty(LocatedBlocks located) {
-        return located.blocks().isEmpty()
-                ? located.withBlocks(
-                        List.of(new LocatedBlock(new BlockVersion(0, 0, 0), 0, List.of(), BlockTokenSource.NONE)), null)
-                : located;
-    }
-
-    /** Completes with {@code located} once {@link #streams} knows whether the file was truncated since the client opened it. */
-    private CompletableFuture<LocatedBlocks> detectTruncate(
-            CallContext context, ReaderKey key, String path, LocatedBlocks located) {
-        OpenedStreams.LastBlock former = streams.findFormerLastBlock(key, located);
-        return former == null
-                ? CompletableFuture.completedFuture(located)
-                : fetchLocations(context, new GetBlockLocations(path, former.offset(), 1))
-                        .handle((probe, _) -> {
-                            streams.checkFormerLastBlock(key, former, probe);
-                            return located;
-                        });
-    }
-
-    private CompletableFuture<LocatedBlocks> fetchLocations(CallContext context, GetBlockLocations request) {
-        CompletableFuture<LocatedBlocks> located = new CompletableFuture<>();
-        delegate.submit(context, request, new CallbackReply<>(located::complete, located::completeExceptionally));
-        return located;
-    }
-
-    private Purpose findPurpose(ClientLibrary library, CallContext context, GetBlockLocations request) {
-        if (library == ClientLibrary.GO || library == ClientLibrary.RUST) {
-            return Purpose.WHOLE_READ;
-        }
-        return request.length() != GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH
-                        && classifier.prefetchesWholeFiles(context)
-                ? Purpose.RANGE
-                : Purpose.UNKNOWN;
-    }
-
-    private CompletableFuture<LocatedBlocks> checkLocations(
-            ClientLibrary library,
-            CallContext context,
-            ReaderKey key,
-            GetBlockLocations request,
-            LocatedBlocks located) {
-        try {
-            switch (library) {
-                case JAVA -> {
-                    // A request of any length from offset 0 can be a stream's open.
-                    LocatedBlocks listed =
-                            request.offset() == 0 ? ReaderLocations.listEmptyFirstBlock(located) : located;
-                    return CompletableFuture.completedFuture(streams.filterJavaReply(key, request, listed));
-                }
-                case GO -> lengths.checkGoRead(key, request, located);
-                case RUST -> lengths.checkRustRead(key, request, located);
-                case UNKNOWN -> streams.checkLibhdfs3Read(key, request, located);
-            }
-            return CompletableFuture.completedFuture(located);
-        } catch (ClientException e) {
-            if (isAmbiguous(library, context)) {
-                return restrictTokens(located);
-            }
-            if (library == ClientLibrary.RUST && ReportedLengths.isDeltaCheckpointHint(request.path())) {
-                return CompletableFuture.completedFuture(LocatedBlocks.ABSENT);
-            }
-            return CompletableFuture.failedFuture(e);
-        }
+        return located.withBlocks(blocks, null);
     }
 
     private static @Nullable String findReplacedPath(ClientRequest<?> request) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,6 +15,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientException;
+import org.keelfs.metadata.api.ClientProfile;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
@@ -28,23 +31,22 @@ import org.keelfs.metadata.api.Reply;
 final class ReaderTrackerTest {
     private static final String PATH = "/file";
     private static final String HINT_PATH = "/table/_delta_log/_last_checkpoint";
-    private static final long SHORT_PREFETCH_LENGTH = 10 * 512;
     private static final long DEFAULT_PREFETCH_LENGTH = 10 * (64L << 20);
     private static final ByteString TOKEN = ByteString.copyFromUtf8("token");
     private static final CallContext GO = new CallContext("ana", 0x6162636465666748L, 0x3031323334353637L, 1, -1, "");
     private static final CallContext RUST = new CallContext("ana", 0x0040, Long.MIN_VALUE, 1, 0, "");
     private static final CallContext JAVA = new CallContext("ana", 0x4000, Long.MIN_VALUE, 1, 0, "");
     private static final CallContext AMBIGUOUS = new CallContext("ana", 0x4040, Long.MIN_VALUE, 1, 0, "");
-    private static final CallContext LIBHDFS3 = new CallContext("ana", 0x4001, Long.MIN_VALUE, 1, -1, "");
+    private static final CallContext AMBIGUOUS_ON_JAVA_PORT = declareProfile(ClientProfile.CONFIGURED_JAVA);
+    private static final CallContext AMBIGUOUS_ON_NATIVE_PORT = declareProfile(ClientProfile.RUST);
 
     private final List<ClientRequest<?>> submittedRequests = new ArrayList<>();
     private ReaderTracker tracker = createTracker();
     private long fileId = 1;
     private long blockId = 1;
+    private long truncateMarker;
     private long fileLength = 10_000;
     private boolean openBlockLengthUnknown;
-    private boolean lastBlockComplete = true;
-    private boolean hasBlock = true;
 
     @ParameterizedTest
     @ValueSource(longs = {0, 9000, 30_000})
@@ -73,80 +75,21 @@ final class ReaderTrackerTest {
         assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isTrue();
     }
 
-    @Test
-    void refusesFileThatWasTruncatedAndHasGrownSinceItsStatus() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesFileThatWasTruncatedAndHasGrownSinceItsStatus(boolean keepsBlockId) {
         fetchStatus(GO);
         fetchStatus(RUST);
-        blockId++;
+        if (keepsBlockId) {
+            truncateMarker++;
+        } else {
+            blockId++;
+        }
         fileLength++;
         fetchStatus(RUST);
 
         assertThat(canRead(GO, 0, 10_000)).isFalse();
         assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
-    }
-
-    @Test
-    void listsAFirstBlockWithoutARecordedLengthForAnyPrefetchSize() {
-        fileLength = 0;
-        lastBlockComplete = false;
-
-        LocatedBlocks located = (LocatedBlocks) submitRequest(JAVA, new GetBlockLocations(PATH, 0, 65_536));
-        assertThat(located.blocks()).extracting(LocatedBlock::block).containsExactly(new BlockVersion(blockId, 1, 0));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A stream with a short prefetch size gets EOFException beyond the end of a shortened file",
-            withExceptions = AssertionError.class)
-    void refusesAStreamsRangeThatItsFileHasLost() {
-        canRead(JAVA, 0, SHORT_PREFETCH_LENGTH);
-        hasBlock = false;
-
-        assertThat(submitRequest(JAVA, new GetBlockLocations(PATH, SHORT_PREFETCH_LENGTH, SHORT_PREFETCH_LENGTH)))
-                .isInstanceOf(ClientException.class);
-    }
-
-    /** The gateway asks for one byte before each list. */
-    @Test
-    void listsNothingBeyondTheEndOfAShorterReplacement() {
-        canRead(JAVA, 0, 1);
-        fileId++;
-        hasBlock = false;
-
-        assertThat(submitRequest(JAVA, new GetBlockLocations(PATH, 100, 1)))
-                .isInstanceOfSatisfying(
-                        LocatedBlocks.class,
-                        located -> assertThat(located.blocks()).isEmpty());
-    }
-
-    @Test
-    void listsASentinelForAnEmptyReplacementOnlyToTheRequestThatOpenedItsPredecessor() {
-        canRead(JAVA, 0, SHORT_PREFETCH_LENGTH);
-        fileId++;
-        fileLength = 0;
-        hasBlock = false;
-
-        assertThat(listBlockIds(SHORT_PREFETCH_LENGTH)).containsExactly(0L);
-        assertThat(listBlockIds(SHORT_PREFETCH_LENGTH))
-                .as("a second stream's comparison")
-                .containsExactly(0L);
-        assertThat(listBlockIds(2 * SHORT_PREFETCH_LENGTH)).isEmpty();
-        assertThat(listBlockIds(Long.MAX_VALUE)).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "After a failover, a stream with a short prefetch size takes a replacement without a block for the end of its file",
-            withExceptions = AssertionError.class)
-    void listsASentinelForAnEmptyReplacementAfterFailover() {
-        canRead(JAVA, 0, SHORT_PREFETCH_LENGTH);
-        fileId++;
-        fileLength = 0;
-        hasBlock = false;
-        tracker = createTracker();
-
-        assertThat(listBlockIds(SHORT_PREFETCH_LENGTH)).containsExactly(0L);
     }
 
     @Test
@@ -228,15 +171,6 @@ final class ReaderTrackerTest {
         assertThat(locateHintThatIsReplacedAfterItsStatus(AMBIGUOUS).blocks()).hasSize(1);
     }
 
-    @Test
-    @ExpectedToFail(
-            value =
-                    "For one Rust client in 16, a Delta write fails after its commit if another writer replaces the hint",
-            withExceptions = AssertionError.class)
-    void reportsAReplacedCheckpointHintAsAbsentToRustWithAmbiguousId() {
-        assertThat(locateHintThatIsReplacedAfterItsStatus(AMBIGUOUS)).isSameAs(LocatedBlocks.ABSENT);
-    }
-
     private LocatedBlocks locateHintThatIsReplacedAfterItsStatus(CallContext client) {
         submitRequest(client, new GetFileInfo(HINT_PATH, false, false));
         replaceFile(fileLength + 1);
@@ -260,120 +194,6 @@ final class ReaderTrackerTest {
         canRead(AMBIGUOUS, 0, DEFAULT_PREFETCH_LENGTH);
         fetchStatus(AMBIGUOUS);
         assertThat(submittedRequests.getLast()).isEqualTo(new GetFileInfo(PATH, false, false));
-    }
-
-    @Test
-    void grantsLaterRangeOnlyOfTheOpenedFile() {
-        for (CallContext client : List.of(JAVA, LIBHDFS3)) {
-            openStream(client);
-            assertThat(canReadLaterRange(client)).isTrue();
-
-            replaceFile(fileLength);
-            assertThat(canReadLaterRange(client)).isFalse();
-
-            openStream(client);
-            assertThat(getLastLocationRequest().length()).isGreaterThan(fileLength);
-            assertThat(canReadLaterRange(client)).isFalse();
-        }
-    }
-
-    @Test
-    void refusesLaterRangeOfATruncatedFile() {
-        for (CallContext client : List.of(JAVA, LIBHDFS3)) {
-            openStream(client);
-            blockId++;
-
-            assertThat(canReadLaterRange(client)).isFalse();
-        }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "A new stream with a short prefetch size can fail a seek if its JVM read the file before a truncate",
-            withExceptions = AssertionError.class)
-    void grantsLaterRangeToAStreamThatOpenedAfterATruncate() {
-        openStream(JAVA);
-        blockId++;
-        openStream(JAVA);
-
-        assertThat(canReadLaterRange(JAVA)).isTrue();
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {1 << 20, 1_000_001})
-    void listsEveryBlockToEachOpenAfterAStreamHasFailedAtATruncate(long prefetchBytes) {
-        fileLength = 4 * prefetchBytes;
-        canRead(JAVA, 0, prefetchBytes);
-        assertThat(canRead(JAVA, prefetchBytes, prefetchBytes)).isTrue();
-        blockId++;
-        for (int attempt = 0; attempt < 2; attempt++) {
-            assertThat(canRead(JAVA, prefetchBytes, prefetchBytes)).isFalse();
-        }
-
-        for (int openCount = 0; openCount < 3; openCount++) {
-            canRead(JAVA, 0, prefetchBytes);
-            assertThat(getLastLocationRequest().length()).isGreaterThan(fileLength);
-        }
-    }
-
-    @Test
-    void hidesBlockIdsAfterATruncateFromAStreamThatGotAnOpenLastBlock() {
-        lastBlockComplete = false;
-        openStream(JAVA);
-        lastBlockComplete = true;
-        blockId++;
-
-        LocatedBlocks located = (LocatedBlocks)
-                submitRequest(JAVA, new GetBlockLocations(PATH, SHORT_PREFETCH_LENGTH, SHORT_PREFETCH_LENGTH));
-
-        assertThat(located.blocks())
-                .extracting(block -> block.block().blockId())
-                .containsExactly(0L);
-    }
-
-    @Test
-    void makesJavaStreamCompareItsBlocksAfterFailover() {
-        openStream(JAVA);
-        tracker = createTracker();
-        assertThat(canReadLaterRange(JAVA)).isFalse();
-
-        openStream(JAVA);
-        assertThat(getLastLocationRequest().length()).isGreaterThan(fileLength);
-        assertThat(canReadLaterRange(JAVA))
-                .as("a second stream, which has compared nothing")
-                .isFalse();
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {1 << 20, 10 << 20})
-    void keepsPrefixesExactAfterSplitsOfAReplacementAreLocated(long splitBytes) {
-        for (int version = 0; version < 3; version++) {
-            replaceFile(4 * splitBytes);
-            locateSplits(splitBytes);
-
-            for (long length : List.of(splitBytes, 512_000L)) {
-                canRead(JAVA, 0, length);
-                assertThat(getLastLocationRequest().length()).isEqualTo(length);
-            }
-        }
-    }
-
-    @Test
-    void listsEveryBlockOnceToAStreamThatRepeatsARefusedRange() {
-        long prefetchBytes = 1 << 20;
-        fileLength = 4 * prefetchBytes;
-        canRead(JAVA, 0, prefetchBytes);
-        replaceFile(fileLength);
-        for (int attempt = 0; attempt < 2; attempt++) {
-            canRead(JAVA, 0, prefetchBytes);
-            assertThat(canRead(JAVA, prefetchBytes, prefetchBytes)).isFalse();
-        }
-
-        canRead(JAVA, 0, prefetchBytes);
-        assertThat(getLastLocationRequest().length()).isGreaterThan(fileLength);
-        canRead(JAVA, 0, prefetchBytes);
-        assertThat(getLastLocationRequest().length()).isEqualTo(prefetchBytes);
     }
 
     @Test
@@ -411,19 +231,6 @@ final class ReaderTrackerTest {
 
     @Test
     @ExpectedToFail(
-            value = "After both splits of a replaced file are located, the first split lists every block",
-            withExceptions = AssertionError.class)
-    void keepsPrefixExactAfterTwoSplitsOfAReplacementAreLocated() {
-        locateSplits(SHORT_PREFETCH_LENGTH);
-        replaceFile(fileLength);
-        locateSplits(SHORT_PREFETCH_LENGTH);
-        canRead(JAVA, 0, SHORT_PREFETCH_LENGTH);
-
-        assertThat(getLastLocationRequest().length()).isEqualTo(SHORT_PREFETCH_LENGTH);
-    }
-
-    @Test
-    @ExpectedToFail(
             value = "After a reconnect, a deltalake file object reads a replacement truncated to the old length",
             withExceptions = AssertionError.class)
     void refusesReplacementAfterRustReconnects() {
@@ -433,27 +240,6 @@ final class ReaderTrackerTest {
         fetchStatus(reconnected);
 
         assertThat(canRead(reconnected, 0, Long.MAX_VALUE)).isFalse();
-    }
-
-    @Test
-    void classifiesDefaultPrefetchLengthAsRangeForGoAndGeneratedConfiguration() {
-        canRead(JAVA, 0, GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH);
-        assertThat(getLastLocationRequest().hasPrefetchLength()).isTrue();
-
-        for (CallContext client : List.of(JAVA, GO)) {
-            canRead(client, 0, DEFAULT_PREFETCH_LENGTH);
-            assertThat(getLastLocationRequest().hasPrefetchLength()).isFalse();
-        }
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "getFileBlockLocations of the first 640 MiB lists every block if the client has opened no stream",
-            withExceptions = AssertionError.class)
-    void classifiesFirstCallOfDefaultPrefetchLengthAsRange() {
-        canRead(JAVA, 0, DEFAULT_PREFETCH_LENGTH);
-
-        assertThat(getLastLocationRequest().hasPrefetchLength()).isFalse();
     }
 
     @Test
@@ -467,20 +253,6 @@ final class ReaderTrackerTest {
         fetchStatus(RUST);
 
         assertThat(canRead(RUST, 0, Long.MAX_VALUE)).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "A stream with a short prefetch size continues in a replacement that its JVM has opened after a failover",
-            withExceptions = AssertionError.class)
-    void refusesLaterRangeOfReplacementThatWasOpenedAfterFailover() {
-        openStream(JAVA);
-        replaceFile(fileLength);
-        tracker = createTracker();
-        openStream(JAVA);
-
-        assertThat(canReadLaterRange(JAVA)).isFalse();
     }
 
     @Test
@@ -505,13 +277,83 @@ final class ReaderTrackerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "One Java client in 16 gets Rust's error for the status of an open file whose nodes are down",
-            withExceptions = AssertionError.class)
     void answersTheFirstStatusOfJavaWithAmbiguousIdWhileTheLengthIsUnknown() {
         openBlockLengthUnknown = true;
 
-        assertThat(fetchStatus(AMBIGUOUS)).isEqualTo(fetchStatus(JAVA));
+        assertThat(fetchStatus(AMBIGUOUS_ON_JAVA_PORT)).isEqualTo(fetchStatus(JAVA));
+        assertThat(fetchStatus(AMBIGUOUS_ON_NATIVE_PORT)).isInstanceOf(ClientException.class);
+    }
+
+    @Test
+    void reportsAReplacedCheckpointHintAsAbsentToRustWithAmbiguousId() {
+        assertThat(locateHintThatIsReplacedAfterItsStatus(AMBIGUOUS_ON_NATIVE_PORT))
+                .isSameAs(LocatedBlocks.ABSENT);
+    }
+
+    @Test
+    void classifiesFirstCallOfDefaultPrefetchLengthAsRange() {
+        for (CallContext client : List.of(AMBIGUOUS_ON_JAVA_PORT, JAVA.withProfile(ClientProfile.GATEWAY), GO)) {
+            canRead(client, 0, DEFAULT_PREFETCH_LENGTH);
+            assertThat(getLastLocationRequest().hasPrefetchLength()).isFalse();
+        }
+
+        canRead(AMBIGUOUS_ON_JAVA_PORT, 0, GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH);
+        assertThat(getLastLocationRequest().hasPrefetchLength()).isTrue();
+        canRead(JAVA, 0, DEFAULT_PREFETCH_LENGTH);
+        assertThat(getLastLocationRequest().hasPrefetchLength()).isTrue();
+    }
+
+    @Test
+    void keepsOpensAndStatusCallsOnTheCallersThread() {
+        Executor callerThread = Runnable::run;
+        List<Object> preparedResults = new ArrayList<>();
+        ReaderTracker preparingTracker = new ReaderTracker(new ClientService() {
+            @Override
+            @SuppressWarnings("unchecked")
+            public <R> void submit(CallContext context, ClientRequest<R> request, Reply<R> reply) {
+                assertThat(reply.findCallerThread()).isSameAs(callerThread);
+                reply.prepare((R) createResult(request)).run();
+            }
+        });
+
+        for (CallContext client : List.of(JAVA, AMBIGUOUS_ON_JAVA_PORT, GO, RUST)) {
+            preparingTracker.submit(
+                    client, new GetFileInfo(PATH, false, false), new PreparingReply<>(callerThread, preparedResults));
+            preparingTracker.submit(
+                    client,
+                    new GetBlockLocations(PATH, 0, fileLength),
+                    new PreparingReply<>(callerThread, preparedResults));
+        }
+
+        assertThat(preparedResults).hasSize(8);
+    }
+
+    /** Accepts only a result that was prepared. */
+    private record PreparingReply<R>(Executor callerThread, List<Object> sentResults) implements Reply<R> {
+        @Override
+        public Executor findCallerThread() {
+            return callerThread;
+        }
+
+        @Override
+        public Runnable prepare(R result) {
+            return () -> sentResults.add(result);
+        }
+
+        @Override
+        public void succeed(R result) {
+            throw new AssertionError("The result was not prepared: " + result);
+        }
+
+        @Override
+        public void fail(ClientException error) {
+            throw new AssertionError(error);
+        }
+    }
+
+    private static CallContext declareProfile(ClientProfile declared) {
+        return AMBIGUOUS.withProfile(
+                ClientProfile.identifyCaller(declared, AMBIGUOUS.clientIdHigh(), AMBIGUOUS.clientIdLow(), 0));
     }
 
     private void replaceFile(long newLength) {
@@ -520,32 +362,13 @@ final class ReaderTrackerTest {
         fileLength = newLength;
     }
 
-    private void locateSplits(long splitBytes) {
-        for (long offset = 0; offset < fileLength; offset += splitBytes) {
-            submitRequest(JAVA, new GetBlockLocations(PATH, offset, splitBytes));
-        }
-    }
-
     private Object fetchStatus(CallContext client) {
         return submitRequest(client, new GetFileInfo(PATH, false, false));
-    }
-
-    private void openStream(CallContext client) {
-        submitRequest(client, new GetBlockLocations(PATH, 0, SHORT_PREFETCH_LENGTH));
-    }
-
-    private boolean canReadLaterRange(CallContext client) {
-        return canRead(client, SHORT_PREFETCH_LENGTH, SHORT_PREFETCH_LENGTH);
     }
 
     private boolean canRead(CallContext client, long offset, long length) {
         return submitRequest(client, new GetBlockLocations(PATH, offset, length)) instanceof LocatedBlocks located
                 && located.blocks().getFirst().issueToken().equals(TOKEN);
-    }
-
-    private List<Long> listBlockIds(long length) {
-        LocatedBlocks located = (LocatedBlocks) submitRequest(JAVA, new GetBlockLocations(PATH, 0, length));
-        return located.blocks().stream().map(block -> block.block().blockId()).toList();
     }
 
     private GetBlockLocations getLastLocationRequest() {
@@ -591,23 +414,27 @@ final class ReaderTrackerTest {
         long offset = request instanceof GetBlockLocations locations ? locations.offset() : 0;
         LocatedBlock block = new LocatedBlock(new BlockVersion(blockId, 1, fileLength), offset, List.of(), _ -> TOKEN);
         return switch (request) {
-            case GetBlockLocations _ when !hasBlock -> new LocatedBlocks(fileId, 0, false, List.of(), null, false);
-            case GetBlockLocations _
-            when fileLength == 0
-                    && !lastBlockComplete -> // OpenBlockLocator passes the visible length to a stream as a negative
-                // one.
-                new LocatedBlocks(
-                        fileId,
-                        0,
-                        true,
-                        List.of(),
-                        new LocatedBlock(new BlockVersion(blockId, 1, -1000), 0, List.of(), _ -> TOKEN),
-                        false);
             case GetBlockLocations _ ->
-                new LocatedBlocks(fileId, fileLength, false, List.of(block), block, lastBlockComplete);
+                new LocatedBlocks(
+                        fileId, fileLength, false, List.of(block), block, true, null, false, Map.of(), truncateMarker);
             case GetFileInfo _ ->
                 Optional.of(new FileStatus(
-                        fileId, ByteString.EMPTY, false, fileLength, 3, 512, 0, 0, 0, false, "", "", 0, null, blockId));
+                        fileId,
+                        ByteString.EMPTY,
+                        false,
+                        fileLength,
+                        3,
+                        512,
+                        0,
+                        0,
+                        0,
+                        false,
+                        "",
+                        "",
+                        0,
+                        null,
+                        blockId,
+                        truncateMarker));
             default -> Done.INSTANCE;
         };
     }

@@ -25,6 +25,9 @@ public final class AttemptNumbers {
     /** Starts the message of a retryable error after which an attempt of the call can still take effect. */
     public static final String UNKNOWN_OUTCOME_PREFIX = "The call may still take effect. ";
 
+    /** Starts the message of a retryable error that the server ends by itself. A router repeats the call until then. */
+    public static final String BOUNDED_WAIT_MESSAGE_PREFIX = "The read is waiting. ";
+
     private AttemptNumbers() {}
 
     /** Returns the number for a call that a router has already sent {@code repeatCount} times. */
@@ -44,6 +47,11 @@ public final class AttemptNumbers {
     /** Returns the retry count that the client sent, or -1 if it sent none. */
     public static int getClientRetryCount(int attemptNumber) {
         return attemptNumber < 0 ? -1 : getRank(attemptNumber) >> REPEAT_BITS;
+    }
+
+    /** Returns how often a router has sent the call before, since the client last sent it. */
+    public static int getRepeatCount(int attemptNumber) {
+        return Math.max(0, getRank(attemptNumber)) & MAX_REPEAT_COUNT;
     }
 
     public static boolean isLater(int attemptNumber, int otherNumber) {

@@ -104,6 +104,21 @@ public enum ClientProfile {
         return this == CONFIGURED_JAVA || this == GATEWAY;
     }
 
+    /** Returns whether a stream may fetch blocks by path, without comparing them with those of its open. */
+    public boolean mayFetchLaterRanges() {
+        return this == JAVA || this == CONFIGURED_JAVA || this == OTHER;
+    }
+
+    /** Returns whether a read must fail with {@code BlockMissingException}, because programs skip a file after a retryable error. */
+    public boolean needsBlockMissingException() {
+        return this == JAVA || this == CONFIGURED_JAVA;
+    }
+
+    /** Returns whether the client is known to retry a retryable error for at least ten minutes. */
+    public boolean retriesForMinutes() {
+        return this == CONFIGURED_JAVA;
+    }
+
     private static boolean isAlphanumeric(long bytes) {
         for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
             byte value = (byte) (bytes >> shift);

@@ -73,6 +73,10 @@ public sealed interface ClientRequest<R> {
             return new GetBlockLocations(path, offset, length, tenBlocksLong, newPurpose);
         }
 
+        public long getEndOffset() {
+            return offset + Math.min(length, Long.MAX_VALUE - offset);
+        }
+
         /** Returns whether {@code length} is ten times a valid block size, or a prefetch size in whole MiB. */
         public boolean mayHavePrefetchLength() {
             return purpose != Purpose.WHOLE_READ && length > 0 && (length % (10 * 512) == 0 || length % (1 << 20) == 0);

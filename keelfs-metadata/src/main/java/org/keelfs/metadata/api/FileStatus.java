@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param permission the POSIX mode bits, including the sticky bit
  * @param locations present for a file if the call asked for locations
  * @param lastBlockId the block that holds the last byte, if the call asked for the open block; otherwise 0
+ * @param truncateMarker see {@link LocatedBlocks#truncateMarker}, if the call asked for the open block; otherwise 0
  */
 public record FileStatus(
         long fileId,
@@ -26,20 +27,61 @@ public record FileStatus(
         String group,
         int childCount,
         @Nullable LocatedBlocks locations,
-        long lastBlockId) {
+        long lastBlockId,
+        long truncateMarker) {
+    /** Creates a status without a truncate marker. */
+    public FileStatus(
+            long fileId,
+            ByteString name,
+            boolean directory,
+            long length,
+            int replication,
+            long blockSize,
+            long modificationTime,
+            long accessTime,
+            int permission,
+            boolean hasAcl,
+            String owner,
+            String group,
+            int childCount,
+            @Nullable LocatedBlocks locations,
+            long lastBlockId) {
+        this(
+                fileId,
+                name,
+                directory,
+                length,
+                replication,
+                blockSize,
+                modificationTime,
+                accessTime,
+                permission,
+                hasAcl,
+                owner,
+                group,
+                childCount,
+                locations,
+                lastBlockId,
+                0);
+    }
+
     public FileStatus withFileId(long newFileId) {
-        return createCopy(newFileId, length, lastBlockId);
+        return createCopy(newFileId, length, lastBlockId, truncateMarker);
     }
 
     public FileStatus withLength(long newLength) {
-        return createCopy(fileId, newLength, lastBlockId);
+        return createCopy(fileId, newLength, lastBlockId, truncateMarker);
     }
 
     public FileStatus withLastBlockId(long newLastBlockId) {
-        return createCopy(fileId, length, newLastBlockId);
+        return createCopy(fileId, length, newLastBlockId, truncateMarker);
     }
 
-    private FileStatus createCopy(long newFileId, long newLength, long newLastBlockId) {
+    public FileStatus withLastBlock(long newLastBlockId, long newTruncateMarker) {
+        return createCopy(fileId, length, newLastBlockId, newTruncateMarker);
+    }
+
+    private FileStatus createCopy(long newFileId, long newLength, long newLastBlockId, long newTruncateMarker) {
         return new FileStatus(
                 newFileId,
                 name,
@@ -55,6 +97,7 @@ public record FileStatus(
                 group,
                 childCount,
                 locations,
-                newLastBlockId);
+                newLastBlockId,
+                newTruncateMarker);
     }
 }

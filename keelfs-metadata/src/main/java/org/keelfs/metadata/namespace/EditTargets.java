@@ -46,8 +46,9 @@ interface EditTargets {
             case UPDATE_XATTR -> onChange(edit.getUpdateXattr().getInode());
             case SET_XATTRS -> onChange(edit.getSetXattrs().getInode());
 
-            // These change only unlinked inodes, unused ownerships, blocks in no file, and the retry cache.
-            case RECLAIM, RELEASE_OWNERSHIPS, RESERVE_BLOCK, RELEASE_BLOCK, FENCE_CALL -> {}
+            // These change only unlinked inodes, unused ownerships, blocks in no file, the retry cache and partial
+            // opens.
+            case RECLAIM, RELEASE_OWNERSHIPS, RESERVE_BLOCK, RELEASE_BLOCK, FENCE_CALL, PARTIAL_OPEN -> {}
             case FORMAT, REPLACE_BLOCK, CHANGE_NOT_SET -> onUnnamedChange();
         }
     }

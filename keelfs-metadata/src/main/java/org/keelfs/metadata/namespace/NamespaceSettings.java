@@ -61,6 +61,14 @@ public final class NamespaceSettings {
             "The number of changes whose results are kept for retries, at about 100 bytes each. It is fixed when the file"
                     + " system first starts.");
 
+    public static final ConfigKey<Integer> PARTIAL_OPEN_CAPACITY = ConfigKey.ofInt(
+            "namespace.partial-open-capacity",
+            1_000_000,
+            1,
+            PartialOpenTable.MAX_CAPACITY,
+            "The number of opens that are remembered for streams that fetch their blocks in parts, at 36 bytes each. It is"
+                    + " fixed at the first such open.");
+
     public static final ConfigKey<Duration> COMPLETE_TIMEOUT = ConfigKey.ofPositiveDuration(
             "namespace.complete-timeout",
             "30s",
@@ -89,6 +97,7 @@ public final class NamespaceSettings {
             MAX_BLOCKS_PER_FILE,
             LISTING_PAGE_SIZE,
             RETRY_CACHE_CAPACITY,
+            PARTIAL_OPEN_CAPACITY,
             COMPLETE_TIMEOUT,
             TRASH_RETENTION,
             LEASE_SOFT_LIMIT,

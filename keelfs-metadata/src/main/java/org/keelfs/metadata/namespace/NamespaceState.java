@@ -39,6 +39,7 @@ public final class NamespaceState implements DurableState {
     private final LeaseTable leases;
     private final AclTable acls;
     private final QuotaTable quotas;
+    private final PartialOpenTable partialOpens;
     private final TreeEdits treeEdits;
     private final FileEdits fileEdits;
     /** Held while an edit is applied. Readers on other threads only validate against it, and never block. */
@@ -52,6 +53,7 @@ public final class NamespaceState implements DurableState {
         tree = new DirectoryTree(memory);
         fileBlocks = new FileBlocks(tree.getInodes(), blocks);
         retryCache = new RetryCache(memory);
+        partialOpens = new PartialOpenTable(memory);
         undoLog = blocks.getUndoLog();
         ownerships = new OwnershipTable(undoLog);
         leases = new LeaseTable(undoLog);
@@ -116,6 +118,7 @@ public final class NamespaceState implements DurableState {
     public List<RowTable> getTables() {
         List<RowTable> tables = new ArrayList<>(tree.getTables());
         tables.addAll(retryCache.getTables());
+        tables.addAll(partialOpens.getTables());
         return tables;
     }
 
@@ -187,6 +190,10 @@ public final class NamespaceState implements DurableState {
 
     public LeaseTable getLeases() {
         return leases;
+    }
+
+    public PartialOpenTable getPartialOpens() {
+        return partialOpens;
     }
 
     public RetryCache getRetryCache() {
@@ -265,6 +272,7 @@ public final class NamespaceState implements DurableState {
                 UpdateXAttrEdit update = edit.getUpdateXattr();
                 getInodes().updateXAttr(update.getInode(), update.getAttribute(), update.getRemove());
             }
+            case PARTIAL_OPEN -> partialOpens.apply(edit.getPartialOpen());
             case CHANGE_NOT_SET -> throw new IllegalArgumentException("unknown namespace edit " + edit);
         }
         return new CallOutcome(type, id, value, detail);

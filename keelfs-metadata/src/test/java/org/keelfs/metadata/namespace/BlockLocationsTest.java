@@ -191,17 +191,22 @@ class BlockLocationsTest extends NamespaceFixture {
         assertThat(call(open).blocks()).hasSize(2);
     }
 
+    /** Without a token the stream must open its file again, and its comparison always includes the first block's marker. */
     @Test
-    void refusesALaterRangeToAStreamWithAPlaceholderAfterATruncateButNotAfterAnAppend() {
+    void makesAStreamWithAPlaceholderCompareTheTruncateMarker() {
         GetBlockLocations range = openWithPlaceholder();
+        GetBlockLocations open = new GetBlockLocations("/f", 0, PREFETCH_LENGTH);
+        long openedMarker = call(open).truncateMarker();
         call(new Concat("/f", List.of("/tail")));
         assertThat(call(range).blocks()).hasSize(3);
+        assertThat(call(open).truncateMarker()).isEqualTo(openedMarker);
 
         truncateSecondBlock();
 
-        assertRefused(ErrorKind.IO, range);
-        assertThat(call(new CallContext(user, 5, 6, 1, 0, "host-1"), range).blocks())
-                .hasSize(1);
+        assertThat(call(range).blocks())
+                .singleElement()
+                .matches(block -> block.issueToken().isEmpty());
+        assertThat(call(open).truncateMarker()).isNotEqualTo(openedMarker);
     }
 
     @Test
@@ -213,17 +218,6 @@ class BlockLocationsTest extends NamespaceFixture {
         assertRefused(
                 ErrorKind.IO,
                 new GetBlockLocations("/f", 2 * BLOCK_SIZE, GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH));
-    }
-
-    @Test
-    void givesNoPlaceholderToAStreamWhoseLaterRangeWouldBeRefused() {
-        openWithPlaceholder();
-        truncateSecondBlock();
-        cluster.nodesByBlock.put(getBlocks("/f").getLast().blockId(), new int[0]);
-        GetBlockLocations open = new GetBlockLocations("/f", 0, PREFETCH_LENGTH);
-
-        assertThat(call(open).blocks().getLast().nodes()).isEmpty();
-        assertRefused(RETRIABLE, open);
     }
 
     /** Returns the stream's request for its placeholder, whose block is reported by now. */
@@ -260,11 +254,6 @@ class BlockLocationsTest extends NamespaceFixture {
                 .getFirst();
         assertThat(block.nodes()).isNotEmpty();
         assertThat(block.issueToken()).isEmpty();
-        assertThat(call(new GetBlockLocations("/f", BLOCK_SIZE, BLOCK_SIZE))
-                        .blocks()
-                        .getFirst()
-                        .issueToken())
-                .isNotEmpty();
     }
 
     @Test
@@ -348,7 +337,11 @@ class BlockLocationsTest extends NamespaceFixture {
                     .extracting(LocatedBlock::block)
                     .containsExactly(block);
         }
-        assertThat(getBlocks("/f")).as("a checksum's request").isEmpty();
+        assertThat(call(new GetBlockLocations("/f", 0, Long.MAX_VALUE)
+                                .withPurpose(GetBlockLocations.Purpose.WHOLE_READ))
+                        .blocks())
+                .as("the request of Go or Rust")
+                .isEmpty();
     }
 
     @Test

@@ -16,6 +16,7 @@ import org.keelfs.core.BlockId;
 import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.AclEntry;
 import org.keelfs.metadata.api.BlockVersion;
+import org.keelfs.metadata.api.CallContext;
 import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
 import org.keelfs.metadata.api.ClientRequest.AddBlock;
 import org.keelfs.metadata.api.ClientRequest.Append;
@@ -130,6 +131,10 @@ class ReplayTest extends NamespaceFixture {
             startReplacement(last.blockId());
         }
         submit(random.nextInt(10) == 0 ? createRetry(createContext()) : createContext(), drawChange(path, last));
+        if (random.nextInt(10) == 0) {
+            // Each open of libhdfs3, which sends no retry count, is journaled.
+            submit(new CallContext(user, 3, random.nextInt(4), 0, -1, "host-1"), new GetBlockLocations(path, 0, 1));
+        }
         simulation.runFor(Duration.ofMillis(random.nextInt(100)));
         if (!cluster.recoveries.isEmpty() && random.nextBoolean()) {
             cluster.finishRecovery(1 + random.nextLong(BLOCK_SIZE));

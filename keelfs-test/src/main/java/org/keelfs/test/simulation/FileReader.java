@@ -7,6 +7,7 @@ import static org.keelfs.test.simulation.Violations.check;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +42,9 @@ import org.keelfs.test.simulation.SimulatedCluster.StorageProcess;
  * ReadRefusalChecker} has accepted each node's reason.
  */
 final class FileReader {
+    /** After this time an open lists an unreported block without locations (docs/guarantees.md). */
+    private static final Duration MIN_WAIT = Duration.ofSeconds(50);
+
     private final ClusterClient client;
     private final ReferenceState reference;
     private final DiskChecker disks;
@@ -96,7 +100,8 @@ final class FileReader {
                 .mapToLong(BlockVersion::length)
                 .sum();
         long length = startSequence % 2 == 0 ? Long.MAX_VALUE : 1 + fileLength * 2 / 3;
-        CompletableFuture<Done> checked = client.call(new GetBlockLocations(path, 0, length))
+        CompletableFuture<Done> checked = client.call(
+                        new GetBlockLocations(path, 0, length).withPurpose(GetBlockLocations.Purpose.RANGE))
                 .thenApply(located -> {
                     List<BlockVersion> blocks =
                             located.blocks().stream().map(LocatedBlock::block).toList();
@@ -104,7 +109,7 @@ final class FileReader {
                     check(
                             views.stream()
                                     .anyMatch(view ->
-                                            getBlocksBefore(view, length).equals(blocks)),
+                                            getListedBlocks(view, length).equals(blocks)),
                             "I13: the first %d bytes of %s were listed as %s, but the log had %s",
                             length,
                             path,
@@ -113,6 +118,12 @@ final class FileReader {
                     return Done.INSTANCE;
                 });
         return Futures.catchRefusal(checked, _ -> DONE);
+    }
+
+    /** A Java client also gets a first block without a recorded length. */
+    private static List<BlockVersion> getListedBlocks(FileView view, long endOffset) {
+        List<BlockVersion> blocks = getBlocksBefore(view, endOffset);
+        return blocks.isEmpty() ? view.blocks() : blocks;
     }
 
     /** Returns the blocks that start before {@code endOffset}. A file without bytes has none. */
@@ -157,7 +168,9 @@ final class FileReader {
                 if (!isPlaceholder(block)
                         && (locations.lastBlockComplete() || block.offset() < locations.fileLength())) {
                     block.nodes().forEach(node -> disks.checkWasFinalized(node.name(), block.block(), "listed"));
-                    if (opensStream && block.nodes().isEmpty()) {
+                    if (opensStream
+                            && block.nodes().isEmpty()
+                            && refusals.getOpenStart().timeNanos() - start.timeNanos() < MIN_WAIT.toNanos()) {
                         opensAgain |= refusals.checkUnlocatedBlock(
                                 block.block(),
                                 holdersByBlock.getOrDefault(block.block(), List.of()),

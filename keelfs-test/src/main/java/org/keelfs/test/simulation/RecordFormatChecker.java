@@ -19,6 +19,7 @@ final class RecordFormatChecker {
 
     private static boolean hasVersion4Field(EditRecord record) {
         return record.getFeatureVersion() >= FeatureVersion.V4
+                || record.getNamespace().hasPartialOpen()
                 || record.getCall().getBoundRouterId() != 0;
     }
 }

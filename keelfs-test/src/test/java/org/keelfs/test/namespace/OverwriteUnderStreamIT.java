@@ -96,10 +96,6 @@ class OverwriteUnderStreamIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "With a short prefetch size, a positional read of many blocks fails if the JVM has read the file's predecessor",
-            withExceptions = AssertionError.class)
     void streamWithShortPrefetchReadsReplacementInOnePositionalRead() throws IOException {
         Path path = new Path("/short-prefetch-positional");
         Configuration configuration;
@@ -258,10 +254,6 @@ class OverwriteUnderStreamIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "After a failover, a stream with a short prefetch size fails if it seeks past a block that it has not fetched",
-            withExceptions = AssertionError.class)
     void streamWithShortPrefetchSeeksAfterFailover() throws IOException {
         Path path = new Path("/short-prefetch-seek-unchanged");
         try (FileSystem fileSystem = createShortPrefetchFileSystem()) {

@@ -2,6 +2,7 @@ package org.keelfs.metadata.namespace.location;
 
 import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,12 @@ import org.keelfs.metadata.namespace.tree.InodeTable;
  */
 public final class ReaderLocations {
     /** A storage node answers these such that Hadoop's stream asks for the block's locations again. */
-    public static final BlockTokenSource PLACEHOLDER_TOKENS =
+    static final BlockTokenSource PLACEHOLDER_TOKENS =
             _ -> UnsafeByteOperations.unsafeWrap(BlockTokens.createPlaceholderToken());
+
+    /** The only entry of a file without a block. It equals no real block. */
+    private static final LocatedBlock SENTINEL =
+            new LocatedBlock(new BlockVersion(0, 0, 0), 0, List.of(), BlockTokenSource.NONE);
 
     private final NamespaceState state;
     private final InodeTable inodes;
@@ -38,8 +43,7 @@ public final class ReaderLocations {
     private final ReportProgress reports;
     private final BlockTokenSource readTokens;
     private final LocationCache cache;
-    private final PartialOpens partialOpens;
-    private final PlaceholderStreams placeholderStreams;
+    private final UnreportedBlockWaits waits;
 
     public ReaderLocations(
             NamespaceState state,
@@ -55,66 +59,73 @@ public final class ReaderLocations {
         this.reports = reports;
         this.readTokens = readTokens;
         this.cache = new LocationCache(clock);
-        this.partialOpens = new PartialOpens(clock);
-        this.placeholderStreams = new PlaceholderStreams(state.getFileBlocks());
+        this.waits = new UnreportedBlockWaits(reports, clock);
     }
 
-    /**
-     * A stream fetches blocks that it lacks by path, and would continue in a file that has replaced the one it opened. So
-     * it gets all of them when it opens the file. For a later range, Hadoop's Java client gets no tokens: to read that, it
-     * has to open the file again, which compares the blocks. libhdfs3, which sends no retry count, never opens a file
-     * again, so it needs the tokens.
-     */
-    public LocatedBlocks locateBlocks(int file, GetBlockLocations request, CallContext context) throws ClientException {
-        long offset = request.offset();
-        long endOffset = offset + Math.min(request.length(), Long.MAX_VALUE - offset);
+    /** Returns whether {@code request} is taken to come from a stream that gets every block when it opens its file. */
+    boolean hasWholeFilePrefetch(GetBlockLocations request) {
         // The client configurations that release 0.1.0 generated set a block size, but no prefetch size.
-        boolean fromStream = request.hasPrefetchLength()
+        return request.hasPrefetchLength()
                 || (request.purpose() == Purpose.UNKNOWN && request.tenBlocksLong() && state.isFormattedAtVersion1());
-        if (fromStream && offset == 0) {
-            return locateForStream(file, context);
-        }
-        if (fromStream && context.retryCount() >= 0) {
-            if (placeholderStreams.hasLostLastBlock(FileReaderKey.of(context, inodes.getFileId(file)))) {
-                throw createChangedError(request);
+    }
+
+    /** Answers a request that {@link PartialStreams} has granted, or does not track. */
+    public LocatedBlocks locateBlocks(int file, GetBlockLocations request, CallContext context) throws ClientException {
+        boolean fromHadoop = context.profile().usesHadoopLibrary() && request.purpose() != Purpose.WHOLE_READ;
+        if (hasWholeFilePrefetch(request)) {
+            if (request.offset() == 0) {
+                return openWholeFile(file, request, context);
             }
-            checkReported(locator.findUnlocatedBlock(file, offset, offset));
-            // Only a stream asks for this length. It keeps its later entries, and compares them when it opens the file
-            // again.
-            boolean singleBlock = request.length() == GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH;
-            LocatedBlocks range = locator.locateForScheduling(file, offset, singleBlock ? offset : endOffset, context);
-            if (singleBlock && range.blocks().isEmpty()) {
-                // For an empty list the stream throws EOFException, which programs take for the end of the file.
-                throw createChangedError(request);
+            if (fromHadoop) {
+                return resolvePlaceholder(file, request, context);
             }
-            return range;
         }
-        LocatedBlocks located = locateRange(file, offset, endOffset, context);
-        return offset == 0 && request.mayHavePrefetchLength() ? listEmptyFirstBlock(located) : located;
+        LocatedBlocks located = locateRange(file, request, context);
+        // A Java request of any length from offset 0 can be a stream's open.
+        return request.offset() == 0 && (fromHadoop || request.mayHavePrefetchLength())
+                ? listEmptyFirstBlock(located)
+                : located;
+    }
+
+    /** Returns every block, so that the stream need not fetch any by path, which could name another file by then. */
+    LocatedBlocks openWholeFile(int file, GetBlockLocations request, CallContext context) throws ClientException {
+        LocatedBlocks located = locateForStream(file, context, getWait(request, context));
+        // A stream that opens its path again would accept an empty list as its own file, and after that any other.
+        return located.blocks().isEmpty() && context.profile().usesHadoopLibrary()
+                ? located.withBlocks(List.of(SENTINEL), null)
+                : located;
+    }
+
+    /** Returns every block, for a stream that opens its file by a status call. */
+    public LocatedBlocks locateForStream(int file, CallContext context) throws ClientException {
+        return locateForStream(file, context, getWait(context));
     }
 
     /**
-     * Returns every block. One whose replicas may only be unreported gets placeholder locations and a token that they
-     * refuse, which makes the stream ask for that block again and receive a retryable error (I8). A request for the
-     * first block would pass for an open, so the open itself waits for that block, unless {@link PartialOpens} grants it.
+     * A block that may only be unreported gets placeholder locations and a token that they refuse, which makes the stream ask for
+     * that block again and wait (I8). A request for the first block would pass for an open, so without that block there are no
+     * placeholders, and the stream waits in its next open.
      */
-    public LocatedBlocks locateForStream(int file, CallContext context) throws ClientException {
+    private LocatedBlocks locateForStream(int file, CallContext context, Duration wait) throws ClientException {
+        long fileId = inodes.getFileId(file);
         BlockVersion unlocatedFirstBlock = locator.findUnlocatedBlock(file, 0, 0);
-        // libhdfs3, which sends no retry count, never opens a file again.
+        // libhdfs3 never opens a file again.
         if (unlocatedFirstBlock != null
-                && (context.retryCount() < 0 || reports.isReportImminent(unlocatedFirstBlock))) {
-            checkReported(unlocatedFirstBlock);
+                && (!context.profile().usesHadoopLibrary() || reports.isReportImminent(unlocatedFirstBlock))) {
+            waits.awaitBlock(context, fileId, unlocatedFirstBlock, wait);
         }
         LocatedBlocks located = listEmptyFirstBlock(locateWithTokens(file, 0, Long.MAX_VALUE, context));
         if (isFullyLocated(located)) {
             return located;
         }
-        if (unlocatedFirstBlock != null
-                && reports.mayBeUnreported(unlocatedFirstBlock)
-                && (hasNoLocations(located) || !partialOpens.tryGrantOpen(context, located.fileId()))) {
-            throw BlockLocator.createUnreportedError(unlocatedFirstBlock.blockId());
+        if (unlocatedFirstBlock != null && hasNoLocations(located)) {
+            waits.awaitBlock(context, fileId, unlocatedFirstBlock, wait);
+            return located;
         }
-        // Without a located first block there are no placeholders, and the stream opens the file again instead.
+        awaitMissedBlock(located, context);
+        if (unlocatedFirstBlock != null && reports.mayBeUnreported(unlocatedFirstBlock)) {
+            waits.recordMiss(context, fileId, unlocatedFirstBlock);
+        }
         List<NodeLocation> placeholders = located.blocks().getFirst().nodes().stream()
                 .map(NodeLocation::toPlaceholder)
                 .toList();
@@ -122,31 +133,58 @@ public final class ReaderLocations {
         blocks.replaceAll(block -> block.nodes().isEmpty() && reports.mayBeUnreported(block.block())
                 ? new LocatedBlock(block.block(), block.offset(), placeholders, PLACEHOLDER_TOKENS)
                 : block);
-        if (placeholders.isEmpty()
-                || blocks.equals(located.blocks())
-                || context.retryCount() < 0
-                || placeholderStreams.tryRecordOpen(
-                        FileReaderKey.of(context, located.fileId()),
-                        blocks.getLast().block().blockId())) {
-            return located.withBlocks(blocks, null);
+        return located.withBlocks(blocks, null);
+    }
+
+    /** Makes an open wait for the block that an earlier reply to its client lacked, because it can be that stream's repeat. */
+    private void awaitMissedBlock(LocatedBlocks located, CallContext context) throws ClientException {
+        BlockVersion missed = waits.findMissedBlock(context, located.fileId());
+        if (missed != null
+                && located.blocks().stream()
+                        .anyMatch(block ->
+                                block.block().equals(missed) && block.nodes().isEmpty())
+                && waits.awaitBlock(context, located.fileId(), missed, UnreportedBlockWaits.DEFAULT_WAIT)) {
+            waits.recordRepeatedMiss(context, located.fileId());
         }
-        // This client's later ranges are refused, so its stream waits for a block by opening the file again.
-        if (!partialOpens.tryGrantOpen(context, located.fileId())) {
-            checkReported(locator.findUnlocatedBlock(file, 0, Long.MAX_VALUE));
-        }
-        return located;
     }
 
     /**
-     * Returns exactly the range. Its caller never asks again, so the reply is retryable while a missing report is
-     * imminent, or if no block could be read. Otherwise an unreported block is listed without locations.
+     * Answers the later range of a Java stream that has every block. The reply has no tokens: to read the block, the stream has to
+     * open its file again, which compares the blocks.
      */
-    private LocatedBlocks locateRange(int file, long offset, long endOffset, CallContext context)
+    private LocatedBlocks resolvePlaceholder(int file, GetBlockLocations request, CallContext context)
             throws ClientException {
-        if (reports.areFullReportsArriving()) {
-            checkReported(locator.findUnlocatedBlock(file, offset, endOffset));
+        long offset = request.offset();
+        long fileId = inodes.getFileId(file);
+        BlockVersion unlocated = locator.findUnlocatedBlock(file, offset, offset);
+        if (unlocated != null && waits.awaitBlock(context, fileId, unlocated, getWait(request, context))) {
+            waits.recordMiss(context, fileId, unlocated);
         }
-        LocatedBlocks located = locateWithTokens(file, offset, endOffset, context);
+        // Only a stream asks for this length. It keeps its later entries, and compares them when it opens the file
+        // again.
+        boolean singleBlock = request.length() == GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH;
+        LocatedBlocks range =
+                locator.locateForScheduling(file, offset, singleBlock ? offset : request.getEndOffset(), context);
+        if (singleBlock && range.blocks().isEmpty()) {
+            // For an empty list the stream throws EOFException, which programs take for the end of the file.
+            throw createChangedError(request);
+        }
+        return range;
+    }
+
+    /**
+     * Returns exactly the range. Its caller may never ask again, so it waits while a missing report is imminent, or if no block
+     * could be read. Otherwise an unreported block is listed without locations.
+     */
+    private LocatedBlocks locateRange(int file, GetBlockLocations request, CallContext context) throws ClientException {
+        long fileId = inodes.getFileId(file);
+        BlockVersion unlocated = reports.areFullReportsArriving()
+                ? locator.findUnlocatedBlock(file, request.offset(), request.getEndOffset())
+                : null;
+        if (unlocated != null) {
+            waits.awaitBlock(context, fileId, unlocated, getWait(request, context));
+        }
+        LocatedBlocks located = locateWithTokens(file, request.offset(), request.getEndOffset(), context);
         if (isFullyLocated(located)) {
             return located;
         }
@@ -162,9 +200,22 @@ public final class ReaderLocations {
             }
         }
         if (awaitedBlock != null) {
-            throw BlockLocator.createUnreportedError(awaitedBlock.blockId());
+            waits.awaitBlock(context, fileId, awaitedBlock, getWait(request, context));
         }
         return located;
+    }
+
+    /** Only a generated configuration, also that of an earlier release, has the whole-file prefetch size. */
+    private static Duration getWait(GetBlockLocations request, CallContext context) {
+        return request.length() == GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH
+                ? UnreportedBlockWaits.CONFIGURED_WAIT
+                : getWait(context);
+    }
+
+    private static Duration getWait(CallContext context) {
+        return context.profile().retriesForMinutes()
+                ? UnreportedBlockWaits.CONFIGURED_WAIT
+                : UnreportedBlockWaits.DEFAULT_WAIT;
     }
 
     private LocatedBlocks locateWithTokens(int file, long offset, long endOffset, CallContext context) {
@@ -213,26 +264,17 @@ public final class ReaderLocations {
     }
 
     /** A stream that opens its file again compares only the listed blocks, so it needs one even without a recorded length. */
-    public static LocatedBlocks listEmptyFirstBlock(LocatedBlocks located) {
+    private static LocatedBlocks listEmptyFirstBlock(LocatedBlocks located) {
         LocatedBlock last = located.lastBlock();
         if (!located.blocks().isEmpty() || last == null) {
             return located;
         }
-        // The length of last can be a negative value that only a stream understands.
-        BlockVersion empty =
-                new BlockVersion(last.block().blockId(), last.block().generation(), 0);
-        return located.withBlocks(
-                List.of(new LocatedBlock(empty, last.offset(), last.nodes(), last.tokenSource())), null);
+        return located.withBlocks(List.of(last), null);
     }
 
-    private void checkReported(@Nullable BlockVersion unlocatedBlock) throws ClientException {
-        if (unlocatedBlock != null && reports.mayBeUnreported(unlocatedBlock)) {
-            throw BlockLocator.createUnreportedError(unlocatedBlock.blockId());
-        }
-    }
-
-    private static ClientException createChangedError(GetBlockLocations request) {
-        return new ClientException(ErrorKind.IO, "File " + request.path() + " has changed since this client opened it");
+    public static ClientException createChangedError(GetBlockLocations request) {
+        return new ClientException(
+                ErrorKind.IO, "File " + request.path() + " has changed since this client opened it; open it again");
     }
 
     private static boolean hasNoLocations(LocatedBlocks located) {

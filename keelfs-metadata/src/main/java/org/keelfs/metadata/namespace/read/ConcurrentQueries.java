@@ -12,6 +12,7 @@ import org.keelfs.metadata.api.ClientRequest.GetFileInfo;
 import org.keelfs.metadata.api.ClientRequest.GetListing;
 import org.keelfs.metadata.api.DirectoryListing;
 import org.keelfs.metadata.api.FileStatus;
+import org.keelfs.metadata.api.LocatedBlocks;
 import org.keelfs.metadata.namespace.InodeVersions;
 import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.ResolvedPath;
@@ -94,7 +95,8 @@ public final class ConcurrentQueries {
             return switch (request) {
                 case GetBlockLocations open -> {
                     ResolvedPath path = resolver.walkPath(user, open.path());
-                    yield createResult(queries.getBlockLocations(user, context, open, path), path);
+                    LocatedBlocks located = queries.tryGetBlockLocations(user, context, open, path);
+                    yield located == null ? null : createResult(located, path);
                 }
                 case GetFileInfo stat -> {
                     ResolvedPath path = resolver.walkPath(user, stat.path());

@@ -31,6 +31,7 @@ import org.keelfs.metadata.namespace.Limits;
 import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.namespace.NamespaceState;
 import org.keelfs.metadata.namespace.Ownership;
+import org.keelfs.metadata.namespace.TruncateMarkers;
 import org.keelfs.metadata.namespace.access.PathResolver;
 import org.keelfs.metadata.namespace.access.Permissions;
 import org.keelfs.metadata.namespace.access.ResolvedPath;
@@ -41,6 +42,7 @@ import org.keelfs.metadata.namespace.call.SliceScheduler;
 import org.keelfs.metadata.namespace.call.SubtreeCheck;
 import org.keelfs.metadata.namespace.call.SubtreeChecks;
 import org.keelfs.metadata.namespace.location.BlockLocator;
+import org.keelfs.metadata.namespace.location.PartialStreams;
 import org.keelfs.metadata.namespace.location.ReaderLocations;
 import org.keelfs.metadata.namespace.location.ReportProgress;
 import org.keelfs.metadata.namespace.tree.DirectoryTree;
@@ -53,10 +55,12 @@ public final class QueryCalls {
     private final NamespaceState state;
     private final DirectoryTree tree;
     private final InodeTable inodes;
+    private final TruncateMarkers markers;
     private final PathResolver resolver;
     private final Permissions permissions;
     private final BlockLocator locator;
     private final ReaderLocations readerLocations;
+    private final PartialStreams partialStreams;
     private final ReportProgress reports;
     private final SubtreeChecks subtreeChecks;
     private final SliceScheduler scheduler;
@@ -67,12 +71,15 @@ public final class QueryCalls {
             SubtreeChecks subtreeChecks,
             SliceScheduler scheduler,
             ReaderLocations readerLocations,
+            PartialStreams partialStreams,
             ReportProgress reports) {
+        this.partialStreams = partialStreams;
         this.readerLocations = readerLocations;
         this.reports = reports;
         this.state = support.state();
         this.tree = state.getTree();
         this.inodes = state.getInodes();
+        this.markers = new TruncateMarkers(state);
         this.resolver = support.resolver();
         this.permissions = support.permissions();
         this.locator = support.locator();
@@ -85,13 +92,21 @@ public final class QueryCalls {
             throws ClientException {
         checkRange(request);
         reports.refresh();
-        return getBlockLocations(user, context, request, resolver.walkPath(user, request.path()));
+        int file = requireReadableFile(user, resolver.walkPath(user, request.path()));
+        return partialStreams.isTracked(file, request, context.profile())
+                ? partialStreams.locateBlocks(file, request, context)
+                : readerLocations.locateBlocks(file, request, context);
     }
 
-    LocatedBlocks getBlockLocations(User user, CallContext context, GetBlockLocations request, ResolvedPath path)
+    /** Returns null if only the apply thread can answer {@code request}. */
+    @Nullable
+    LocatedBlocks tryGetBlockLocations(User user, CallContext context, GetBlockLocations request, ResolvedPath path)
             throws ClientException {
         checkRange(request);
-        return readerLocations.locateBlocks(requireReadableFile(user, path), request, context);
+        int file = requireReadableFile(user, path);
+        return partialStreams.isTracked(file, request, context.profile())
+                ? null
+                : readerLocations.locateBlocks(file, request, context);
     }
 
     public Optional<FileStatus> getFileInfo(User user, CallContext context, GetFileInfo request)
@@ -250,7 +265,7 @@ public final class QueryCalls {
         }
         FileStatus status = createStatus(state, inode, name, locations);
         return needOpenBlock && !status.directory()
-                ? status.withLastBlockId(state.getFileBlocks().getLastBlock(inode))
+                ? status.withLastBlock(state.getFileBlocks().getLastBlock(inode), markers.getMarker(inode))
                 : status;
     }
 

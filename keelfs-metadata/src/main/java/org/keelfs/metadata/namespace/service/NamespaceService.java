@@ -56,6 +56,7 @@ public final class NamespaceService implements AutoCloseable {
     private final CallHandlers handlers = new CallHandlers();
     private final ConcurrentQueries concurrentQueries;
     private final TreeHandlers treeHandlers;
+    private final ReadHandlers readHandlers;
     private final WriteHandlers writeHandlers;
     private final Cancellable maintenanceTask;
 
@@ -86,8 +87,8 @@ public final class NamespaceService implements AutoCloseable {
         SubtreeChecks subtreeChecks = new SubtreeChecks(state, permissions, scheduler, loop);
 
         state.getTree().clearCachedCounts();
-        concurrentQueries = new ReadHandlers(handlers, support, subtreeChecks, scheduler, reports, tokens, clock)
-                .getConcurrentQueries();
+        readHandlers = new ReadHandlers(handlers, support, subtreeChecks, scheduler, reports, tokens, clock);
+        concurrentQueries = readHandlers.getConcurrentQueries();
         treeHandlers = new TreeHandlers(handlers, support, subtreeChecks, loop, clock);
         writeHandlers = new WriteHandlers(handlers, support, editLog, loop, clock);
         handlers.checkComplete(ClientRequest.class);
@@ -220,6 +221,7 @@ public final class NamespaceService implements AutoCloseable {
         writeHandlers.runMaintenance(inSafeMode);
         if (!inSafeMode) {
             treeHandlers.runMaintenance();
+            readHandlers.runMaintenance();
         }
     }
 }

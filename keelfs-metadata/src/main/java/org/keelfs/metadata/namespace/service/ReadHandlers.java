@@ -14,9 +14,12 @@ import org.keelfs.metadata.api.ClientRequest.GetPreferredBlockSize;
 import org.keelfs.metadata.api.ClientRequest.IsFileClosed;
 import org.keelfs.metadata.api.ClientRequest.ListOpenFiles;
 import org.keelfs.metadata.api.ClientRequest.ReportBadBlocks;
+import org.keelfs.metadata.namespace.NamespaceSettings;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.call.SliceScheduler;
 import org.keelfs.metadata.namespace.call.SubtreeChecks;
+import org.keelfs.metadata.namespace.location.PartialOpenLog;
+import org.keelfs.metadata.namespace.location.PartialStreams;
 import org.keelfs.metadata.namespace.location.ReaderLocations;
 import org.keelfs.metadata.namespace.location.ReportProgress;
 import org.keelfs.metadata.namespace.read.ConcurrentQueries;
@@ -26,6 +29,7 @@ import org.keelfs.metadata.namespace.read.QueryCalls;
 /** Wires the calls that read the tree and the locations of blocks. */
 final class ReadHandlers {
     private final ConcurrentQueries concurrentQueries;
+    private final PartialOpenLog partialOpens;
 
     ReadHandlers(
             CallHandlers handlers,
@@ -39,7 +43,13 @@ final class ReadHandlers {
                 block -> UnsafeByteOperations.unsafeWrap(tokens.issueShortReadToken(block.blockId()));
         ReaderLocations locations = new ReaderLocations(
                 support.state(), support.edits().getVersions(), support.locator(), reports, readTokens, clock);
-        QueryCalls queries = new QueryCalls(support, subtreeChecks, scheduler, locations, reports);
+        partialOpens = new PartialOpenLog(
+                support.state().getPartialOpens(),
+                support.edits(),
+                () -> support.cluster().findSafeModeReason() != null,
+                support.configuration().get(NamespaceSettings.PARTIAL_OPEN_CAPACITY));
+        PartialStreams partialStreams = new PartialStreams(support.state(), locations, partialOpens);
+        QueryCalls queries = new QueryCalls(support, subtreeChecks, scheduler, locations, partialStreams, reports);
         concurrentQueries = new ConcurrentQueries(support, queries);
         handlers.addQuery(
                         GetBlockLocations.class,
@@ -58,6 +68,10 @@ final class ReadHandlers {
                 .addQuery(ListOpenFiles.class, new OpenFileLister(support, scheduler)::listOpenFiles)
                 .addQuery(
                         ReportBadBlocks.class, (_, request) -> support.locator().verifyReplicas(request));
+    }
+
+    void runMaintenance() {
+        partialOpens.flushPendingOpens();
     }
 
     ConcurrentQueries getConcurrentQueries() {
