@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import org.keelfs.core.BlockId;
+import org.keelfs.core.version.FeatureVersion;
 import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ErrorKind;
@@ -144,6 +145,15 @@ public final class FileBlocks {
         return blocks.peekNextBlockId();
     }
 
+    /** Returns whether the feature version of the last applied record has sealed blocks. */
+    boolean supportsSeals() {
+        return blocks.getFeatureVersion().isAtLeast(FeatureVersion.SEALED_BLOCKS);
+    }
+
+    long getLastStamp() {
+        return blocks.getStampCounter().getLastStamp();
+    }
+
     void restoreReservedBlocks(List<Long> blockIds) {
         reservedBlockIds.addAll(blockIds);
     }
@@ -157,7 +167,7 @@ public final class FileBlocks {
         blocks.reopen(getLastBlock(file), members);
     }
 
-    void markDivergentReplicas(int file) {
+    void sealAtClose(int file) {
         blocks.sealAtClose(getLastBlock(file));
     }
 
@@ -202,14 +212,26 @@ public final class FileBlocks {
         blocks.delete(blockId);
     }
 
-    /** Cuts a closed file. A reserved block on {@code holders} replaces the block with the last surviving byte. */
-    void truncateFile(int file, long newLength, long reservedBlockId, int[] holders) {
-        deleteBlocksBeyond(file, reservedBlockId == NO_BLOCK ? newLength : newLength - 1);
-        if (reservedBlockId != NO_BLOCK) {
-            long prefixLength = newLength - inodes.getLength(file);
-            closeReservedBlock(file, reservedBlockId, prefixLength, holders);
-            appendChain(file, reservedBlockId, reservedBlockId, 1, prefixLength);
+    /** Shortens a closed file, and seals the block that {@code newLength} falls inside, if there is one. */
+    void truncateFile(int file, long newLength) {
+        long blockId = getFirstBlock(file);
+        long remainingLength = newLength;
+        while (getLength(blockId) <= remainingLength) {
+            remainingLength -= getLength(blockId);
+            blockId = blocks.getNext(blockId);
         }
+        if (remainingLength > 0) {
+            blocks.sealPrefix(blockId, remainingLength);
+        }
+        deleteBlocksBeyond(file, newLength);
+    }
+
+    /** Shortens a closed file before feature version 4. A reserved block on {@code holders} replaces the block with the last surviving byte. */
+    void truncateWithCopy(int file, long newLength, long reservedBlockId, int[] holders) {
+        deleteBlocksBeyond(file, newLength - 1);
+        long prefixLength = newLength - inodes.getLength(file);
+        closeReservedBlock(file, reservedBlockId, prefixLength, holders);
+        appendChain(file, reservedBlockId, reservedBlockId, 1, prefixLength);
     }
 
     /** Replaces a closed block with the reserved block on {@code holders}, which has the same bytes. */
@@ -252,9 +274,7 @@ public final class FileBlocks {
 
     /** Deletes the first block of a discarded file, whose length no longer matters. */
     void deleteFirstBlock(int file) {
-        long blockId = getFirstBlock(file);
-        long nextBlockId = blocks.getNext(blockId);
-        blocks.delete(blockId);
+        long nextBlockId = releaseBlock(getFirstBlock(file));
         int lastSlot = nextBlockId == NO_BLOCK ? 0 : inodes.getLastBlockSlot(file);
         inodes.setBlocks(file, inodes.getBlockCount(file) - 1, BlockId.getSlot(nextBlockId), lastSlot);
     }
@@ -285,6 +305,13 @@ public final class FileBlocks {
         blocks.close(reservedBlockId, generation, length);
     }
 
+    /** Releases a block that its file no longer needs, and returns the block that followed it. Every delete, truncate and abandoned block ends here. */
+    private long releaseBlock(long blockId) {
+        long nextBlockId = blocks.getNext(blockId);
+        blocks.delete(blockId);
+        return nextBlockId;
+    }
+
     /** Keeps only the closed blocks that end at or before {@code maxLength}. */
     private void deleteBlocksBeyond(int file, long maxLength) {
         int keptCount = 0;
@@ -298,9 +325,7 @@ public final class FileBlocks {
             blockId = blocks.getNext(blockId);
         }
         while (blockId != NO_BLOCK) {
-            long nextBlockId = blocks.getNext(blockId);
-            blocks.delete(blockId);
-            blockId = nextBlockId;
+            blockId = releaseBlock(blockId);
         }
         if (keptCount > 0) {
             blocks.link(lastKeptId, NO_BLOCK);

@@ -31,6 +31,7 @@ final class FileEdits {
     private final FileBlocks blocks;
     private final LeaseTable leases;
     private final TreeEdits treeEdits;
+    private final TruncateMarkers markers;
 
     FileEdits(DirectoryTree tree, FileBlocks blocks, LeaseTable leases, TreeEdits treeEdits) {
         this.tree = tree;
@@ -38,6 +39,7 @@ final class FileEdits {
         this.blocks = blocks;
         this.leases = leases;
         this.treeEdits = treeEdits;
+        this.markers = new TruncateMarkers(inodes, blocks);
     }
 
     /** Returns the new file. */
@@ -105,7 +107,7 @@ final class FileEdits {
 
     void close(CloseEdit edit, long timeMillis) {
         if (edit.getMayHaveDivergentReplicas()) {
-            blocks.markDivergentReplicas(edit.getInode());
+            blocks.sealAtClose(edit.getInode());
         }
         closeFile(edit.getInode(), edit.getLastLength(), timeMillis);
     }
@@ -131,10 +133,17 @@ final class FileEdits {
 
     void truncate(TruncateEdit edit, long timeMillis) {
         int file = edit.getInode();
-        changeFile(
-                file,
-                () -> blocks.truncateFile(
-                        file, edit.getNewLength(), edit.getReservedBlockId(), toArray(edit.getMembersList())));
+        if (edit.getReservedBlockId() != 0) {
+            changeFile(
+                    file,
+                    () -> blocks.truncateWithCopy(
+                            file, edit.getNewLength(), edit.getReservedBlockId(), toArray(edit.getMembersList())));
+        } else {
+            changeFile(file, () -> blocks.truncateFile(file, edit.getNewLength()));
+            if (blocks.supportsSeals()) {
+                markers.advanceMarker(file);
+            }
+        }
         inodes.setModificationTime(file, timeMillis);
     }
 

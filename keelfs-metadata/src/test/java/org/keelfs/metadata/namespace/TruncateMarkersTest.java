@@ -3,8 +3,8 @@ package org.keelfs.metadata.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.keelfs.metadata.api.ClientRequest.Concat;
@@ -47,21 +47,17 @@ class TruncateMarkersTest extends NamespaceFixture {
     }
 
     @Test
-    void differsBetweenTheTwoRecordsOfATruncateAndAfterThem() {
-        truncateFile(2 * BLOCK_SIZE);
-        long finalMarker = getMarker();
+    void neverRepeatsForCutsInOneBlockOrToZero() {
+        List<Long> markers = new ArrayList<>(List.of(TruncateMarkers.NONE));
+        for (long newLength : new long[] {900, 800, 700, 0}) {
+            truncateFile(newLength);
+            markers.add(new TruncateMarkers(image.namespace())
+                    .getMarker(image.namespace()
+                            .getTree()
+                            .findLinkedInode(getStatus("/f").fileId())));
+        }
 
-        records.subList(
-                        records.indexOf(records.stream()
-                                .filter(record -> record.getNamespace().hasTruncate())
-                                .findFirst()
-                                .orElseThrow()),
-                        records.size())
-                .clear();
-        failOver();
-
-        assertThat(getBlocks("/f")).hasSize(3);
-        assertThat(getMarker()).isNotIn(TruncateMarkers.NONE, finalMarker);
+        assertThat(markers).doesNotHaveDuplicates();
     }
 
     @Test
@@ -91,8 +87,6 @@ class TruncateMarkersTest extends NamespaceFixture {
     }
 
     private void truncateFile(long newLength) {
-        CompletableFuture<Object> truncation = submit(new Truncate("/f", newLength, WRITER));
-        cluster.prefixCopies.remove().accept(new int[] {0, 1, 2});
-        assertThat(truncation).isCompletedWithValue(true);
+        assertThat(call(new Truncate("/f", newLength, WRITER))).isTrue();
     }
 }

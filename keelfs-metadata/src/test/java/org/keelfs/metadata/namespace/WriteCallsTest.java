@@ -14,10 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.api.BlockVersion;
-import org.keelfs.metadata.api.CallContext;
-import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest.AbandonBlock;
 import org.keelfs.metadata.api.ClientRequest.AddBlock;
 import org.keelfs.metadata.api.ClientRequest.Append;
@@ -28,7 +25,6 @@ import org.keelfs.metadata.api.ClientRequest.Delete;
 import org.keelfs.metadata.api.ClientRequest.GetAdditionalNodes;
 import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.SetReplication;
-import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.ClientRequest.UpdateBlockForPipeline;
 import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
 import org.keelfs.metadata.api.LocatedBlocks;
@@ -199,107 +195,6 @@ class WriteCallsTest extends NamespaceFixture {
         assertThat(image.getContents())
                 .isEqualTo(before)
                 .isEqualTo(StateImage.replay(records).getContents());
-    }
-
-    @Test
-    void truncatesInsideBlockBySwappingInACopy() {
-        writeFile("/f", 3000);
-        List<BlockVersion> original = getBlocks("/f");
-        CallContext context = createContext();
-        CompletableFuture<Object> truncation = submit(context, new Truncate("/f", 1500, WRITER));
-        CompletableFuture<Object> retry = submit(createRetry(context), new Truncate("/f", 1500, WRITER));
-        simulation.runFor(Duration.ofSeconds(5));
-        assertThat(getBlocks("/f")).isEqualTo(original);
-
-        cluster.prefixCopies.remove().accept(new int[] {0, 1});
-
-        assertThat(List.of(truncation, retry))
-                .allSatisfy(answer -> assertThat(answer).isCompletedWithValue(true));
-        assertThat(getBlocks("/f")).extracting(BlockVersion::length).containsExactly(1024L, 476L);
-        assertThat(getBlocks("/f").getLast().blockId())
-                .isNotEqualTo(original.get(1).blockId());
-        assertThat(image.blocks().getBlockCount()).isEqualTo(2);
-        assertRefused(INVALID_ARGUMENT, new Truncate("/f", 1501, WRITER));
-    }
-
-    @Test
-    void truncationAtABlockBoundaryReplacesTheLastSurvivingBlock() {
-        writeFile("/f", 3000);
-        List<BlockVersion> original = getBlocks("/f");
-        CallContext context = createContext();
-        Truncate request = new Truncate("/f", 2 * BLOCK_SIZE, WRITER);
-        CompletableFuture<Object> truncation = submit(context, request);
-        assertThat(cluster.prefixCopies).hasSize(1);
-        cluster.prefixCopies.remove().accept(new int[] {0, 1});
-        assertThat(truncation).isCompletedWithValue(true);
-        failOver();
-
-        List<BlockVersion> truncated = getBlocks("/f");
-        assertThat(truncated).extracting(BlockVersion::length).containsExactly(1024L, 1024L);
-        assertThat(truncated.getFirst()).isEqualTo(original.getFirst());
-        assertThat(truncated.getLast().blockId()).isNotEqualTo(original.get(1).blockId());
-        assertThat(image.blocks().getBlockCount()).isEqualTo(2);
-
-        writeFile("/source", 100);
-        call(new Concat("/f", List.of("/source")));
-        assertThat(call(createRetry(context), request)).isTrue();
-        assertThat(getBlocks("/f"))
-                .as("the blocks after a retry")
-                .hasSize(3)
-                .startsWith(truncated.toArray(BlockVersion[]::new));
-    }
-
-    @Test
-    void namesTheRemedyIfNoNodeCopiesThePrefixOfATruncate() {
-        writeFile("/f", 3000);
-        CompletableFuture<Object> truncation = submit(new Truncate("/f", BLOCK_SIZE, WRITER));
-        cluster.prefixCopies.remove().accept(new int[0]);
-
-        assertThat(simulation.awaitResult(truncation))
-                .isInstanceOfSatisfying(
-                        ClientException.class,
-                        error -> assertThat(error)
-                                .hasMessageContainingAll(
-                                        BLOCK_SIZE + " bytes of free space", "delete a file", "after a few seconds"));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A truncate that keeps any byte fails if its copy does not fit in the nodes' reserve",
-            withExceptions = AssertionError.class)
-    void truncatesAtABlockBoundaryAlthoughNoNodeCanStoreACopy() {
-        writeFile("/f", 3000);
-        CompletableFuture<Object> truncation = submit(new Truncate("/f", BLOCK_SIZE, WRITER));
-        while (!cluster.prefixCopies.isEmpty()) {
-            cluster.prefixCopies.remove().accept(new int[0]);
-        }
-
-        assertThat(simulation.awaitResult(truncation)).isEqualTo(true);
-    }
-
-    @Test
-    void truncationIsRetriableWhileHoldersDoNotRespond() {
-        writeFile("/f", 700);
-        CompletableFuture<Object> truncation = submit(new Truncate("/f", 5, WRITER));
-        simulation.runUntil(() -> !cluster.prefixCopies.isEmpty());
-        cluster.silentNodes.addAll(List.of(1, 2));
-        cluster.prefixCopies.remove().accept(new int[] {0});
-
-        assertFails(RETRIABLE, truncation);
-        assertRefused(RETRIABLE, new Truncate("/f", 5, WRITER));
-        assertThat(cluster.prefixCopies).isEmpty();
-    }
-
-    @Test
-    void failedTruncationLeavesTheFileAndReleasesItsBlock() {
-        BlockVersion block = writeFile("/f", 700);
-        CompletableFuture<Object> truncation = submit(new Truncate("/f", 5, WRITER));
-        cluster.prefixCopies.remove().accept(new int[] {0});
-        assertFails(IO, truncation);
-        submit(new Truncate("/f", 6, WRITER));
-        failOver(image.copyThroughCheckpoint());
-        simulation.runUntil(() -> image.blocks().getBlockCount() == 1);
-        assertThat(getBlocks("/f")).containsExactly(block);
     }
 
     @Test

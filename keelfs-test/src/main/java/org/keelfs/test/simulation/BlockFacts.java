@@ -49,6 +49,9 @@ final class BlockFacts {
 
     int lowestReplication;
 
+    /** Whether a committed record has sealed the block. */
+    boolean sealed;
+
     /** Whether the block, while closed, was ever short of replicas or racks. */
     boolean neededRepair;
 
@@ -86,7 +89,15 @@ final class BlockFacts {
         return damaged && lowestReplication < 3;
     }
 
+    /** Records that the log has sealed the block at {@code length}, after which no node owes a later byte. */
+    void seal(long length) {
+        sealed = true;
+        savedLength = length;
+        flushedLength = length;
+    }
+
     void beginWriter(String streamName) {
+        check(!sealed, "I6: sealed block %d was reopened", blockId);
         byte[] content = generateContent(streamName, blockId);
         if (!contentVersions.isEmpty()) {
             System.arraycopy(getContent(), 0, content, 0, (int) savedLength);

@@ -11,6 +11,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -41,8 +43,8 @@ final class DiskChecker {
         List<DiskReplica> replicas = List.of();
         final Set<BlockVersion> finalizedVersions = new HashSet<>();
 
-        /** Every generation stamp that a replica's header has had on this node. */
-        final Set<Long> generationStamps = new HashSet<>();
+        /** For every generation stamp that a replica's header has had on this node, the most bytes under it. */
+        final SortedMap<Long, Integer> longestLengthsByStamp = new TreeMap<>();
 
         /** The bytes that the node has synced, and so must keep. */
         byte[] syncedData = {};
@@ -135,7 +137,7 @@ final class DiskChecker {
         BlockVersion version = reference.getVersion(facts.blockId);
         return findNodes(
                 facts,
-                replica -> version.equals(replica.finalizedVersion())
+                replica -> replica.hasVersion(version, facts.sealed)
                         && replica.getIntactLength(facts.getContent()) >= version.length());
     }
 
@@ -146,8 +148,11 @@ final class DiskChecker {
 
     void checkWasFinalized(String nodeName, BlockVersion version, String use) {
         Holding holding = getHolding(new Key(cluster.simulation.getNode(nodeName), version.blockId()));
+        boolean heldPrefix = reference.getFacts(version.blockId()).sealed
+                && holding.longestLengthsByStamp.tailMap(version.generation()).values().stream()
+                        .anyMatch(length -> length >= version.length());
         check(
-                holding.finalizedVersions.contains(version),
+                heldPrefix || holding.finalizedVersions.contains(version),
                 "I7: %s was %s for %s, but has only held %s",
                 nodeName,
                 use,
@@ -281,7 +286,7 @@ final class DiskChecker {
             updateRepairNeed(facts);
         }
         for (DiskReplica replica : holding.replicas) {
-            holding.generationStamps.add(replica.generationStamp());
+            holding.longestLengthsByStamp.merge(replica.generationStamp(), replica.data().length, Math::max);
             if (replica.finalizedVersion() != null) {
                 holding.finalizedVersions.add(replica.finalizedVersion());
             }
@@ -350,8 +355,8 @@ final class DiskChecker {
         List<String> members = reference.getMembers(blockId);
         List<String> resumedMembers = members.stream()
                 .filter(name -> getHolding(new Key(cluster.simulation.getNode(name), blockId))
-                        .generationStamps
-                        .contains(edit.getGeneration()))
+                        .longestLengthsByStamp
+                        .containsKey(edit.getGeneration()))
                 .toList();
         check(
                 resumedMembers.size() >= lease.getMinReplicaCount(),

@@ -60,6 +60,15 @@ record DiskReplica(
         return replicas;
     }
 
+    /** Returns whether the header makes this a replica of a closed block's {@code version}, or of its prefix if the block is sealed. */
+    boolean hasVersion(BlockVersion version, boolean sealed) {
+        return sealed
+                ? generationStamp >= version.generation()
+                        && data.length >= version.length()
+                        && !file.toString().endsWith(".corrupt")
+                : version.equals(finalizedVersion);
+    }
+
     /** Returns the number of leading bytes that are correct. */
     int getIntactLength(byte[] content) {
         int mismatchIndex = Arrays.mismatch(data, content);

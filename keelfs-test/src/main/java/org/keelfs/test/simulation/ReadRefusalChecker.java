@@ -113,9 +113,9 @@ final class ReadRefusalChecker {
     List<SimulatedNode> findIntactHolders(BlockVersion block) {
         return cluster.storageMachines.stream()
                 .filter(node -> hasIntactReplica(node, block)
-                        && block.equals(disks.getReplicas(node, block.blockId())
+                        && disks.getReplicas(node, block.blockId())
                                 .getFirst()
-                                .finalizedVersion()))
+                                .hasVersion(block, reference.getFacts(block.blockId()).sealed))
                 .toList();
     }
 

@@ -114,8 +114,17 @@ final class ReferenceState {
                             .getInodes()
                             .getReplication(edit.getConcat().getInode()));
         }
+        List<BlockVersion> blocksBeforeCut = edit.hasTruncate() && copyBlockId == 0
+                ? getBlocks(edit.getTruncate().getInode())
+                : null;
         state.apply(record);
         recordCount++;
+        if (blocksBeforeCut != null) {
+            checkCut(edit.getTruncate(), blocksBeforeCut);
+        }
+        getLiveBlocks().stream()
+                .filter(facts -> state.blocks().isSealed(facts.blockId))
+                .forEach(facts -> facts.seal(state.blocks().getLength(facts.blockId)));
         beginWriter(edit, record.getCall().getClientIdLow());
         if (copiedContent != null) {
             BlockFacts facts = getFacts(copyBlockId);
@@ -137,6 +146,25 @@ final class ReferenceState {
         if (record.hasNamespace()) {
             viewsByPath.forEach(this::updateViews);
         }
+    }
+
+    /** Checks that a truncate has kept the ids and stamps of the surviving blocks, and sealed one that it has cut. */
+    private void checkCut(TruncateEdit edit, List<BlockVersion> oldBlocks) {
+        List<BlockVersion> expectedBlocks = new ArrayList<>();
+        long remainingLength = edit.getNewLength();
+        for (BlockVersion block : oldBlocks) {
+            long length = Math.min(block.length(), remainingLength);
+            remainingLength -= length;
+            if (length > 0) {
+                expectedBlocks.add(new BlockVersion(block.blockId(), block.generation(), length));
+                check(
+                        length == block.length() || state.blocks().isSealed(block.blockId()),
+                        "I6: %s was cut, but not sealed",
+                        block);
+            }
+        }
+        List<BlockVersion> newBlocks = getBlocks(edit.getInode());
+        check(newBlocks.equals(expectedBlocks), "P1: a truncate left %s, not %s", newBlocks, expectedBlocks);
     }
 
     /** Checks that a writer's record comes from the stream that opened the file last. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.keelfs.metadata.api.BlockVersion;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.metadata.api.ClientRequest.Concat;
 import org.keelfs.metadata.api.ClientRequest.Create;
@@ -191,7 +192,7 @@ final class Workload {
             case RENAME ->
                 client.call(new Rename2(drawShortLivedPath(), drawShortLivedPath(), random.nextBoolean(), false));
             case RECOVER_LEASE -> client.call(new RecoverLease(path, "recoverer"));
-            case TRUNCATE -> client.call(new Truncate(path, random.nextLong(BlockFacts.BLOCK_SIZE), "truncater"));
+            case TRUNCATE -> client.call(new Truncate(path, drawTruncatedLength(path), "truncater"));
             case CONCAT -> changeReplication(client, new Concat(path, List.of(drawShortLivedPath())));
             case SET_REPLICATION -> changeReplication(client, new SetReplication(path, random.nextInt(1, 5)));
             case REPORT_BAD_BLOCKS -> reportBadBlocks(client, path);
@@ -248,6 +249,20 @@ final class Workload {
                 reference,
                 disks,
                 random);
+    }
+
+    /** The length is in any block of the file, or beyond the end of a short one. One in eight is a block boundary. */
+    private long drawTruncatedLength(String path) {
+        List<BlockVersion> blocks = reference.getView(path).blocks();
+        long length = random.nextLong(Math.max(
+                BlockFacts.BLOCK_SIZE,
+                blocks.stream().mapToLong(BlockVersion::length).sum()));
+        return length % 8 == 0 && !blocks.isEmpty()
+                ? blocks.stream()
+                        .limit(length / 8 % blocks.size())
+                        .mapToLong(BlockVersion::length)
+                        .sum()
+                : length;
     }
 
     private String drawAppenderName() {

@@ -351,44 +351,22 @@ class BlockRecoveryTest {
     }
 
     @Test
-    void refusesChangesRetryablyUntilRepairReachesARaisedMinimumCount() throws IOException {
+    void refusesAnAppendRetryablyUntilRepairReachesARaisedMinimumCount() throws IOException {
         cluster.writeFile("/single", 1, 0);
         cluster.getStorageNode(0).setWorkerDelay(Duration.ofSeconds(7), Duration.ofSeconds(8));
         cluster.call(new ClientRequest.SetReplication("/single", 3));
         ClientRequest.Append append = new ClientRequest.Append("/single", "other", false);
 
         for (int second = 0; second < 7; second++) {
-            for (ClientRequest<?> request : List.of(append, new ClientRequest.Truncate("/single", 10, "other"))) {
-                assertThatThrownBy(() -> cluster.call(request))
-                        .rootCause()
-                        .hasFieldOrPropertyWithValue("kind", ErrorKind.RETRIABLE);
-            }
+            assertThatThrownBy(() -> cluster.call(append))
+                    .rootCause()
+                    .hasFieldOrPropertyWithValue("kind", ErrorKind.RETRIABLE);
             cluster.runSeconds(1);
         }
         cluster.getStorageNode(0).setWorkerDelay(Duration.ZERO, Duration.ofMillis(1));
         cluster.runSeconds(30);
 
         assertThat(cluster.call(append).lastBlock().nodes()).hasSize(3);
-    }
-
-    @Test
-    void truncatesByCopyingThePrefixToANewBlock() throws IOException {
-        cluster.finishFile(file, file.members(), 2100);
-        cluster.runSeconds(1);
-
-        assertThat(cluster.call(new ClientRequest.Truncate("/file", 1001, "other")))
-                .isTrue();
-        cluster.runSeconds(5);
-
-        assertClosedWithLength(1001);
-        assertThat(cluster.findHolders(blockId)).isEmpty();
-        long newBlockId = cluster.call(new ClientRequest.GetBlockLocations("/file", 0, 1))
-                .blocks()
-                .getFirst()
-                .block()
-                .blockId();
-        assertThat(cluster.findHolders(newBlockId)).containsExactlyInAnyOrderElementsOf(file.members());
-        cluster.assertOrderCounts(0, 3);
     }
 
     @Test

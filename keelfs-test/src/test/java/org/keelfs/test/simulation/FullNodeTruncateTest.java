@@ -1,18 +1,15 @@
 package org.keelfs.test.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.metadata.api.ClientRequest;
 import org.keelfs.sim.SimulatedDisk;
 import org.keelfs.test.simulation.ScriptedCluster.OpenFile;
 
-/** The only holder is full, and half of its reserve has room for one copy of a block. */
+/** The only holder is full. */
 class FullNodeTruncateTest {
     private static final int BLOCK_BYTES = 100_000;
 
@@ -34,23 +31,10 @@ class FullNodeTruncateTest {
     }
 
     @Test
-    void truncatesFilesSecondsApart() {
-        assertTruncatesSucceed(3);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Consecutive truncates fail on full nodes until the blocks that they replaced are deleted",
-            withExceptions = AssertionError.class)
     void truncatesFilesWithoutAnInterval() {
-        assertTruncatesSucceed(0);
-    }
-
-    private void assertTruncatesSucceed(int intervalSeconds) {
         for (int index = 0; index < 6; index++) {
-            var request = new ClientRequest.Truncate("/file-" + index, BLOCK_BYTES - 1, ScriptedCluster.WRITER);
-            assertThatCode(() -> cluster.call(request)).doesNotThrowAnyException();
-            cluster.runSeconds(intervalSeconds);
+            cluster.call(new ClientRequest.Truncate("/file-" + index, BLOCK_BYTES - 1, ScriptedCluster.WRITER));
+            cluster.assertClosedWithLength("/file-" + index, BLOCK_BYTES - 1);
         }
     }
 }

@@ -12,14 +12,16 @@ import org.keelfs.metadata.api.ClientRequest.GetBlockLocations;
 import org.keelfs.metadata.api.ClientRequest.Truncate;
 import org.keelfs.metadata.api.ErrorKind;
 import org.keelfs.metadata.api.LocatedBlocks;
+import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
 
-/** A truncate closes its block before the holders' incremental reports have arrived. */
+/** Before feature version 4, a truncate closes its block before the holders' incremental reports have arrived. */
 class LateReportTest {
     private static final GetBlockLocations OPEN =
             new GetBlockLocations("/file", 0, GetBlockLocations.WHOLE_FILE_PREFETCH_LENGTH);
 
-    private final ScriptedCluster cluster = new ScriptedCluster(1, 3, Map.of());
+    private final ScriptedCluster cluster =
+            new ScriptedCluster(1, 3, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "3"));
 
     @Test
     void streamWaitsForABlockWhileItsHoldersReportsAreOverdue() throws IOException {

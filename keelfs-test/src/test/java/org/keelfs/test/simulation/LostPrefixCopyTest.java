@@ -8,17 +8,16 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelfs.core.order.proto.Order;
 import org.keelfs.core.order.proto.ReplicaVersion;
-import org.keelfs.metadata.api.ClientException;
 import org.keelfs.metadata.api.ClientRequest;
-import org.keelfs.metadata.api.ErrorKind;
+import org.keelfs.metadata.upgrade.UpgradeSettings;
 import org.keelfs.sim.SimulatedNode;
 
-/** A truncate waits for a paused holder after the other holder has copied the prefix (P1, I9). */
+/** Before feature version 4, a truncate waits for a paused holder after the other holder has copied the prefix (P1, I9). */
 class LostPrefixCopyTest {
-    private final ScriptedCluster cluster = new ScriptedCluster(1, 4, Map.of());
+    private final ScriptedCluster cluster =
+            new ScriptedCluster(1, 4, Map.of(UpgradeSettings.INITIAL_FEATURE_VERSION.name(), "3"));
     private final SimulatedNode pausedNode = cluster.getStorageNode(0);
     private final SimulatedNode copyingNode = cluster.getStorageNode(1);
 
@@ -62,22 +61,6 @@ class LostPrefixCopyTest {
 
         assertThatThrownBy(() -> cluster.call(new ClientRequest.Truncate("/file", 1, "client")))
                 .hasMessageContaining("only 1 storage nodes");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A truncate fails with an error about free space if its holders send heartbeats but refuse orders",
-            withExceptions = AssertionError.class)
-    void makesTheClientRetryWhileAResponsiveHolderRefusesOrderConnections() throws IOException {
-        cluster.writeFile("/file", 1, 0);
-        cluster.simulation.getNetwork().refuseConnections(pausedNode);
-        CompletableFuture<Boolean> result = cluster.submitCall(new ClientRequest.Truncate("/file", 1, "client"));
-        cluster.runSeconds(1);
-
-        assertThat(result.exceptionNow())
-                .isInstanceOfSatisfying(
-                        ClientException.class,
-                        error -> assertThat(error.getKind()).isEqualTo(ErrorKind.RETRIABLE));
     }
 
     @Test

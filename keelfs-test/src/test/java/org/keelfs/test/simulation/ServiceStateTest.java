@@ -145,19 +145,17 @@ class ServiceStateTest {
     }
 
     @Test
-    void appendAndTruncateWaitWhileOnlyADecommissionedHolderResponds() throws IOException {
+    void appendWaitsWhileOnlyADecommissionedHolderResponds() throws IOException {
         decommissionOnlyHolder().crash();
         cluster.runSeconds(1);
 
-        for (ClientRequest<?> request : List.<ClientRequest<?>>of(
-                new ClientRequest.Truncate("/file", 100, WRITER), new ClientRequest.Append("/file", WRITER, false))) {
-            Throwable error =
-                    cluster.simulation.awaitResult(cluster.submitCall(request).handle((_, failure) -> failure));
-            assertThat(error)
-                    .isInstanceOfSatisfying(
-                            ClientException.class,
-                            refusal -> assertThat(refusal.getKind()).isEqualTo(ErrorKind.RETRIABLE));
-        }
+        Throwable error =
+                cluster.simulation.awaitResult(cluster.submitCall(new ClientRequest.Append("/file", WRITER, false))
+                        .handle((_, failure) -> failure));
+        assertThat(error)
+                .isInstanceOfSatisfying(
+                        ClientException.class,
+                        refusal -> assertThat(refusal.getKind()).isEqualTo(ErrorKind.RETRIABLE));
     }
 
     @Test

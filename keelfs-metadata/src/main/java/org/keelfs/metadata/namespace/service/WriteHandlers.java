@@ -19,7 +19,6 @@ import org.keelfs.metadata.api.ClientRequest.UpdatePipeline;
 import org.keelfs.metadata.editlog.EditLog;
 import org.keelfs.metadata.namespace.call.CallSupport;
 import org.keelfs.metadata.namespace.proto.NamespaceEdit;
-import org.keelfs.metadata.namespace.write.AwaitedCopies;
 import org.keelfs.metadata.namespace.write.BlockReplacer;
 import org.keelfs.metadata.namespace.write.CompleteCalls;
 import org.keelfs.metadata.namespace.write.FsyncCalls;
@@ -27,6 +26,7 @@ import org.keelfs.metadata.namespace.write.LeaseManager;
 import org.keelfs.metadata.namespace.write.OpenFileCalls;
 import org.keelfs.metadata.namespace.write.PipelineCalls;
 import org.keelfs.metadata.namespace.write.PrefixCopies;
+import org.keelfs.metadata.namespace.write.PrefixCopyCalls;
 import org.keelfs.metadata.namespace.write.TruncateCalls;
 
 /** Wires the calls that change the contents of files, and the upkeep of their leases. */
@@ -43,8 +43,8 @@ final class WriteHandlers {
         completions = new CompleteCalls(support, leaseManager, loop, clock);
         prefixCopies = new PrefixCopies(support);
         blockReplacer = new BlockReplacer(support, prefixCopies);
-        AwaitedCopies awaitedCopies = new AwaitedCopies(support, prefixCopies);
-        OpenFileCalls openFiles = new OpenFileCalls(support, leaseManager, awaitedCopies);
+        PrefixCopyCalls prefixCopyCalls = new PrefixCopyCalls(support, prefixCopies);
+        OpenFileCalls openFiles = new OpenFileCalls(support, leaseManager, prefixCopyCalls);
         PipelineCalls pipelines = new PipelineCalls(support, leaseManager, completions);
         handlers.addChange(
                         Create.class,
@@ -78,7 +78,7 @@ final class WriteHandlers {
                 .addVoidChange(UpdatePipeline.class, pipelines::updatePipeline)
                 .addVoidChange(Fsync.class, new FsyncCalls(support, leaseManager)::fsync)
                 .addBooleanChange(Complete.class, completions::complete)
-                .addBooleanChange(Truncate.class, new TruncateCalls(support, leaseManager, awaitedCopies)::truncate)
+                .addBooleanChange(Truncate.class, new TruncateCalls(support, leaseManager, prefixCopyCalls)::truncate)
                 .addQuery(RenewLease.class, (_, request) -> leaseManager.renewLeases(request.clientName()));
     }
 

@@ -53,10 +53,10 @@ public final class OpenFileCalls {
     private final BlockLocator locator;
     private final NewPaths newPaths;
     private final LeaseManager leaseManager;
-    private final AwaitedCopies copies;
+    private final PrefixCopyCalls prefixCopyCalls;
     private final EditWriter edits;
 
-    public OpenFileCalls(CallSupport support, LeaseManager leaseManager, AwaitedCopies copies) {
+    public OpenFileCalls(CallSupport support, LeaseManager leaseManager, PrefixCopyCalls prefixCopyCalls) {
         this.state = support.state();
         this.inodes = state.getInodes();
         this.blocks = state.getFileBlocks();
@@ -66,7 +66,7 @@ public final class OpenFileCalls {
         this.locator = support.locator();
         this.newPaths = new NewPaths(support);
         this.leaseManager = leaseManager;
-        this.copies = copies;
+        this.prefixCopyCalls = prefixCopyCalls;
         this.edits = support.edits();
     }
 
@@ -152,7 +152,7 @@ public final class OpenFileCalls {
             }
             boolean mayReuseStamp = ClientLibrary.of(request.clientName()).mayAppendWithoutNewStamp();
             int[] members = mayReuseStamp && blocks.mayHaveDivergentReplicas(lastBlockId)
-                    ? renumberLastBlock(call, file, request.path())
+                    ? prefixCopyCalls.renumberLastBlock(call, file, request.path())
                     : selectAppendMembers(lastBlockId, blocks.getMinReplicaCount(file), request.clientName());
             if (members == null) {
                 return null;
@@ -192,25 +192,7 @@ public final class OpenFileCalls {
                 lease.getStreamId() == 0 ? status : status.withFileId(createStreamId(call, inodes.getFileId(file))));
     }
 
-    /**
-     * Replaces the last block by a copy with a new id, so that no divergent replica can pass for one of the append that follows. Returns
-     * the holders of the copy, or null while the call is held.
-     */
-    private int @Nullable [] renumberLastBlock(Call call, int file, String path) throws ClientException {
-        long blockId = blocks.getLastBlock(file);
-        PrefixCopies.Copy copy = copies.awaitCopy(
-                file,
-                new AwaitedCopies.Prefix(blockId, blocks.getLength(blockId)),
-                "append to " + path,
-                call::resumeUnlessAbandoned);
-        if (copy == null) {
-            return null;
-        }
-        edits.appendServerEdit(copy.createReplaceEdit(blockId));
-        return copy.holders();
-    }
-
-    /** Go cannot drop a member, so it gets no unreachable holder if the others  are enough. */
+    /** Go cannot drop a member, so it gets no unreachable holder if the others are enough. */
     private int[] selectAppendMembers(long blockId, int minReplicaCount, String clientName) throws ClientException {
         int[] holders = locator.getHoldersForChange(blockId, minReplicaCount);
         int[] reachable =
