@@ -102,6 +102,16 @@ record PlantedBug(String description, String className, String correctCode, Stri
                     "appendFence(call, identity, getRetryCount(call));",
                     "if (getRetryCount(call) != 0) { appendFence(call, identity, getRetryCount(call)); }"),
             new PlantedBug(
+                    "A request is bound to no router",
+                    "metadata.retry.RetryCache",
+                    "routerBindings.bindRequest(row, call);",
+                    ""),
+            new PlantedBug(
+                    "An attempt outlasts the outcome of its duplicate",
+                    "metadata.retry.RetryCache",
+                    "getPosition() - position > getCapacity() / 2",
+                    "false"),
+            new PlantedBug(
                     "A call is not fenced after a refusal",
                     "metadata.namespace.call.CallAttempts",
                     "appendFence(call, identity, retryCount - 1);",
