@@ -17,5 +17,10 @@
       <groupId>org.keelfs</groupId>
       <artifactId>keelfs-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>
